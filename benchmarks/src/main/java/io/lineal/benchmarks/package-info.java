@@ -1,0 +1,2 @@
+/** JMH kernels and peer comparisons. */
+package io.lineal.benchmarks;

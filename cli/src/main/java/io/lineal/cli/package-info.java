@@ -1,0 +1,2 @@
+/** Commands and the local cluster launcher. */
+package io.lineal.cli;

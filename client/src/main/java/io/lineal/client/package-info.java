@@ -1,0 +1,2 @@
+/** HTTP API records and the Java client. */
+package io.lineal.client;

@@ -1,0 +1,2 @@
+/** Coordinator process. */
+package io.lineal.coordinator;

@@ -1,0 +1,70 @@
+package io.lineal.core;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps records to snake_case JSON or its binary form, Smile. A value of a sealed interface carries
+ * its simple class name in {@code @type}, and only permitted subclasses can be instantiated.
+ */
+public final class Serialization {
+  public static final ObjectMapper JSON = configureMapper(new ObjectMapper());
+  public static final ObjectMapper BINARY = configureMapper(new SmileMapper());
+
+  private Serialization() {}
+
+  private static ObjectMapper configureMapper(ObjectMapper mapper) {
+    return mapper
+        .setAnnotationIntrospector(new SealedTypeIntrospector())
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+        .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
+        .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+        .setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
+  }
+
+  private static final class SealedTypeIntrospector extends JacksonAnnotationIntrospector {
+    @Override
+    public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
+        MapperConfig<?> config, Annotated annotated) {
+      if (annotated instanceof AnnotatedClass && isSealedMember(annotated.getRawType())) {
+        return JsonTypeInfo.Value.construct(
+            JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, "@type", null, false, true);
+      }
+      return super.findPolymorphicTypeInfo(config, annotated);
+    }
+
+    @Override
+    public @Nullable List<NamedType> findSubtypes(Annotated annotated) {
+      if (annotated instanceof AnnotatedClass && isSealedInterface(annotated.getRawType())) {
+        return Arrays.stream(annotated.getRawType().getPermittedSubclasses())
+            .map(type -> new NamedType(type, type.getSimpleName()))
+            .toList();
+      }
+      return super.findSubtypes(annotated);
+    }
+
+    private static boolean isSealedMember(Class<?> type) {
+      return isSealedInterface(type)
+          || Arrays.stream(type.getInterfaces())
+              .anyMatch(SealedTypeIntrospector::isSealedInterface);
+    }
+
+    private static boolean isSealedInterface(Class<?> type) {
+      return type.isInterface() && type.isSealed() && type.getName().startsWith("io.lineal.");
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.lineal.core.column;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Row {@code i} is {@code bytes[offsets[i] .. offsets[i + 1])}; {@code offsets[0]} may exceed 0.
+ */
+public record BytesColumn(int rowCount, byte[] bytes, int[] offsets, boolean @Nullable [] nulls)
+    implements FlatColumn {
+  public int getLength(int row) {
+    return offsets[row + 1] - offsets[row];
+  }
+
+  public String getString(int row) {
+    return new String(bytes, offsets[row], getLength(row), StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public BytesColumn gatherRows(int[] rows, int offset, int count) {
+    int[] resultOffsets = new int[count + 1];
+    for (int i = 0; i < count; i++) {
+      resultOffsets[i + 1] = Math.addExact(resultOffsets[i], getLength(rows[offset + i]));
+    }
+    byte[] result = new byte[resultOffsets[count]];
+    for (int i = 0; i < count; i++) {
+      System.arraycopy(
+          bytes,
+          offsets[rows[offset + i]],
+          result,
+          resultOffsets[i],
+          resultOffsets[i + 1] - resultOffsets[i]);
+    }
+    return new BytesColumn(
+        count, result, resultOffsets, NullFlags.gatherFlags(nulls, rows, offset, count));
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return bytes.length + 4L * offsets.length + NullFlags.getRetainedBytes(nulls);
+  }
+}

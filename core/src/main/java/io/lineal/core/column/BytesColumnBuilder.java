@@ -1,0 +1,78 @@
+package io.lineal.core.column;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Builds a {@link BytesColumn} of up to 2 GiB. */
+public final class BytesColumnBuilder extends ColumnBuilder {
+  private byte[] bytes = new byte[0];
+  private int[] offsets = new int[1];
+
+  public void appendBytes(byte[] source, int offset, int length) {
+    reserveRows(1);
+    reserveBytes(length);
+    System.arraycopy(source, offset, bytes, offsets[rowCount], length);
+    offsets[rowCount + 1] = offsets[rowCount] + length;
+    rowCount++;
+  }
+
+  public void appendString(String value) {
+    byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+    appendBytes(encoded, 0, encoded.length);
+  }
+
+  /** Makes room for {@code byteCount} more bytes of values. */
+  public void reserveBytes(int byteCount) {
+    int required = Math.addExact(offsets[rowCount], byteCount);
+    if (required > bytes.length) {
+      bytes = Arrays.copyOf(bytes, growCapacity(bytes.length, required));
+    }
+  }
+
+  @Override
+  public BytesColumn build() {
+    return new BytesColumn(rowCount, bytes, offsets, nulls);
+  }
+
+  @Override
+  void resizeValues(int newCapacity) {
+    offsets = Arrays.copyOf(offsets, newCapacity + 1);
+  }
+
+  @Override
+  void writeEmptyValue() {
+    offsets[rowCount + 1] = offsets[rowCount];
+  }
+
+  @Override
+  void writeRange(FlatColumn source, int start, int count) {
+    BytesColumn column = (BytesColumn) source;
+    int[] sourceOffsets = column.offsets();
+    int byteCount = sourceOffsets[start + count] - sourceOffsets[start];
+    reserveBytes(byteCount);
+    System.arraycopy(column.bytes(), sourceOffsets[start], bytes, offsets[rowCount], byteCount);
+    int shift = offsets[rowCount] - sourceOffsets[start];
+    for (int i = 1; i <= count; i++) {
+      offsets[rowCount + i] = sourceOffsets[start + i] + shift;
+    }
+  }
+
+  @Override
+  void writeRows(FlatColumn source, int[] rows, int offset, int count) {
+    BytesColumn column = (BytesColumn) source;
+    int[] target = offsets;
+    int start = rowCount;
+    for (int i = 0; i < count; i++) {
+      target[start + i + 1] = Math.addExact(target[start + i], column.getLength(rows[offset + i]));
+    }
+    reserveBytes(target[start + count] - target[start]);
+    for (int i = 0; i < count; i++) {
+      System.arraycopy(
+          column.bytes(),
+          column.offsets()[rows[offset + i]],
+          bytes,
+          target[start + i],
+          target[start + i + 1] - target[start + i]);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.lineal.core.column;
+
+import java.util.Arrays;
+
+/** Builds a {@link LongColumn}. */
+public final class LongColumnBuilder extends ColumnBuilder {
+  private long[] values = new long[0];
+
+  public void appendLong(long value) {
+    reserveRows(1);
+    values[rowCount++] = value;
+  }
+
+  @Override
+  public LongColumn build() {
+    return new LongColumn(rowCount, values, nulls);
+  }
+
+  @Override
+  void resizeValues(int newCapacity) {
+    values = Arrays.copyOf(values, newCapacity);
+  }
+
+  @Override
+  void writeEmptyValue() {}
+
+  @Override
+  void writeRange(FlatColumn source, int start, int count) {
+    System.arraycopy(((LongColumn) source).values(), start, values, rowCount, count);
+  }
+
+  @Override
+  void writeRows(FlatColumn source, int[] rows, int offset, int count) {
+    long[] sourceValues = ((LongColumn) source).values();
+    long[] target = values;
+    int start = rowCount;
+    for (int i = 0; i < count; i++) {
+      target[start + i] = sourceValues[rows[offset + i]];
+    }
+  }
+}

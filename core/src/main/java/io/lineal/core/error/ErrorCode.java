@@ -1,0 +1,53 @@
+package io.lineal.core.error;
+
+/** Stable error codes. The category decides whether a task is retried and the exit code. */
+public enum ErrorCode {
+  INVALID_ARGUMENT(Category.USAGE),
+  SQL_SYNTAX(Category.USAGE),
+  SQL_INVALID(Category.USAGE),
+  SQL_UNSUPPORTED(Category.USAGE),
+  TABLE_NOT_FOUND(Category.USAGE),
+  TABLE_UNSUPPORTED(Category.USAGE),
+  STORE_UNSUPPORTED(Category.USAGE),
+  ACCESS_DENIED(Category.USAGE),
+
+  ARITHMETIC_OVERFLOW(Category.DATA),
+  DIVIDE_BY_ZERO(Category.DATA),
+  INVALID_CAST(Category.DATA),
+  INVALID_FUNCTION_ARGUMENT(Category.DATA),
+  SUBQUERY_MULTIPLE_ROWS(Category.DATA),
+  USER_FUNCTION_FAILED(Category.DATA),
+  CORRUPT_INPUT(Category.DATA),
+  INPUT_CHANGED(Category.DATA),
+
+  CONSUMER_ALREADY_COMMITTED(Category.JOB),
+  ROLLBACK_LIMIT_EXCEEDED(Category.JOB),
+  COMMIT_CONFLICT(Category.JOB),
+  TASK_RETRY_LIMIT_EXCEEDED(Category.JOB),
+  NO_PROGRESS(Category.JOB),
+  CANCELLED(Category.JOB),
+
+  STORE_UNAVAILABLE(Category.TRANSIENT),
+  SEGMENT_UNAVAILABLE(Category.TRANSIENT),
+  DISK_FULL(Category.TRANSIENT),
+  OUT_OF_MEMORY(Category.TRANSIENT),
+  INTERNAL(Category.TRANSIENT);
+
+  /** Only a TRANSIENT failure of a batch is retried. */
+  public enum Category {
+    USAGE,
+    DATA,
+    JOB,
+    TRANSIENT
+  }
+
+  private final Category category;
+
+  ErrorCode(Category category) {
+    this.category = category;
+  }
+
+  public Category getCategory() {
+    return category;
+  }
+}

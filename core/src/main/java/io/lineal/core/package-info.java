@@ -1,0 +1,2 @@
+/** Types, columnar pages, plan and message records, error codes. */
+package io.lineal.core;

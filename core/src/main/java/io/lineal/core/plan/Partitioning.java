@@ -1,0 +1,24 @@
+package io.lineal.core.plan;
+
+import java.util.List;
+
+/** How a stage assigns its output rows to partitions. */
+public sealed interface Partitioning {
+  int partitionCount();
+
+  /** By the hash of the columns; with one partition and no column, a gather or a broadcast. */
+  record Hash(List<Integer> columns, int partitionCount) implements Partitioning {}
+
+  /** The partition is the producing task's index modulo the partition count. */
+  record ByTask(int partitionCount) implements Partitioning {}
+
+  /** Rows in turn, which depends on their arrival order. */
+  record RoundRobin(int partitionCount) implements Partitioning {}
+
+  /**
+   * By key range. The bounds are quantiles of a broadcast sample of the key columns, so they follow
+   * lineage like any other input.
+   */
+  record KeyRange(List<SortKey> keys, PlanNode.BroadcastRead sample, int partitionCount)
+      implements Partitioning {}
+}

@@ -1,0 +1,128 @@
+package io.lineal.core.plan;
+
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An operator tree that each task of a stage evaluates. Columns are referenced by index. */
+public sealed interface PlanNode {
+  List<DataType> outputTypes();
+
+  /** Task {@code i} of {@code n} reads the i-th of n disjoint parts of the scan, for any n. */
+  record Scan(TableScan scan, List<DataType> outputTypes) implements PlanNode {}
+
+  /** Constant expressions, emitted by task 0 alone. */
+  record Values(List<List<Expression>> rows, List<DataType> outputTypes) implements PlanNode {}
+
+  /** The BIGINTs {@code start + k * step} for k below {@code rowCount}, divided among the tasks. */
+  record Range(long start, long step, long rowCount, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /** The given columns of the task's partition of another stage's output, in any row order. */
+  record ShuffleRead(int stageId, List<Integer> columns, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /** The given columns of all partitions of another stage's output. */
+  record BroadcastRead(int stageId, List<Integer> columns, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  record Filter(PlanNode input, Expression predicate, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  record Project(PlanNode input, List<Expression> expressions, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /** A PARTIAL operator may emit a group several times, and is the root of its stage. */
+  enum Mode {
+    PARTIAL,
+    FINAL,
+    COMPLETE
+  }
+
+  /**
+   * Emits the group columns, then one result per call (PARTIAL: each call's state columns). With no
+   * group column, FINAL and COMPLETE emit exactly one row.
+   */
+  record Aggregate(
+      PlanNode input,
+      Mode mode,
+      List<Integer> groupColumns,
+      List<AggregateCall> calls,
+      List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /** An equality between columns of one type; {@code nullSafe} makes NULL match NULL. */
+  record JoinKey(int probeColumn, int buildColumn, boolean nullSafe) {}
+
+  /**
+   * A hash join, or a nested loop join if {@code keys} is empty. {@code residual} and {@code
+   * outputColumns} index the probe columns, followed by the build columns, followed by the mark. A
+   * build side that is a {@code BroadcastRead} is hashed once per worker.
+   */
+  record Join(
+      PlanNode probe,
+      PlanNode build,
+      JoinType type,
+      List<JoinKey> keys,
+      @Nullable Expression residual,
+      List<Integer> outputColumns,
+      List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /** Sorts its input itself, and emits the input columns followed by one column per call. */
+  record Window(
+      PlanNode input,
+      List<Integer> partitionColumns,
+      List<SortKey> orderKeys,
+      List<WindowCall> calls,
+      List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /**
+   * Keeps the first {@code limit} rows of each group by ROW_NUMBER. COMPLETE appends the INT row
+   * number, and emits in order if there is no partition column. PARTIAL appends nothing and may
+   * keep more rows.
+   */
+  record TopN(
+      PlanNode input,
+      Mode mode,
+      List<Integer> partitionColumns,
+      List<SortKey> orderKeys,
+      int limit,
+      List<DataType> outputTypes)
+      implements PlanNode {}
+
+  record Sort(PlanNode input, List<SortKey> keys, List<DataType> outputTypes) implements PlanNode {}
+
+  /** Skips {@code offset} rows of the task, then emits at most {@code limit} rows. */
+  record Limit(PlanNode input, long offset, long limit, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  record Union(List<PlanNode> inputs, List<DataType> outputTypes) implements PlanNode {}
+
+  /** Emits each input row once per projection, for grouping sets. */
+  record Expand(PlanNode input, List<List<Expression>> projections, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /** Emits the input columns, the INT index from 0 and the element, for each array element. */
+  record Explode(PlanNode input, int arrayColumn, boolean outer, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  default List<PlanNode> getInputs() {
+    return switch (this) {
+      case Scan _, Values _, Range _, ShuffleRead _, BroadcastRead _ -> List.of();
+      case Filter node -> List.of(node.input());
+      case Project node -> List.of(node.input());
+      case Aggregate node -> List.of(node.input());
+      case Join node -> List.of(node.probe(), node.build());
+      case Window node -> List.of(node.input());
+      case TopN node -> List.of(node.input());
+      case Sort node -> List.of(node.input());
+      case Limit node -> List.of(node.input());
+      case Union node -> node.inputs();
+      case Expand node -> List.of(node.input());
+      case Explode node -> List.of(node.input());
+    };
+  }
+}

@@ -1,0 +1,122 @@
+package io.lineal.core.plan;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The validated {@code --set} values of a job. */
+public record Settings(Map<String, String> values) {
+  /** A job setting. The parser throws {@code IllegalArgumentException} for an invalid value. */
+  public record Key<T>(
+      String name, String defaultValue, Function<String, T> parser, String description) {}
+
+  public enum CheckpointMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
+  private static final int MAX_TASK_COUNT = 1_000_000;
+  private static final Pattern SIZE = Pattern.compile("(\\d+)\\s*([kmgt]?)(?:i?b)?");
+  private static final Map<String, Key<?>> KEYS = new LinkedHashMap<>();
+
+  public static final Key<Integer> SHUFFLE_PARTITIONS =
+      defineKey(
+          "shuffle.partitions",
+          "auto",
+          Settings::parseTaskCount,
+          "Exact partition count of hash and range shuffles; auto derives it from the input size.");
+  public static final Key<Integer> SCAN_TASKS =
+      defineKey(
+          "scan.tasks",
+          "auto",
+          Settings::parseTaskCount,
+          "Exact task count of scan stages; auto derives it from the input size.");
+  public static final Key<Long> BROADCAST_THRESHOLD =
+      defineKey(
+          "join.broadcast_threshold",
+          "32m",
+          Settings::parseSize,
+          "Largest estimated size of a join input that is broadcast; 0 disables automatic broadcast.");
+  public static final Key<CheckpointMode> CHECKPOINT =
+      defineKey(
+          "checkpoint",
+          "auto",
+          value -> CheckpointMode.valueOf(value.toUpperCase(Locale.ROOT)),
+          "Whether shuffle output is copied off its worker: auto, always or never.");
+  public static final Key<Integer> ROLLBACK_LIMIT =
+      defineKey("rollback.limit", "3", Integer::parseUnsignedInt, "Most rollbacks of one stage.");
+  public static final Key<ZoneId> TIME_ZONE =
+      defineKey("time_zone", "UTC", ZoneId::of, "Time zone of TIMESTAMP values.");
+
+  public static final Settings DEFAULT = new Settings(Map.of());
+
+  /** Returns the settings after checking every key and value. */
+  public static Settings parse(Map<String, String> values) {
+    Settings settings = new Settings(new TreeMap<>(values));
+    values.forEach(
+        (name, value) -> {
+          Key<?> key = KEYS.get(name);
+          if (key == null) {
+            throw new LinealException(
+                ErrorCode.INVALID_ARGUMENT,
+                "Unknown setting '%s'; the settings are %s".formatted(name, KEYS.keySet()));
+          }
+          try {
+            settings.getValue(key);
+          } catch (IllegalArgumentException | ArithmeticException | java.time.DateTimeException e) {
+            throw new LinealException(
+                ErrorCode.INVALID_ARGUMENT,
+                "Invalid value '%s' for setting %s. %s".formatted(value, name, key.description()),
+                e);
+          }
+        });
+    return settings;
+  }
+
+  public static List<Key<?>> getKeys() {
+    return List.copyOf(KEYS.values());
+  }
+
+  public <T> T getValue(Key<T> key) {
+    return key.parser().apply(values.getOrDefault(key.name(), key.defaultValue()));
+  }
+
+  /** Parses a byte count with an optional binary suffix, such as {@code 512m} or {@code 2GiB}. */
+  public static long parseSize(String text) {
+    Matcher matcher = SIZE.matcher(text.strip().toLowerCase(Locale.ROOT));
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("'" + text + "' is not a size such as 512m or 2g");
+    }
+    int shift = matcher.group(2).isEmpty() ? 0 : 10 * ("kmgt".indexOf(matcher.group(2)) + 1);
+    return Math.multiplyExact(Long.parseLong(matcher.group(1)), 1L << shift);
+  }
+
+  /** Returns 0 for {@code auto}. */
+  private static int parseTaskCount(String text) {
+    if (text.equalsIgnoreCase("auto")) {
+      return 0;
+    }
+    int taskCount = Integer.parseInt(text);
+    if (taskCount < 1 || taskCount > MAX_TASK_COUNT) {
+      throw new IllegalArgumentException(
+          "task count " + taskCount + " is outside 1 to " + MAX_TASK_COUNT);
+    }
+    return taskCount;
+  }
+
+  private static <T> Key<T> defineKey(
+      String name, String defaultValue, Function<String, T> parser, String description) {
+    Key<T> key = new Key<>(name, defaultValue, parser, description);
+    KEYS.put(name, key);
+    return key;
+  }
+}

@@ -1,0 +1,44 @@
+package io.lineal.core.table;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The planner's view of tables. One instance serves one job, and pins each table on first use. */
+public interface Catalog {
+  /** Estimates for the optimizer; they never decide which rows are read (F24). */
+  record ColumnStatistics(
+      long uncompressedBytes,
+      @Nullable Long distinctCount,
+      Expression.@Nullable Literal minimum,
+      Expression.@Nullable Literal maximum) {}
+
+  /** A table with its files pinned. */
+  interface Table {
+    List<Field> getSchema();
+
+    long estimateRowCount();
+
+    ColumnStatistics estimateStatistics(int column);
+
+    /** Omits the files that {@code pruningPredicate}, an expression over the schema, excludes. */
+    TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate);
+  }
+
+  /** Returns the table at a snapshot (null: the current one), or null if no table has the name. */
+  @Nullable Table findTable(String name, @Nullable Long snapshotId);
+
+  /**
+   * Describes a write, and changes nothing. APPEND and OVERWRITE_PARTITIONS of an existing table
+   * return that table's schema, to which the planner casts the query's columns by position.
+   *
+   * @param partitionColumns null keeps the partitioning of an existing table
+   */
+  TableTarget planWrite(
+      String name,
+      TableTarget.WriteMode mode,
+      List<Field> querySchema,
+      @Nullable List<String> partitionColumns,
+      boolean readByJob);
+}

@@ -1,0 +1,8 @@
+package io.lineal.core.table;
+
+/** The encoding of a table's files. */
+public enum FileFormat {
+  PARQUET,
+  CSV,
+  JSON_LINES
+}

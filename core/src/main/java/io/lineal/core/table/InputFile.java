@@ -1,0 +1,17 @@
+package io.lineal.core.table;
+
+import io.lineal.core.plan.Expression;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file pinned at submit.
+ *
+ * @param version the store's version of the object, or null for an immutable Iceberg data file
+ * @param partitionValues values of columns that the file does not store, by column name
+ */
+public record InputFile(
+    String uri,
+    long size,
+    @Nullable String version,
+    Map<String, Expression.Literal> partitionValues) {}

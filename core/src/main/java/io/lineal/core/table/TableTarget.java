@@ -1,0 +1,31 @@
+package io.lineal.core.table;
+
+import io.lineal.core.type.Field;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table that a job writes. The stage's rows have exactly the columns of {@code schema}.
+ *
+ * @param fieldIds Iceberg field ids by dotted column path
+ * @param partitionColumns the indexes of the identity partition columns
+ * @param baseSnapshotId the current snapshot at submit, or null if there was none
+ * @param readByJob whether the job also reads the table, so that any change to it is a conflict
+ */
+public record TableTarget(
+    String name,
+    String location,
+    WriteMode mode,
+    List<Field> schema,
+    Map<String, Integer> fieldIds,
+    List<Integer> partitionColumns,
+    @Nullable Long baseSnapshotId,
+    boolean readByJob) {
+  public enum WriteMode {
+    CREATE,
+    APPEND,
+    OVERWRITE,
+    OVERWRITE_PARTITIONS
+  }
+}

@@ -1,0 +1,31 @@
+package io.lineal.core.task;
+
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.TableScan;
+import java.nio.file.Path;
+
+/** What a worker supplies to the operators of one batch, which runs on one thread. */
+public interface BatchContext {
+  TaskRange getTasks();
+
+  /** Returns the value of STAGE_ATTEMPT_ID(). */
+  long getStageAttemptId();
+
+  TaskInput openScan(TableScan scan);
+
+  TaskInput openShuffle(PlanNode.ShuffleRead read);
+
+  /** Returns all rows of the producer as task 0. */
+  TaskInput openBroadcast(PlanNode.BroadcastRead read);
+
+  PageSink getSink();
+
+  /** Returns the budget that this batch's operators share. */
+  MemoryBudget getMemoryBudget();
+
+  /** Returns a directory that the worker deletes when the batch ends. */
+  Path getSpillDirectory();
+
+  /** Throws CANCELLED if the batch was cancelled; call it once per page. */
+  void checkCancelled();
+}

@@ -1,0 +1,15 @@
+package io.lineal.core.task;
+
+import io.lineal.core.column.Page;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the output of a batch from one thread, tasks in rising order. */
+public interface PageSink {
+  /**
+   * Takes a page, which the sink may retain.
+   *
+   * @param partitions the partition of each row, valid only during the call; null unless the stage
+   *     writes a shuffle
+   */
+  void addPage(Page page, int @Nullable [] partitions);
+}

@@ -1,0 +1,12 @@
+package io.lineal.core.task;
+
+/** The task indexes from {@code start} up to, and excluding, {@code end}. */
+public record TaskRange(int start, int end) {
+  public int getTaskCount() {
+    return end - start;
+  }
+
+  public boolean overlaps(TaskRange other) {
+    return start < other.end && other.start < end;
+  }
+}

@@ -1,0 +1,46 @@
+package io.lineal.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.type.DataType;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SerializationTest {
+  @Test
+  void roundTripsSealedPlanRecords() throws IOException {
+    List<DataType> types = List.of(DataType.createDecimal(12, 2));
+    PlanNode read = new PlanNode.ShuffleRead(1, List.of(0), types);
+    PlanNode plan =
+        new PlanNode.Filter(
+            read,
+            new Expression.Call(
+                "is_null",
+                List.of(new Expression.ColumnReference(0, types.getFirst())),
+                DataType.BOOLEAN,
+                null),
+            types);
+
+    assertThat(
+            Serialization.JSON.readValue(
+                Serialization.JSON.writeValueAsString(plan), PlanNode.class))
+        .isEqualTo(plan);
+    assertThat(
+            Serialization.BINARY.readValue(
+                Serialization.BINARY.writeValueAsBytes(plan), PlanNode.class))
+        .isEqualTo(plan);
+  }
+
+  @Test
+  void refusesClassOutsideSealedHierarchy() {
+    assertThatThrownBy(
+            () ->
+                Serialization.JSON.readValue(
+                    "{\"@type\":\"java.lang.ProcessBuilder\"}", PlanNode.class))
+        .hasMessageContaining("Could not resolve type id");
+  }
+}

@@ -1,0 +1,2 @@
+/** Vectorized operators, memory accounting, spill. */
+package io.lineal.execution;

@@ -1,0 +1,2 @@
+/** Parquet, CSV and JSON Lines files. */
+package io.lineal.format;

@@ -1,0 +1,50 @@
+package io.lineal.functions;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in functions plus one job's user functions. Thread-safe. */
+public interface Functions {
+  /**
+   * A resolved overload.
+   *
+   * @param name the canonical name, which a plan stores
+   * @param argumentTypes the types to which the planner casts the arguments
+   * @param stateTypes the intermediate state columns of an aggregate; empty for a scalar function
+   */
+  record Signature(
+      String name,
+      List<DataType> argumentTypes,
+      DataType resultType,
+      Determinism determinism,
+      List<DataType> stateTypes) {}
+
+  /** Values that are fixed for a stage attempt. */
+  record Environment(ZoneId timeZone, long submitTimeMicros, long stageAttemptId) {}
+
+  boolean isAggregate(String name);
+
+  /**
+   * Resolves a scalar function, operator, special form other than a cast, or aggregate by Spark's
+   * ANSI coercion rules. {@code count} without arguments is COUNT(*).
+   *
+   * @param arguments expressions, because a literal can decide the result type
+   * @throws io.lineal.core.error.LinealException SQL_INVALID; the planner adds the position
+   */
+  Signature resolveFunction(String name, List<Expression> arguments);
+
+  /** Returns the least common type, or null if there is none. */
+  @Nullable DataType findCommonType(DataType left, DataType right);
+
+  boolean canCast(DataType source, DataType target);
+
+  ScalarEvaluator compileExpression(Expression expression, Environment environment);
+
+  RowSelector compilePredicate(Expression predicate, Environment environment);
+
+  Accumulator createAccumulator(String name, List<DataType> argumentTypes);
+}

@@ -1,0 +1,2 @@
+/** Function registry, vectorized expressions, aggregate accumulators. */
+package io.lineal.functions;

@@ -1,0 +1,2 @@
+/** SQL to stage graph, determinism analysis. */
+package io.lineal.planner;

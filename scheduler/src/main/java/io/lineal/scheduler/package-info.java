@@ -1,0 +1,2 @@
+/** Pure state machine: attempts, lineage, rollback, commit decisions. */
+package io.lineal.scheduler;

@@ -1,0 +1,2 @@
+/** Segment format, writer, server, reader. */
+package io.lineal.shuffle;

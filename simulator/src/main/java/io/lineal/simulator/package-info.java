@@ -1,0 +1,2 @@
+/** Deterministic simulator of the scheduler, log and commit. */
+package io.lineal.simulator;

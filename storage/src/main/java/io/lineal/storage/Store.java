@@ -1,0 +1,39 @@
+package io.lineal.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Durable objects, addressed by {@code file://} or {@code s3://} URI. Thread-safe. Implementations
+ * retry transient errors, then throw STORE_UNAVAILABLE, after which a write's outcome is unknown.
+ */
+public interface Store {
+  /** An object; {@code version} changes whenever its content is replaced. */
+  record ObjectInfo(String uri, long size, String version, long modifiedTimeMillis) {}
+
+  /** Returns the whole object, or null if it does not exist. */
+  byte @Nullable [] readObject(String uri);
+
+  /**
+   * Fills {@code target} with the bytes from {@code offset}.
+   *
+   * @param expectedVersion null accepts any version
+   * @throws ObjectChangedException if the object is missing, too short or of another version
+   */
+  void readRange(String uri, @Nullable String expectedVersion, long offset, ByteBuffer target);
+
+  /** Durably creates or replaces an object in one bounded request; readers never see a part. */
+  void putObject(String uri, List<ByteBuffer> content);
+
+  /** Atomically and durably creates an object. Returns false if it exists, maybe from our retry. */
+  boolean putIfAbsent(String uri, byte[] content);
+
+  @Nullable ObjectInfo findObject(String uri);
+
+  /** Lists all objects below a directory URI, recursively, in URI order. */
+  List<ObjectInfo> listObjects(String directoryUri);
+
+  /** Deletes objects; a missing one is not an error. */
+  void deleteObjects(List<String> uris);
+}

@@ -1,0 +1,2 @@
+/** Store interface, file and S3 implementations, fenced log. */
+package io.lineal.storage;

@@ -1,0 +1,2 @@
+/** Table resolution, Iceberg commit, cleanup. */
+package io.lineal.table;

@@ -1,0 +1,2 @@
+/** Fault harness, history checker and end-to-end tests. */
+package io.lineal.testing;

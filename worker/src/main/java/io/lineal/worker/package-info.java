@@ -1,0 +1,2 @@
+/** Worker process. */
+package io.lineal.worker;
