@@ -1,0 +1,50 @@
+package io.lineal.format;
+
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.type.Field;
+import io.lineal.storage.Store;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schema and size estimates of plain files, from a sample of them.
+ *
+ * @param schema the stored columns, without partition columns
+ * @param options the value for {@link TableScan#options}: the user's options and the detected ones
+ * @param statistics one entry per column of {@code schema}, extrapolated to all files
+ */
+public record FileSample(
+    List<Field> schema,
+    Map<String, String> options,
+    long rowCount,
+    List<Catalog.ColumnStatistics> statistics) {
+  /**
+   * Validates {@code options} and reads a sample of {@code files}.
+   *
+   * @param timeZone the zone of text timestamps without an offset, unless an option names another
+   */
+  public static FileSample read(
+      Store store,
+      FileFormat format,
+      Map<String, String> options,
+      List<InputFile> files,
+      ZoneId timeZone) {
+    throw new UnsupportedOperationException("Sampling is not implemented yet");
+  }
+
+  /** Returns the format that a file name's extension denotes, or null if it denotes none. */
+  public static @Nullable FileFormat detectFormat(String uri) {
+    String name = uri.toLowerCase(Locale.ROOT).replaceFirst("\\.(gz|gzip|zst|zstd)$", "");
+    return switch (name.substring(name.lastIndexOf('.') + 1)) {
+      case "parquet", "parq", "pq" -> FileFormat.PARQUET;
+      case "csv", "tsv" -> FileFormat.CSV;
+      case "json", "jsonl", "ndjson" -> FileFormat.JSON_LINES;
+      default -> null;
+    };
+  }
+}
