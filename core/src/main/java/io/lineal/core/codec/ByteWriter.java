@@ -1,0 +1,65 @@
+package io.lineal.core.codec;
+
+import java.util.Arrays;
+
+/**
+ * A growable byte array. Kernels call {@link #reserveBytes}, write to the array and set the size.
+ */
+public final class ByteWriter {
+  /** Spare capacity that lets kernels store whole words at the end of their output. */
+  private static final int PADDING_BYTES = 16;
+
+  private byte[] bytes = new byte[64];
+  private int size;
+
+  /** Returns the backing array, with capacity for {@code byteCount} more bytes and padding. */
+  public byte[] reserveBytes(long byteCount) {
+    long required = size + byteCount + PADDING_BYTES;
+    if (required > bytes.length) {
+      long doubled = Math.min(2L * bytes.length, Integer.MAX_VALUE - PADDING_BYTES);
+      bytes = Arrays.copyOf(bytes, Math.toIntExact(Math.max(required, doubled)));
+    }
+    return bytes;
+  }
+
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public void setSize(int size) {
+    this.size = size;
+  }
+
+  public void writeByte(int value) {
+    reserveBytes(1)[size++] = (byte) value;
+  }
+
+  public void writeInt(int value) {
+    LittleEndian.putInt(reserveBytes(Integer.BYTES), size, value);
+    size += Integer.BYTES;
+  }
+
+  /** Writes an unsigned value in 7-bit groups, least significant first. */
+  public void writeVarLong(long value) {
+    byte[] target = reserveBytes(10);
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      target[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    target[size++] = (byte) remaining;
+  }
+
+  public void writeBytes(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, reserveBytes(length), size, length);
+    size += length;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+}

@@ -1,0 +1,63 @@
+package io.lineal.core.codec;
+
+/** A reusable cursor over the output of {@link PackedLongWriter}. */
+public final class PackedLongReader {
+  private byte[] bytes = new byte[0];
+  private long bitPosition;
+  private int width;
+  private long base;
+  private long multiplier;
+
+  /** Returns all {@code count} values at the position of {@code input}. */
+  public static long[] readAll(ByteReader input, int count) {
+    PackedLongReader reader = new PackedLongReader();
+    reader.openValues(input, count);
+    long[] values = new long[count];
+    reader.readLongs(values, 0, count);
+    return values;
+  }
+
+  /**
+   * Positions this cursor at the first of {@code count} values, and {@code input} after the last.
+   */
+  public void openValues(ByteReader input, int count) {
+    int header = input.readByte();
+    width = header & ~PackedLongWriter.MULTIPLIER_FLAG;
+    long zigZagBase = width == Long.SIZE ? 0 : input.readVarLong();
+    base = (zigZagBase >>> 1) ^ -(zigZagBase & 1);
+    multiplier = header == width ? 1 : input.readVarLong();
+    bytes = input.getBytes();
+    bitPosition = 8L * input.skipBytes(PackedLongWriter.getPackedLength(count, width));
+  }
+
+  /** Returns whether all values are equal. */
+  public boolean isConstant() {
+    return width == 0;
+  }
+
+  public void skipValues(int count) {
+    bitPosition += (long) count * width;
+  }
+
+  public long readLong() {
+    long word = LittleEndian.getLong(bytes, (int) (bitPosition >>> 3)) >>> (bitPosition & 7);
+    bitPosition += width;
+    return base + (word & getMask()) * multiplier;
+  }
+
+  public void readLongs(long[] target, int offset, int count) {
+    byte[] source = bytes;
+    long position = bitPosition;
+    long mask = getMask();
+    for (int i = offset; i < offset + count; i++) {
+      long word = LittleEndian.getLong(source, (int) (position >>> 3)) >>> (position & 7);
+      target[i] = base + (word & mask) * multiplier;
+      position += width;
+    }
+    bitPosition = position;
+  }
+
+  private long getMask() {
+    return width == Long.SIZE ? -1L : (1L << width) - 1;
+  }
+}

@@ -1,0 +1,122 @@
+package io.lineal.core.codec;
+
+/**
+ * Stores each value as {@code base + multiplier * code}, with codes of one bit width. Width 0 is a
+ * constant. The multiplier serves values with fewer digits than their type, such as milliseconds in
+ * a timestamp. {@link PackedLongReader} decodes any subrange without reading the rest.
+ */
+public final class PackedLongWriter {
+  /**
+   * One unaligned word holds a code of this width at any bit offset; wider values are stored plain.
+   */
+  static final int MAX_PACKED_WIDTH = 56;
+
+  static final int MULTIPLIER_FLAG = 0x80;
+
+  private PackedLongWriter() {}
+
+  /** Writes {@code values[start .. end)}. */
+  public static void writeLongs(long[] values, int start, int end, ByteWriter output) {
+    long min = start < end ? values[start] : 0;
+    long max = min;
+    for (int i = start; i < end; i++) {
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+    }
+    long range = max - min;
+    if (getBitWidth(range) > MAX_PACKED_WIDTH) {
+      output.writeByte(Long.SIZE);
+      writePlain(values, start, end, output);
+      return;
+    }
+    long multiplier = findMultiplier(values, start, end, min, range);
+    int width = getBitWidth(range / multiplier);
+    output.writeByte(multiplier == 1 ? width : width | MULTIPLIER_FLAG);
+    output.writeVarLong((min << 1) ^ (min >> 63));
+    if (multiplier != 1) {
+      output.writeVarLong(multiplier);
+    }
+    if (width > 0) {
+      writeCodes(values, start, end, min, multiplier, width, output);
+    }
+  }
+
+  static int getPackedLength(int count, int width) {
+    return Math.toIntExact(((long) count * width + 7) >>> 3);
+  }
+
+  private static int getBitWidth(long range) {
+    return Long.SIZE - Long.numberOfLeadingZeros(range);
+  }
+
+  /** Returns the largest power of ten that divides every {@code value - min}. */
+  private static long findMultiplier(long[] values, int start, int end, long min, long range) {
+    if (range == 0 || range % 100 != 0) {
+      return 1;
+    }
+    long multiplier = 100;
+    while (range % (multiplier * 10) == 0) {
+      multiplier *= 10;
+    }
+    while (multiplier > 1 && !dividesAll(values, start, end, min, range, multiplier)) {
+      multiplier /= 10;
+    }
+    return multiplier;
+  }
+
+  /**
+   * A multiple of an odd divisor, times the divisor's inverse, is its quotient; other values give
+   * more.
+   */
+  private static boolean dividesAll(
+      long[] values, int start, int end, long min, long range, long divisor) {
+    int shift = Long.numberOfTrailingZeros(divisor);
+    long inverse = computeInverse(divisor >>> shift);
+    long maxQuotient = range / divisor;
+    for (int i = start; i < end; i++) {
+      long quotient = Long.rotateRight((values[i] - min) * inverse, shift);
+      if (Long.compareUnsigned(quotient, maxQuotient) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the inverse of an odd number modulo 2^64, by Newton's iteration. */
+  private static long computeInverse(long odd) {
+    long inverse = odd;
+    for (int correctBits = 3; correctBits < Long.SIZE; correctBits *= 2) {
+      inverse *= 2 - odd * inverse;
+    }
+    return inverse;
+  }
+
+  private static void writePlain(long[] values, int start, int end, ByteWriter output) {
+    byte[] target = output.reserveBytes((long) (end - start) * Long.BYTES);
+    int position = output.getSize();
+    for (int i = 0; i < end - start; i++) {
+      LittleEndian.putLong(target, position + i * Long.BYTES, values[start + i]);
+    }
+    output.setSize(position + (end - start) * Long.BYTES);
+  }
+
+  private static void writeCodes(
+      long[] values, int start, int end, long min, long multiplier, int width, ByteWriter output) {
+    int shift = Long.numberOfTrailingZeros(multiplier);
+    long inverse = computeInverse(multiplier >>> shift);
+    int length = getPackedLength(end - start, width);
+    byte[] target = output.reserveBytes(length);
+    int position = output.getSize();
+    long pending = 0;
+    int pendingBits = 0;
+    for (int i = start; i < end; i++) {
+      pending |= (((values[i] - min) * inverse) >>> shift) << pendingBits;
+      pendingBits += width;
+      LittleEndian.putLong(target, position, pending);
+      position += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+    output.setSize(output.getSize() + length);
+  }
+}
