@@ -1,0 +1,97 @@
+package io.lineal.protocol;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mutual challenge-response authentication. The secret never crosses the network, and the server
+ * sends its proof last, so a client without the secret obtains nothing to test guesses against.
+ * Each proof covers the TLS session's exported key, so it is useless in any other session.
+ */
+final class Handshake {
+  /** "LNL" and the protocol version. */
+  private static final int MAGIC = 0x4c4e4c01;
+
+  private static final int TOKEN_SIZE = 32;
+  private static final byte[] CLIENT_ROLE = {'C'};
+  private static final byte[] SERVER_ROLE = {'S'};
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final DataInputStream input;
+  private final DataOutputStream output;
+  private final @Nullable Secret secret;
+  private final byte[] channelBinding;
+  private final String peerName;
+
+  Handshake(Connection connection, @Nullable Secret secret, byte[] channelBinding) {
+    this.input = connection.getInput();
+    this.output = connection.getOutput();
+    this.secret = secret;
+    this.channelBinding = channelBinding;
+    this.peerName = connection.toString();
+  }
+
+  void authenticateAsClient() throws IOException {
+    byte[] clientNonce = sendNonce();
+    byte[] serverNonce = receiveNonce();
+    output.write(computeProof(CLIENT_ROLE, clientNonce, serverNonce));
+    output.flush();
+    if (!input.readBoolean()) {
+      throw new AuthenticationException(
+          peerName + " refused the worker secret; all processes of a cluster need the same one");
+    }
+    if (!MessageDigest.isEqual(readToken(), computeProof(SERVER_ROLE, clientNonce, serverNonce))) {
+      throw new AuthenticationException(peerName + " does not know the worker secret");
+    }
+  }
+
+  void authenticateAsServer() throws IOException {
+    byte[] clientNonce = receiveNonce();
+    byte[] serverNonce = sendNonce();
+    boolean accepted =
+        MessageDigest.isEqual(readToken(), computeProof(CLIENT_ROLE, clientNonce, serverNonce));
+    output.writeBoolean(accepted);
+    if (accepted) {
+      output.write(computeProof(SERVER_ROLE, clientNonce, serverNonce));
+    }
+    output.flush();
+    if (!accepted) {
+      throw new AuthenticationException(peerName + " presented a missing or wrong worker secret");
+    }
+  }
+
+  private byte[] sendNonce() throws IOException {
+    byte[] nonce = new byte[TOKEN_SIZE];
+    RANDOM.nextBytes(nonce);
+    output.writeInt(MAGIC);
+    output.write(nonce);
+    output.flush();
+    return nonce;
+  }
+
+  private byte[] receiveNonce() throws IOException {
+    int magic = input.readInt();
+    if (magic != MAGIC) {
+      throw new AuthenticationException(
+          "%s sent header %08x, expected %08x; check the port, the Lineal version and that TLS is on at both ends or neither"
+              .formatted(peerName, magic, MAGIC));
+    }
+    return readToken();
+  }
+
+  private byte[] readToken() throws IOException {
+    byte[] token = new byte[TOKEN_SIZE];
+    input.readFully(token);
+    return token;
+  }
+
+  private byte[] computeProof(byte[] role, byte[] clientNonce, byte[] serverNonce) {
+    return secret == null
+        ? new byte[TOKEN_SIZE]
+        : secret.computeMac(role, clientNonce, serverNonce, channelBinding);
+  }
+}

@@ -1,0 +1,122 @@
+package io.lineal.protocol;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Accepts connections, authenticates them, and serves each on a virtual thread. */
+public final class Listener implements Closeable {
+  /** Serves one authenticated connection, which is closed when the call ends. */
+  public interface Handler {
+    void serveConnection(Connection connection) throws IOException, InterruptedException;
+  }
+
+  private static final System.Logger LOG = System.getLogger(Listener.class.getName());
+  private static final int BACKLOG = 4096;
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ServerSocketChannel server;
+  private final InetSocketAddress address;
+  private final TransportSecurity security;
+  private final Handler handler;
+  private final Set<SocketChannel> channels = ConcurrentHashMap.newKeySet();
+
+  private Listener(ServerSocketChannel server, TransportSecurity security, Handler handler)
+      throws IOException {
+    this.server = server;
+    this.address = (InetSocketAddress) server.getLocalAddress();
+    this.security = security;
+    this.handler = handler;
+  }
+
+  /** Binds (port 0 picks a free one) and starts to accept. Without a secret, only on loopback. */
+  public static Listener startListening(
+      InetSocketAddress bindAddress, TransportSecurity security, Handler handler) {
+    InetSocketAddress resolved = Addresses.resolveAddress(bindAddress);
+    security.checkBindAddress(resolved);
+    try {
+      Listener listener = new Listener(bindServer(resolved), security, handler);
+      Thread.ofPlatform()
+          .name("listener-" + listener.address.getPort())
+          .daemon()
+          .start(listener::acceptConnections);
+      return listener;
+    } catch (IOException e) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot listen on %s: %s".formatted(Addresses.formatAddress(resolved), e.getMessage()),
+          e);
+    }
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  /** Stops accepting, and closes every open connection. */
+  @Override
+  public void close() {
+    try {
+      server.close();
+      for (SocketChannel channel : channels) {
+        channel.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ServerSocketChannel bindServer(InetSocketAddress address) throws IOException {
+    ServerSocketChannel server = ServerSocketChannel.open();
+    try {
+      return server.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, BACKLOG);
+    } catch (IOException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  private void acceptConnections() {
+    while (server.isOpen()) {
+      try {
+        SocketChannel channel = server.accept();
+        channels.add(channel);
+        Thread.ofVirtual().name("connection").start(() -> serveChannel(channel));
+      } catch (IOException e) {
+        if (server.isOpen()) {
+          LOG.log(Level.WARNING, "Cannot accept on " + address + ": " + e.getMessage());
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200));
+        }
+      }
+    }
+  }
+
+  private void serveChannel(SocketChannel channel) {
+    try (channel) {
+      if (server.isOpen()) {
+        handler.serveConnection(
+            Connection.authenticatePeer(channel, security, HANDSHAKE_TIMEOUT, false));
+      }
+    } catch (AuthenticationException e) {
+      LOG.log(Level.WARNING, "Refused a connection: " + e.getMessage());
+    } catch (IOException | InterruptedException e) {
+      LOG.log(Level.DEBUG, () -> "Connection to " + address + " ended: " + e);
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "Connection handler of " + address + " failed", e);
+    } finally {
+      channels.remove(channel);
+    }
+  }
+}

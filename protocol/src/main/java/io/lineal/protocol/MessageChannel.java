@@ -1,0 +1,98 @@
+package io.lineal.protocol;
+
+import io.lineal.core.Serialization;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Messages over a connection. Sending never blocks: a writer thread encodes and writes in order. An
+ * idle writer sends empty frames, so a peer that is silent for the timeout is known to be paused or
+ * unreachable. The connection then closes, which also bounds the queue.
+ */
+public final class MessageChannel implements Closeable {
+  public static final int MAX_MESSAGE_SIZE = 512 << 20;
+
+  private static final System.Logger LOG = System.getLogger(MessageChannel.class.getName());
+  private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private final Connection connection;
+  private final BlockingQueue<Supplier<byte[]>> queue = new LinkedBlockingQueue<>();
+  private final Thread writer;
+  private volatile boolean closed;
+
+  public MessageChannel(Connection connection, Thread.Builder threadBuilder) throws IOException {
+    this.connection = connection;
+    connection.setReadTimeout(TIMEOUT);
+    connection.setWriteTimeout(TIMEOUT);
+    writer = threadBuilder.name("writer-" + connection).unstarted(this::writeFrames);
+    writer.start();
+  }
+
+  public static byte[] encodeMessage(Object message) {
+    try {
+      return Serialization.BINARY.writeValueAsBytes(message);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Queues an immutable message; it is dropped if the channel closes first. */
+  public void sendMessage(Object message) {
+    sendEncoded(() -> encodeMessage(message));
+  }
+
+  /** Queues a message whose encoding several channels share; the writer thread calls it. */
+  public void sendEncoded(Supplier<byte[]> encoder) {
+    if (!closed) {
+      queue.add(encoder);
+    }
+  }
+
+  /** Blocks until the next message arrives. */
+  public <T> T receiveMessage(Class<T> type) throws IOException {
+    byte[] frame;
+    do {
+      frame = connection.receiveFrame(MAX_MESSAGE_SIZE);
+    } while (frame.length == 0);
+    return Serialization.BINARY.readValue(frame, type);
+  }
+
+  public InetAddress getLocalAddress() {
+    return connection.getLocalAddress();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connection.close();
+    writer.interrupt();
+  }
+
+  private void writeFrames() {
+    try (connection) {
+      while (!closed) {
+        Supplier<byte[]> encoder = queue.poll(KEEPALIVE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        byte[] frame = encoder == null ? new byte[0] : encoder.get();
+        connection.getOutput().writeInt(frame.length);
+        connection.getOutput().write(frame);
+        if (queue.isEmpty()) {
+          connection.getOutput().flush();
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.log(Level.DEBUG, () -> "Writer to " + connection + " ended: " + e);
+    } finally {
+      closed = true;
+      queue.clear();
+    }
+  }
+}
