@@ -1,7 +1,10 @@
 package io.lineal.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface Store {
   /** An object; {@code version} changes whenever its content is replaced. */
   record ObjectInfo(String uri, long size, String version, long modifiedTimeMillis) {}
+
+  /** The direct children of a directory, each list in URI order. */
+  record DirectoryListing(List<ObjectInfo> objects, List<String> directoryUris) {}
 
   /** Returns the whole object, or null if it does not exist. */
   byte @Nullable [] readObject(String uri);
@@ -23,7 +29,10 @@ public interface Store {
    */
   void readRange(String uri, @Nullable String expectedVersion, long offset, ByteBuffer target);
 
-  /** Durably creates or replaces an object in one bounded request; readers never see a part. */
+  /**
+   * Durably creates or replaces an object in one bounded request; readers never see a part. The
+   * positions of the buffers do not change.
+   */
   void putObject(String uri, List<ByteBuffer> content);
 
   /** Atomically and durably creates an object. Returns false if it exists, maybe from our retry. */
@@ -31,9 +40,31 @@ public interface Store {
 
   @Nullable ObjectInfo findObject(String uri);
 
-  /** Lists all objects below a directory URI, recursively, in URI order. */
+  /**
+   * Lists all objects below a directory URI, recursively, in URI order. The list includes the
+   * temporary files of interrupted writes, whose names start with a period.
+   */
   List<ObjectInfo> listObjects(String directoryUri);
 
   /** Deletes objects; a missing one is not an error. */
   void deleteObjects(List<String> uris);
+
+  /** Lists one level of a directory. */
+  default DirectoryListing listDirectory(String directoryUri) {
+    int prefixLength = Uris.resolveUri(directoryUri, "").length();
+    List<ObjectInfo> objects = new ArrayList<>();
+    Set<String> directoryUris = new TreeSet<>();
+    for (ObjectInfo object : listObjects(directoryUri)) {
+      int separatorIndex = object.uri().indexOf('/', prefixLength);
+      if (separatorIndex < 0) {
+        objects.add(object);
+      } else {
+        directoryUris.add(object.uri().substring(0, separatorIndex));
+      }
+    }
+    return new DirectoryListing(objects, List.copyOf(directoryUris));
+  }
+
+  /** Removes a directory and those below it where they hold no object, if the store has any. */
+  default void deleteEmptyDirectories(String directoryUri) {}
 }

@@ -1,0 +1,92 @@
+package io.lineal.storage;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.file.FileStore;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The store of a process: routes each request by the scheme of its URI. */
+public final class Stores implements Store, AutoCloseable {
+  private final StoreMetrics metrics = new StoreMetrics();
+  private final Store fileStore = new FileStore(metrics);
+  private final Map<String, String> environment;
+
+  private Stores(Map<String, String> environment) {
+    this.environment = environment;
+  }
+
+  public static Stores create() {
+    return create(System.getenv());
+  }
+
+  /** Creates a store that takes its S3 configuration from {@code environment}. */
+  public static Stores create(Map<String, String> environment) {
+    return new Stores(environment);
+  }
+
+  public StoreMetrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String uri) {
+    return selectStore(uri).readObject(uri);
+  }
+
+  @Override
+  public void readRange(
+      String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+    selectStore(uri).readRange(uri, expectedVersion, offset, target);
+  }
+
+  @Override
+  public void putObject(String uri, List<ByteBuffer> content) {
+    selectStore(uri).putObject(uri, content);
+  }
+
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    return selectStore(uri).putIfAbsent(uri, content);
+  }
+
+  @Override
+  public @Nullable ObjectInfo findObject(String uri) {
+    return selectStore(uri).findObject(uri);
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String directoryUri) {
+    return selectStore(directoryUri).listObjects(directoryUri);
+  }
+
+  @Override
+  public DirectoryListing listDirectory(String directoryUri) {
+    return selectStore(directoryUri).listDirectory(directoryUri);
+  }
+
+  @Override
+  public void deleteObjects(List<String> uris) {
+    uris.stream().collect(Collectors.groupingBy(this::selectStore)).forEach(Store::deleteObjects);
+  }
+
+  @Override
+  public void deleteEmptyDirectories(String directoryUri) {
+    selectStore(directoryUri).deleteEmptyDirectories(directoryUri);
+  }
+
+  @Override
+  public void close() {}
+
+  private Store selectStore(String uri) {
+    if (uri.startsWith(Uris.FILE_PREFIX)) {
+      return fileStore;
+    }
+    throw new LinealException(
+        ErrorCode.STORE_UNSUPPORTED,
+        "URI '%s' does not start with file:// or s3://".formatted(uri));
+  }
+}

@@ -1,0 +1,111 @@
+package io.lineal.storage.file;
+
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+
+/** Publishes a file by writing and syncing a temporary sibling, then renaming or linking it. */
+public final class AtomicFiles {
+  private static final Pattern TEMPORARY_NAME = Pattern.compile("\\.lineal-\\p{XDigit}{16}\\.tmp");
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  private AtomicFiles() {}
+
+  /** Deleting a temporary file is always safe: a writer that is still alive starts again. */
+  public static boolean isTemporaryFile(String uri) {
+    return TEMPORARY_NAME.matcher(Uris.getFileName(uri)).matches();
+  }
+
+  /** Returns false if {@code replace} is false and {@code target} exists. */
+  static boolean writeFile(Path target, List<ByteBuffer> content, boolean replace)
+      throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return attemptWrite(target, content, replace);
+      } catch (NoSuchFileException e) {
+        // A concurrent cleanup removed the temporary file or the empty directory.
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static boolean attemptWrite(Path target, List<ByteBuffer> content, boolean replace)
+      throws IOException {
+    Path directory = Objects.requireNonNull(target.getParent());
+    createDirectories(directory);
+    String suffix = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    Path temporaryFile = directory.resolve(".lineal-" + suffix + ".tmp");
+    boolean created = true;
+    try {
+      writeAndSync(temporaryFile, content);
+      if (replace) {
+        Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        created = createLink(target, temporaryFile);
+      }
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    // Also for an existing target: its creator may have died before it synced the directory.
+    syncDirectory(directory);
+    return created;
+  }
+
+  private static boolean createLink(Path link, Path existingFile) throws IOException {
+    try {
+      Files.createLink(link, existingFile);
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      return false;
+    }
+  }
+
+  private static void writeAndSync(Path file, List<ByteBuffer> content) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      for (ByteBuffer buffer : content) {
+        for (int position = buffer.position(); position < buffer.limit(); ) {
+          int length = Math.min(FileStore.TRANSFER_BYTES, buffer.limit() - position);
+          position += channel.write(buffer.slice(position, length));
+        }
+      }
+      channel.force(false);
+    }
+  }
+
+  private static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    createDirectories(parent);
+    try {
+      Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException e) {
+      if (Files.isRegularFile(directory)) {
+        throw e;
+      }
+    }
+    syncDirectory(parent);
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

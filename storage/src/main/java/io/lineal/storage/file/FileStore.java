@@ -1,0 +1,215 @@
+package io.lineal.storage.file;
+
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.StoreMetrics.Operation;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Objects as files of a local or shared POSIX file system. */
+public final class FileStore implements Store {
+  /** The JDK copies a heap buffer through a cached direct buffer as large as the transfer. */
+  static final int TRANSFER_BYTES = 256 << 10;
+
+  private final StoreMetrics metrics;
+
+  public FileStore(StoreMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String uri) {
+    metrics.recordRequest(Operation.READ);
+    try (FileChannel channel = FileChannel.open(Uris.convertToPath(uri))) {
+      ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(channel.size()));
+      readFully(uri, channel, 0, content);
+      return content.array();
+    } catch (IOException e) {
+      if (FileErrors.isMissing(e)) {
+        return null;
+      }
+      throw FileErrors.translateException("read", uri, e);
+    }
+  }
+
+  @Override
+  public void readRange(
+      String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+    metrics.recordRequest(Operation.READ);
+    Path path = Uris.convertToPath(uri);
+    try (FileChannel channel = FileChannel.open(path)) {
+      readFully(uri, channel, offset, target);
+      // Checked after the read, so that a concurrent modification is detected too.
+      if (expectedVersion != null) {
+        String version = formatVersion(Files.readAttributes(path, BasicFileAttributes.class));
+        if (!version.equals(expectedVersion)) {
+          throw ObjectChangedException.createForVersion(uri, expectedVersion);
+        }
+      }
+    } catch (IOException e) {
+      throw FileErrors.isMissing(e)
+          ? ObjectChangedException.createForMissingObject(uri)
+          : FileErrors.translateException("read", uri, e);
+    }
+  }
+
+  @Override
+  public void putObject(String uri, List<ByteBuffer> content) {
+    writeFile(uri, content, true);
+  }
+
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    return writeFile(uri, List.of(ByteBuffer.wrap(content)), false);
+  }
+
+  @Override
+  public @Nullable ObjectInfo findObject(String uri) {
+    metrics.recordRequest(Operation.STAT);
+    BasicFileAttributes attributes = findAttributes(Uris.convertToPath(uri));
+    return attributes != null && attributes.isRegularFile()
+        ? createObjectInfo(uri, attributes)
+        : null;
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String directoryUri) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    Deque<String> pendingDirectories = new ArrayDeque<>(List.of(directoryUri));
+    while (!pendingDirectories.isEmpty()) {
+      DirectoryListing listing = listDirectory(pendingDirectories.pop());
+      objects.addAll(listing.objects());
+      listing.directoryUris().forEach(pendingDirectories::push);
+    }
+    objects.sort(Comparator.comparing(ObjectInfo::uri));
+    return objects;
+  }
+
+  @Override
+  public DirectoryListing listDirectory(String directoryUri) {
+    metrics.recordRequest(Operation.LIST);
+    List<ObjectInfo> objects = new ArrayList<>();
+    List<String> directoryUris = new ArrayList<>();
+    for (Path child : listChildren(Uris.convertToPath(directoryUri))) {
+      BasicFileAttributes attributes = findAttributes(child);
+      if (attributes != null && attributes.isDirectory()) {
+        directoryUris.add(Uris.FILE_PREFIX + child);
+      } else if (attributes != null && attributes.isRegularFile()) {
+        objects.add(createObjectInfo(Uris.FILE_PREFIX + child, attributes));
+      }
+    }
+    objects.sort(Comparator.comparing(ObjectInfo::uri));
+    Collections.sort(directoryUris);
+    return new DirectoryListing(objects, directoryUris);
+  }
+
+  @Override
+  public void deleteObjects(List<String> uris) {
+    for (String uri : uris) {
+      metrics.recordRequest(Operation.DELETE);
+      try {
+        Files.deleteIfExists(Uris.convertToPath(uri));
+      } catch (IOException e) {
+        throw FileErrors.translateException("delete", uri, e);
+      }
+    }
+  }
+
+  @Override
+  public void deleteEmptyDirectories(String directoryUri) {
+    deleteIfEmpty(Uris.convertToPath(directoryUri));
+  }
+
+  private static void deleteIfEmpty(Path directory) {
+    if (!Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    listChildren(directory).forEach(FileStore::deleteIfEmpty);
+    try {
+      Files.deleteIfExists(directory);
+    } catch (DirectoryNotEmptyException e) {
+      // The directory holds objects, so it stays.
+    } catch (IOException e) {
+      throw FileErrors.translateException("delete", directory.toString(), e);
+    }
+  }
+
+  private boolean writeFile(String uri, List<ByteBuffer> content, boolean replace) {
+    metrics.recordRequest(Operation.WRITE);
+    try {
+      boolean created = AtomicFiles.writeFile(Uris.convertToPath(uri), content, replace);
+      metrics.recordWrittenBytes(content.stream().mapToLong(ByteBuffer::remaining).sum());
+      return created;
+    } catch (IOException e) {
+      throw FileErrors.translateException("write", uri, e);
+    }
+  }
+
+  private void readFully(String uri, FileChannel channel, long offset, ByteBuffer target)
+      throws IOException {
+    long endOffset = offset + target.remaining();
+    for (long position = offset; position < endOffset; ) {
+      int length = Math.min(TRANSFER_BYTES, target.remaining());
+      int byteCount = channel.read(target.slice(target.position(), length), position);
+      if (byteCount < 0) {
+        throw ObjectChangedException.createForShortObject(uri, endOffset);
+      }
+      target.position(target.position() + byteCount);
+      position += byteCount;
+    }
+    metrics.recordReadBytes(endOffset - offset);
+  }
+
+  private static List<Path> listChildren(Path directory) {
+    List<Path> children = new ArrayList<>();
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
+      stream.forEach(children::add);
+    } catch (IOException e) {
+      if (!FileErrors.isMissing(e)) {
+        throw FileErrors.translateException("list", directory.toString(), e);
+      }
+    }
+    return children;
+  }
+
+  private static @Nullable BasicFileAttributes findAttributes(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class);
+    } catch (IOException e) {
+      if (FileErrors.isMissing(e)) {
+        return null;
+      }
+      throw FileErrors.translateException("read", path.toString(), e);
+    }
+  }
+
+  private static ObjectInfo createObjectInfo(String uri, BasicFileAttributes attributes) {
+    return new ObjectInfo(
+        uri,
+        attributes.size(),
+        formatVersion(attributes),
+        attributes.lastModifiedTime().toMillis());
+  }
+
+  /** The file key is not used: its device number differs between clients of a shared mount. */
+  private static String formatVersion(BasicFileAttributes attributes) {
+    return attributes.size() + "-" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+  }
+}

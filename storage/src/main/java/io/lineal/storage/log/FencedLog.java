@@ -1,0 +1,224 @@
+package io.lineal.storage.log;
+
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.log.SnapshotSeries.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only log with one leader, kept as numbered objects that put-if-absent creates. A
+ * standby takes over by creating the next entry, on which the old leader's next append then fails.
+ * Truncation never deletes such a takeover entry, so the fence is permanent (F33).
+ *
+ * <p>Not thread-safe; uses no clock or thread. After STORE_UNAVAILABLE any method may be called
+ * again. See journal/job-log.md.
+ */
+public final class FencedLog {
+  /**
+   * The part of the log that a reader has not seen.
+   *
+   * @param snapshot if not null, replaces the reader's state before {@code entries} are applied
+   * @param entries the payloads of appends, in order
+   */
+  public record Update(byte @Nullable [] snapshot, List<byte[]> entries) {}
+
+  private static final int NUMBER_LENGTH = 19;
+
+  private final Store store;
+  private final String entriesUri;
+  private final String writerId;
+  private final SnapshotSeries snapshots;
+
+  private LogState state = LogState.EMPTY;
+  private long snapshotGeneration;
+  private boolean leader;
+  private byte @Nullable [] unresolvedPayload;
+
+  /** Opens the log as a standby. {@code writerId} must be unique to this instance. */
+  public FencedLog(Store store, String directoryUri, String writerId) {
+    this.store = store;
+    this.entriesUri = Uris.resolveUri(directoryUri, "entries");
+    this.writerId = writerId;
+    this.snapshots = new SnapshotSeries(store, Uris.resolveUri(directoryUri, "snapshots"));
+  }
+
+  /** Returns the number of the last entry read or written, or 0. */
+  public long getSequence() {
+    return state.sequence();
+  }
+
+  /** Returns the number of takeovers up to {@link #getSequence}, so each leader has its own. */
+  public long getEpoch() {
+    return state.getEpoch();
+  }
+
+  /** Returns what the latest known leader passed to {@link #takeOver}; empty before the first. */
+  public byte[] getLeaderInfo() {
+    return state.leaderInfo().clone();
+  }
+
+  public boolean isLeader() {
+    return leader;
+  }
+
+  /** Reads to the current end of the log, as a standby. An exception consumes nothing. */
+  public Update readUpdate() {
+    checkRole(false);
+    LogState baseState = state;
+    long generation = snapshotGeneration;
+    byte[] snapshotContent = null;
+    while (true) {
+      List<byte[]> payloads = new ArrayList<>();
+      LogState endState = readEntries(baseState, payloads);
+      // Checked after the entries: a stale standby may have recreated a truncated number.
+      Snapshot snapshot = snapshots.findNewerSnapshot(generation);
+      generation = snapshot == null ? generation : snapshot.generation();
+      if (snapshot == null || snapshot.state().sequence() <= baseState.sequence()) {
+        state = endState;
+        snapshotGeneration = generation;
+        return new Update(snapshotContent, payloads);
+      }
+      baseState = snapshot.state();
+      snapshotContent = snapshot.content();
+    }
+  }
+
+  /**
+   * Tries to become the leader. Returns false if the log has advanced since {@link #readUpdate}. On
+   * success the caller has seen every entry that any leader has appended.
+   *
+   * @param leaderInfo for {@link #getLeaderInfo} of readers, such as this process's address
+   */
+  public boolean takeOver(byte[] leaderInfo) {
+    checkRole(false);
+    LogObject entry =
+        new LogObject(LogObject.Kind.TAKEOVER, state.sequence() + 1, writerId, leaderInfo);
+    if (!createEntry(entry)) {
+      return false;
+    }
+    Snapshot snapshot = snapshots.findNewerSnapshot(snapshotGeneration);
+    if (snapshot != null && snapshot.state().sequence() >= entry.sequence()) {
+      // The number was free only because it had been truncated.
+      return false;
+    }
+    state = state.applyEntry(entry);
+    leader = true;
+    return true;
+  }
+
+  /**
+   * Appends a payload durably. After STORE_UNAVAILABLE the next append must have the same payload.
+   *
+   * @throws FencedException if another writer has taken over; this instance is then a standby
+   */
+  public void appendEntry(byte[] payload) {
+    checkRole(true);
+    if (unresolvedPayload != null && !Arrays.equals(unresolvedPayload, payload)) {
+      throw new IllegalStateException(
+          "Entry %d has an unknown outcome; repeat its payload".formatted(state.sequence() + 1));
+    }
+    LogObject entry =
+        new LogObject(LogObject.Kind.RECORDS, state.sequence() + 1, writerId, payload);
+    unresolvedPayload = payload;
+    leader = createEntry(entry);
+    unresolvedPayload = null;
+    if (!leader) {
+      throw new FencedException(entriesUri, getEpoch());
+    }
+    state = state.applyEntry(entry);
+  }
+
+  /**
+   * Lets an idle leader detect a takeover with one read.
+   *
+   * @throws FencedException if another writer has taken over; this instance is then a standby
+   */
+  public void checkLeadership() {
+    checkRole(true);
+    if (unresolvedPayload == null
+        && store.findObject(formatEntryUri(state.sequence() + 1)) != null) {
+      leader = false;
+      throw new FencedException(entriesUri, getEpoch());
+    }
+  }
+
+  /**
+   * Stores {@code content}, the state after exactly the entries appended so far, and deletes those
+   * entries.
+   */
+  public void writeSnapshot(byte[] content) {
+    checkRole(true);
+    while (!snapshots.createSnapshot(
+        new Snapshot(snapshotGeneration + 1, state, content), writerId)) {
+      Snapshot latest = Objects.requireNonNull(snapshots.findNewerSnapshot(snapshotGeneration));
+      if (latest.state().sequence() > state.sequence()) {
+        return;
+      }
+      snapshotGeneration = latest.generation();
+    }
+    snapshotGeneration++;
+    snapshots.emptyOlderSnapshots(snapshotGeneration);
+    deleteCoveredEntries();
+  }
+
+  /** Temporary files sort before all entries, so they are deleted too. */
+  private void deleteCoveredEntries() {
+    Set<String> fenceUris =
+        state.takeoverSequences().stream().map(this::formatEntryUri).collect(Collectors.toSet());
+    String lastUri = formatEntryUri(state.sequence());
+    store.deleteObjects(
+        store.listObjects(entriesUri).stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(uri -> uri.compareTo(lastUri) <= 0 && !fenceUris.contains(uri))
+            .toList());
+  }
+
+  private LogState readEntries(LogState baseState, List<byte[]> payloads) {
+    LogState current = baseState;
+    while (true) {
+      String uri = formatEntryUri(current.sequence() + 1);
+      byte[] content = store.readObject(uri);
+      if (content == null) {
+        return current;
+      }
+      LogObject entry = LogObject.decodeObject(uri, content);
+      if (entry.sequence() != current.sequence() + 1) {
+        throw LogObject.createCorruptionException(uri, "it holds entry " + entry.sequence());
+      }
+      if (entry.kind() == LogObject.Kind.RECORDS) {
+        payloads.add(entry.payload());
+      }
+      current = current.applyEntry(entry);
+    }
+  }
+
+  private boolean createEntry(LogObject entry) {
+    return ConditionalWrites.claimKey(
+        store, formatEntryUri(entry.sequence()), entry.encodeObject());
+  }
+
+  private void checkRole(boolean expectedLeader) {
+    if (leader != expectedLeader) {
+      throw new IllegalStateException(
+          "Writer %s is %s of %s"
+              .formatted(writerId, leader ? "the leader" : "not the leader", entriesUri));
+    }
+  }
+
+  private String formatEntryUri(long sequence) {
+    return Uris.resolveUri(entriesUri, formatNumber(sequence));
+  }
+
+  /** Pads with zeros, so that URI order is numeric order. */
+  static String formatNumber(long number) {
+    String digits = Long.toString(number);
+    return "0".repeat(NUMBER_LENGTH - digits.length()) + digits;
+  }
+}
