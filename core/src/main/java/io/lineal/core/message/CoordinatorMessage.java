@@ -1,0 +1,107 @@
+package io.lineal.core.message;
+
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.task.TaskRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message from the leader to a worker, which applies the messages of a connection in order. All
+ * are idempotent, and one that names an unknown batch or segment to cancel or free is ignored.
+ */
+public sealed interface CoordinatorMessage {
+  /**
+   * The first message on each connection. A worker closes a connection whose {@code epoch} is below
+   * the highest that it has seen, which fences an old leader.
+   */
+  record Registered(long epoch, long heartbeatIntervalMillis) implements CoordinatorMessage {}
+
+  /**
+   * Precedes the job's other messages on a connection. A worker that knows the job keeps its state.
+   *
+   * @param checkpointDirectories the job's own prefixes, one per store endpoint. A checkpoint's
+   *     object names are a function of this list and the segment's id.
+   */
+  record StartJob(String jobId, JobPlan plan, List<String> checkpointDirectories)
+      implements CoordinatorMessage {}
+
+  /**
+   * Says where the accepted segments of a sealed stage attempt are. The complete list precedes the
+   * first batch that reads it.
+   *
+   * <p>In a change, each entry replaces the entries whose tasks it overlaps. Recomputation may
+   * split a range but never merges ranges, and all parts of a split range arrive together, so the
+   * list always covers each task once. Running readers follow changes: they abandon a fetch from a
+   * source that is no longer listed, and skip ranges that they have consumed. An entry with neither
+   * worker nor checkpoint is lost.
+   *
+   * @param taskCount the producer's task count, which skew splits may raise above the plan's
+   * @param complete whether this replaces the whole list
+   */
+  record UpdateSegments(
+      StageAttempt stage, int taskCount, boolean complete, List<SegmentSource> sources)
+      implements CoordinatorMessage {}
+
+  /**
+   * Runs a batch. Batches start in arrival order as slots become free, and each is answered by
+   * exactly one BatchSucceeded or BatchFailed.
+   *
+   * @param stageAttemptId the value of STAGE_ATTEMPT_ID()
+   * @param inputs the attempt to read of each producer stage
+   * @param skewSplit set only for a batch of one task
+   * @param outputDirectory for table or result files, whose names must contain the execution id;
+   *     null for a shuffle
+   * @param immediate whether the batch starts at once on an additional thread and takes no slot.
+   *     Repairs and small jobs use this; a worker has at most its slot count of them.
+   */
+  record RunBatch(
+      BatchId batch,
+      long stageAttemptId,
+      List<StageAttempt> inputs,
+      @Nullable SkewSplit skewSplit,
+      @Nullable String outputDirectory,
+      boolean immediate)
+      implements CoordinatorMessage {
+    /**
+     * Returns the task indexes that the operators and readers see. They differ from the batch's
+     * tasks, which identify its segment, only for a skew split.
+     */
+    public TaskRange getPartitions() {
+      return skewSplit == null
+          ? batch.tasks()
+          : new TaskRange(skewSplit.partition(), skewSplit.partition() + 1);
+    }
+  }
+
+  /** Stops a queued or running batch, or deletes its segment if it has finished. */
+  record CancelBatch(BatchId batch) implements CoordinatorMessage {}
+
+  /**
+   * Copies segments to the store in this order, in the background and without a slot. Each is
+   * answered by CheckpointSucceeded or CheckpointFailed. A repeated request copies it again.
+   *
+   * @param urgent whether they go before other waiting copies, because acceptance depends on them
+   */
+  record CheckpointSegments(List<BatchId> segments, boolean urgent) implements CoordinatorMessage {}
+
+  /** Deletes local segments. Their checkpoints stay. */
+  record FreeSegments(List<BatchId> segments) implements CoordinatorMessage {}
+
+  /**
+   * Cancels the batches of a stage attempt and drops its segments, segment list and caches. It
+   * follows a rollback.
+   */
+  record DropStageAttempt(StageAttempt stage) implements CoordinatorMessage {}
+
+  /**
+   * The stage attempt has no pending task, so its cached executor and broadcast tables can go. A
+   * later repair builds them again.
+   */
+  record ReleaseStageAttempt(StageAttempt stage) implements CoordinatorMessage {}
+
+  /** Cancels the job's batches and copies, and deletes all its local state. */
+  record EndJob(String jobId) implements CoordinatorMessage {}
+
+  /** A draining worker holds nothing that is needed, and exits. */
+  record Shutdown() implements CoordinatorMessage {}
+}

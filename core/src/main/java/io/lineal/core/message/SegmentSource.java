@@ -1,0 +1,16 @@
+package io.lineal.core.message;
+
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.TaskRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accepted segments that one worker serves.
+ *
+ * @param worker null for segments that no worker serves
+ */
+public record SegmentSource(@Nullable WorkerAddress worker, List<Segment> segments) {
+  /** A segment; {@code checkpointed} says whether its copy in the store is complete. */
+  public record Segment(ExecutionId executionId, TaskRange tasks, boolean checkpointed) {}
+}

@@ -1,0 +1,99 @@
+package io.lineal.core.message;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.task.TaskResults;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message from a worker to the leader. The first on each connection is {@link Register}. Messages
+ * that a broken connection loses are not resent: the next registration replaces them.
+ */
+public sealed interface WorkerMessage {
+  /**
+   * Describes all of the worker's state. A worker keeps its segments and batches when its
+   * connection breaks, so that the next leader can adopt them.
+   *
+   * @param highestEpoch the highest leader epoch that the worker has seen, or 0
+   * @param jobIds the jobs that were started and not ended on this worker
+   * @param segments the complete segments on the worker
+   * @param runningBatches the running and queued batches, in assignment order. Each is followed by
+   *     one {@link BatchSucceeded} or {@link BatchFailed} on this connection.
+   */
+  record Register(
+      WorkerAddress address,
+      int slotCount,
+      long memoryBytes,
+      long highestEpoch,
+      boolean draining,
+      List<String> jobIds,
+      List<BatchId> segments,
+      List<BatchId> runningBatches)
+      implements WorkerMessage {}
+
+  /**
+   * Sent at the interval of {@link CoordinatorMessage.Registered}, by a thread that no batch
+   * blocks.
+   *
+   * @param segmentBytes the size of all segments on the worker
+   * @param freeDiskBytes the space that is left for segments and spill files
+   */
+  record Heartbeat(long segmentBytes, long freeDiskBytes, long reservedMemoryBytes)
+      implements WorkerMessage {}
+
+  /**
+   * The batch's segment is readable by peers, or all its files are durable. The worker keeps the
+   * segment until it is told to free it.
+   *
+   * @param files the table or result files, in row order; empty for a shuffle
+   */
+  record BatchSucceeded(
+      BatchId batch,
+      TaskResults results,
+      List<DataFile> files,
+      PartitionSizes partitionSizes,
+      BatchMetrics metrics)
+      implements WorkerMessage {}
+
+  /**
+   * The batch has stopped and its local files are deleted. {@code code} is CANCELLED for a
+   * cancelled batch, and SEGMENT_UNAVAILABLE if no listed copy of an input segment was readable.
+   * The leader retries the latter once the input is repaired, so a reader does not wait for that.
+   */
+  record BatchFailed(BatchId batch, ErrorCode code, String message, BatchMetrics metrics)
+      implements WorkerMessage {}
+
+  /** Why one copy of a segment could not be read. An unavailable store is none of these. */
+  enum FetchError {
+    /** The source refused or reset the connection, or sent nothing for the fetch timeout. */
+    WORKER_UNREACHABLE,
+    /** The source worker's copy is missing, truncated or corrupt. */
+    SEGMENT_DAMAGED,
+    /** The copy in the store is missing, truncated or corrupt. */
+    CHECKPOINT_DAMAGED
+  }
+
+  /**
+   * A reader gave up on one copy of a segment. It then reads the checkpoint if one is listed, and
+   * otherwise fails with SEGMENT_UNAVAILABLE. One notice per unreachable source is enough.
+   *
+   * @param sourceWorkerId null for CHECKPOINT_DAMAGED
+   */
+  record FetchFailed(
+      BatchId reader, BatchId segment, @Nullable String sourceWorkerId, FetchError error)
+      implements WorkerMessage {}
+
+  /** The segment's copy in the store is complete and durable. */
+  record CheckpointSucceeded(BatchId segment) implements WorkerMessage {}
+
+  /** {@code code} is SEGMENT_UNAVAILABLE if the local segment is missing or corrupt. */
+  record CheckpointFailed(BatchId segment, ErrorCode code, String message)
+      implements WorkerMessage {}
+
+  /**
+   * The worker received SIGTERM. It keeps working and serving while the leader has its segments
+   * copied, until {@link CoordinatorMessage.Shutdown} or its own drain timeout.
+   */
+  record Draining() implements WorkerMessage {}
+}
