@@ -1,0 +1,106 @@
+package io.lineal.core.text;
+
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.time.Dates;
+import io.lineal.core.time.ZoneConverter;
+import io.lineal.core.type.TypeKind;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.Arrays;
+
+/**
+ * Parses {@code [+-]yyyy[-m[-d[( |T)h[:m[:s[.fraction][zone]]]]]]}. A DATE ignores everything after
+ * the day's separator, and a TIMESTAMP_NTZ ignores the zone.
+ */
+final class DateTimeParser extends TrimmingParser {
+  private final TypeKind kind;
+  private final ZoneConverter defaultZone;
+  private byte[] lastZoneText = new byte[0];
+  private ZoneConverter lastZone;
+  private byte[] text = new byte[0];
+  private int position;
+  private int limit;
+  private boolean isMalformed;
+
+  DateTimeParser(TypeKind kind, ZoneId zone) {
+    this.kind = kind;
+    defaultZone = new ZoneConverter(zone);
+    lastZone = defaultZone;
+  }
+
+  @Override
+  boolean appendTrimmed(byte[] bytes, int start, int end, ColumnBuilder builder) {
+    text = bytes;
+    position = skipSign(bytes, start);
+    limit = end;
+    isMalformed = false;
+    long year = readNumber(4, kind == TypeKind.DATE ? 7 : 6) * (bytes[start] == '-' ? -1L : 1L);
+    int month = skipCharacter('-') ? readNumber(1, 2) : 1;
+    boolean hasDay = skipCharacter('-');
+    int day = hasDay ? readNumber(1, 2) : 1;
+    boolean hasTime = hasDay && (skipCharacter(' ') || skipCharacter('T'));
+    if (isMalformed || !Dates.isValidDate(year, month, day) || (!hasTime && position < end)) {
+      return false;
+    }
+    long epochDay = Dates.toEpochDay(year, month, day);
+    if (kind == TypeKind.DATE) {
+      return epochDay == (int) epochDay && appendLong(builder, epochDay);
+    }
+    long timeMicros = hasTime ? readTime() : 0;
+    try {
+      long localMicros =
+          Math.addExact(Math.multiplyExact(epochDay, Dates.MICROS_PER_DAY), timeMicros);
+      ZoneConverter zone = isMalformed || position == end ? defaultZone : readZone();
+      return !isMalformed
+          && appendLong(
+              builder, kind == TypeKind.TIMESTAMP ? zone.toInstant(localMicros) : localMicros);
+    } catch (DateTimeException | ArithmeticException e) {
+      return false;
+    }
+  }
+
+  private long readTime() {
+    int hour = readNumber(1, 2);
+    int minute = skipCharacter(':') ? readNumber(1, 2) : 0;
+    boolean hasSecond = skipCharacter(':');
+    int second = hasSecond ? readNumber(1, 2) : 0;
+    long micros = 0;
+    if (hasSecond && skipCharacter('.')) {
+      for (int unit = 100_000; position < limit && isDigit(text[position]); unit /= 10) {
+        micros += (long) (text[position++] - '0') * unit;
+      }
+    }
+    isMalformed |= hour > 23 || minute > 59 || second > 59 || (!hasSecond && position < limit);
+    return (hour * 3600L + minute * 60L + second) * Dates.MICROS_PER_SECOND + micros;
+  }
+
+  private ZoneConverter readZone() {
+    if (!Arrays.equals(text, position, limit, lastZoneText, 0, lastZoneText.length)) {
+      String name = new String(text, position, limit - position, StandardCharsets.UTF_8);
+      lastZone = new ZoneConverter(ZoneConverter.parseZone(name.strip()));
+      lastZoneText = Arrays.copyOfRange(text, position, limit);
+    }
+    return lastZone;
+  }
+
+  private int readNumber(int minimumDigitCount, int maximumDigitCount) {
+    int start = position;
+    int index = start;
+    int value = 0;
+    while (index < limit && isDigit(text[index])) {
+      value = value * 10 + text[index++] - '0';
+    }
+    position = index;
+    isMalformed |= index - start < minimumDigitCount || index - start > maximumDigitCount;
+    return value;
+  }
+
+  private boolean skipCharacter(char expected) {
+    if (position < limit && text[position] == expected) {
+      position++;
+      return true;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,152 @@
+package io.lineal.core.text;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Parses types and schemas in Spark's DDL syntax. Malformed text raises SQL_INVALID. */
+public final class TypeParser {
+  private static final int MAX_NESTING_DEPTH = 100;
+
+  private final String text;
+  private int position;
+
+  private TypeParser(String text) {
+    this.text = text;
+  }
+
+  /** Parses a type such as {@code array<struct<id: bigint, price: decimal(10,2)>>}. */
+  public static DataType parseType(String text) {
+    TypeParser parser = new TypeParser(text);
+    DataType type = parser.readType(0);
+    parser.requireEnd();
+    return type;
+  }
+
+  /** Parses a field list such as {@code id BIGINT, name STRING}. */
+  public static List<Field> parseSchema(String text) {
+    TypeParser parser = new TypeParser(text);
+    List<Field> fields = parser.readFields(0);
+    parser.requireEnd();
+    return fields;
+  }
+
+  private List<Field> readFields(int depth) {
+    List<Field> fields = new ArrayList<>();
+    do {
+      String name = readName();
+      skipSymbol(':');
+      fields.add(new Field(name, readType(depth)));
+    } while (skipSymbol(','));
+    return fields;
+  }
+
+  private DataType readType(int depth) {
+    if (depth > MAX_NESTING_DEPTH) {
+      throw createError("at most " + MAX_NESTING_DEPTH + " levels of nesting");
+    }
+    String name = readName().toUpperCase(Locale.ROOT);
+    return switch (name) {
+      case "BOOLEAN" -> DataType.BOOLEAN;
+      case "TINYINT", "BYTE" -> DataType.TINYINT;
+      case "SMALLINT", "SHORT" -> DataType.SMALLINT;
+      case "INT", "INTEGER" -> DataType.INT;
+      case "BIGINT", "LONG" -> DataType.BIGINT;
+      case "FLOAT", "REAL" -> DataType.FLOAT;
+      case "DOUBLE" -> DataType.DOUBLE;
+      case "DATE" -> DataType.DATE;
+      case "TIMESTAMP", "TIMESTAMP_LTZ" -> DataType.TIMESTAMP;
+      case "TIMESTAMP_NTZ" -> DataType.TIMESTAMP_NTZ;
+      case "INTERVAL_DAY_TIME" -> DataType.INTERVAL_DAY_TIME;
+      case "INTERVAL_YEAR_MONTH" -> DataType.INTERVAL_YEAR_MONTH;
+      case "BINARY" -> DataType.BINARY;
+      case "STRING", "VARCHAR", "CHAR" -> {
+        if (skipSymbol('(')) {
+          readInteger();
+          requireSymbol(')');
+        }
+        yield DataType.STRING;
+      }
+      case "DECIMAL", "DEC", "NUMERIC" -> readDecimal();
+      case "ARRAY", "STRUCT" -> {
+        requireSymbol('<');
+        DataType type =
+            name.equals("ARRAY")
+                ? DataType.createArray(readType(depth + 1))
+                : DataType.createStruct(readFields(depth + 1));
+        requireSymbol('>');
+        yield type;
+      }
+      default -> throw createError("a supported type instead of " + name);
+    };
+  }
+
+  private DataType readDecimal() {
+    if (!skipSymbol('(')) {
+      return DataType.createDecimal(10, 0);
+    }
+    DataType type = DataType.createDecimal(readInteger(), skipSymbol(',') ? readInteger() : 0);
+    requireSymbol(')');
+    return type;
+  }
+
+  private int readInteger() {
+    try {
+      return Integer.parseInt(readName());
+    } catch (NumberFormatException e) {
+      throw createError("an integer");
+    }
+  }
+
+  private String readName() {
+    boolean isQuoted = skipSymbol('`');
+    int start = position;
+    while (position < text.length() && isNameCharacter(text.charAt(position), isQuoted)) {
+      position++;
+    }
+    if (position == start) {
+      throw createError("a name");
+    }
+    String name = text.substring(start, position);
+    if (isQuoted) {
+      requireSymbol('`');
+    }
+    return name;
+  }
+
+  private static boolean isNameCharacter(char character, boolean isQuoted) {
+    return isQuoted ? character != '`' : Character.isLetterOrDigit(character) || character == '_';
+  }
+
+  private boolean skipSymbol(char symbol) {
+    while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
+      position++;
+    }
+    boolean isPresent = position < text.length() && text.charAt(position) == symbol;
+    position += isPresent ? 1 : 0;
+    return isPresent;
+  }
+
+  private void requireSymbol(char symbol) {
+    if (!skipSymbol(symbol)) {
+      throw createError("'" + symbol + "'");
+    }
+  }
+
+  private void requireEnd() {
+    if (!text.substring(position).isBlank()) {
+      throw createError("the end of the text");
+    }
+  }
+
+  private LinealException createError(String expected) {
+    return new LinealException(
+        ErrorCode.SQL_INVALID,
+        "Invalid type or schema '%s': expected %s at offset %d"
+            .formatted(text, expected, position));
+  }
+}

@@ -1,0 +1,153 @@
+package io.lineal.core.text;
+
+import io.lineal.core.column.ArrayColumn;
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.Int128Column;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.StructColumn;
+import io.lineal.core.time.Dates;
+import io.lineal.core.time.ZoneConverter;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.PowersOfTen;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+
+/** Formats values as {@code CAST(value AS STRING)} does. Not thread-safe. */
+public final class ValueFormatter {
+  private final DataType type;
+  private final ZoneConverter zone;
+
+  private ValueFormatter(DataType type, ZoneId zone) {
+    this.type = type;
+    this.zone = new ZoneConverter(zone);
+  }
+
+  public static ValueFormatter create(DataType type, ZoneId zone) {
+    return new ValueFormatter(type, zone);
+  }
+
+  /** Returns "null" for a null row. */
+  public String formatValue(Column column, int row) {
+    TextBuffer output = new TextBuffer(32);
+    appendValue(column, row, output);
+    return output.toString();
+  }
+
+  public void appendValue(Column column, int row, TextBuffer output) {
+    appendValue(type, column, row, output);
+  }
+
+  private void appendValue(DataType valueType, Column column, int row, TextBuffer output) {
+    if (column.isNull(row)) {
+      output.appendString("null");
+      return;
+    }
+    switch (column) {
+      case LongColumn longs -> appendLong(valueType, longs.values()[row], output);
+      case DictionaryColumn encoded ->
+          appendValue(valueType, encoded.dictionary(), encoded.ids()[row], output);
+      case ConstantColumn constant -> appendValue(valueType, constant.value(), 0, output);
+      case BytesColumn bytes ->
+          output.appendBytes(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1]);
+      case Int128Column wide ->
+          output.appendString(
+              new BigDecimal(
+                      JavaValues.toBigInteger(wide.high()[row], wide.low()[row]), valueType.scale())
+                  .toPlainString());
+      case ArrayColumn array -> {
+        output.appendByte('[');
+        for (int i = array.offsets()[row]; i < array.offsets()[row + 1]; i++) {
+          output.appendString(i > array.offsets()[row] ? ", " : "");
+          appendValue(valueType.getElementType(), array.elements(), i, output);
+        }
+        output.appendByte(']');
+      }
+      case StructColumn struct -> {
+        output.appendByte('{');
+        for (int i = 0; i < struct.fields().size(); i++) {
+          output.appendString(i > 0 ? ", " : "");
+          appendValue(valueType.children().get(i).type(), struct.fields().get(i), row, output);
+        }
+        output.appendByte('}');
+      }
+    }
+  }
+
+  private void appendLong(DataType valueType, long value, TextBuffer output) {
+    switch (valueType.kind()) {
+      case BOOLEAN -> output.appendString(Boolean.toString(value != 0));
+      case FLOAT -> output.appendString(Float.toString((float) Double.longBitsToDouble(value)));
+      case DOUBLE -> output.appendString(Double.toString(Double.longBitsToDouble(value)));
+      case DECIMAL -> appendDecimal(value, valueType.scale(), output);
+      case DATE -> appendDate(value, output);
+      case TIMESTAMP -> appendTimestamp(zone.toLocal(value), output);
+      case TIMESTAMP_NTZ -> appendTimestamp(value, output);
+      case INTERVAL_DAY_TIME -> {
+        output.appendString(value < 0 ? "INTERVAL '-" : "INTERVAL '");
+        output.appendDigits(value / Dates.MICROS_PER_DAY, 1);
+        appendTime(Math.abs(value % Dates.MICROS_PER_DAY), output);
+        output.appendString("' DAY TO SECOND");
+      }
+      case INTERVAL_YEAR_MONTH ->
+          output.appendString(
+              "INTERVAL '"
+                  + (value < 0 ? "-" : "")
+                  + Math.abs(value / 12)
+                  + "-"
+                  + Math.abs(value % 12)
+                  + "' YEAR TO MONTH");
+      default -> output.appendLong(value);
+    }
+  }
+
+  private static void appendDecimal(long unscaled, int scale, TextBuffer output) {
+    if (unscaled < 0) {
+      output.appendByte('-');
+    }
+    output.appendDigits(unscaled / PowersOfTen.getPower(scale), 1);
+    if (scale > 0) {
+      output.appendByte('.');
+      output.appendDigits(unscaled % PowersOfTen.getPower(scale), scale);
+    }
+  }
+
+  private static void appendDate(long epochDay, TextBuffer output) {
+    long date = Dates.splitDate(epochDay);
+    int year = Dates.getYear(date);
+    if (year < 0 || year > 9999) {
+      output.appendByte(year < 0 ? '-' : '+');
+    }
+    output.appendDigits(year, 4);
+    output.appendByte('-');
+    output.appendDigits(Dates.getMonth(date), 2);
+    output.appendByte('-');
+    output.appendDigits(Dates.getDay(date), 2);
+  }
+
+  private static void appendTimestamp(long localMicros, TextBuffer output) {
+    appendDate(Dates.toEpochDay(localMicros), output);
+    appendTime(Math.floorMod(localMicros, Dates.MICROS_PER_DAY), output);
+  }
+
+  private static void appendTime(long microsOfDay, TextBuffer output) {
+    output.appendByte(' ');
+    output.appendDigits(microsOfDay / Dates.MICROS_PER_HOUR, 2);
+    output.appendByte(':');
+    output.appendDigits(microsOfDay / Dates.MICROS_PER_MINUTE % 60, 2);
+    output.appendByte(':');
+    output.appendDigits(microsOfDay / Dates.MICROS_PER_SECOND % 60, 2);
+    long fraction = microsOfDay % Dates.MICROS_PER_SECOND;
+    if (fraction != 0) {
+      int digitCount = 6;
+      for (; fraction % 10 == 0; fraction /= 10) {
+        digitCount--;
+      }
+      output.appendByte('.');
+      output.appendDigits(fraction, digitCount);
+    }
+  }
+}
