@@ -1,0 +1,44 @@
+package io.lineal.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQL script and its inputs. Locations are absolute URIs that all processes can read.
+ *
+ * @param tables the location of each input table, by name
+ * @param warehouse the directory of Iceberg tables; null selects the coordinator's default
+ * @param jars the archives of user functions
+ * @param submissionKey makes a repeated submit attach to the same job, while history retains it
+ */
+public record JobRequest(
+    String sql,
+    Map<String, String> tables,
+    @Nullable String warehouse,
+    Map<String, String> settings,
+    Map<String, String> parameters,
+    List<String> jars,
+    @Nullable String submissionKey) {
+  /** A JSON request may omit every field but {@code sql}. */
+  public JobRequest {
+    Objects.requireNonNull(sql, "sql is required");
+    tables = Map.copyOf(Objects.requireNonNullElse(tables, Map.of()));
+    settings = Map.copyOf(Objects.requireNonNullElse(settings, Map.of()));
+    parameters = Map.copyOf(Objects.requireNonNullElse(parameters, Map.of()));
+    jars = List.copyOf(Objects.requireNonNullElse(jars, List.of()));
+  }
+
+  public JobRequest(String sql, Map<String, String> tables, @Nullable String warehouse) {
+    this(sql, tables, warehouse, Map.of(), Map.of(), List.of(), null);
+  }
+
+  public JobRequest withSettings(Map<String, String> newSettings) {
+    return new JobRequest(sql, tables, warehouse, newSettings, parameters, jars, submissionKey);
+  }
+
+  public JobRequest withSubmissionKey(@Nullable String key) {
+    return new JobRequest(sql, tables, warehouse, settings, parameters, jars, key);
+  }
+}

@@ -1,0 +1,33 @@
+package io.lineal.client;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.type.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of a running job, or the report of a finished one.
+ *
+ * @param wallSeconds from submit until the end, or until now
+ * @param cpuSeconds of all processes, discarded work included
+ * @param outputs the tables published so far, also by a job that then failed
+ * @param resultSchema the columns of the job's query, or null if it has none
+ */
+public record JobStatus(
+    String jobId,
+    JobState state,
+    @Nullable ErrorCode errorCode,
+    @Nullable String errorMessage,
+    String sql,
+    @Nullable String submissionKey,
+    long submitTimeMillis,
+    double wallSeconds,
+    double cpuSeconds,
+    int rollbackCount,
+    List<StageStatus> stages,
+    List<TimelineEvent> timeline,
+    List<Output> outputs,
+    @Nullable List<Field> resultSchema) {
+  /** One commit to a table. */
+  public record Output(String table, String location, long snapshotId, long rowCount) {}
+}

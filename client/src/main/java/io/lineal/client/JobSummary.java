@@ -1,0 +1,16 @@
+package io.lineal.client;
+
+import io.lineal.core.error.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** One row of the job list. */
+public record JobSummary(
+    String jobId,
+    JobState state,
+    @Nullable ErrorCode errorCode,
+    String description,
+    long submitTimeMillis,
+    double wallSeconds,
+    long taskCount,
+    long completedTaskCount,
+    int rollbackCount) {}

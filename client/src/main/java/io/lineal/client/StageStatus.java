@@ -1,0 +1,39 @@
+package io.lineal.client;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Origin;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of a stage. Its size does not depend on the task count.
+ *
+ * @param completedTaskCount in the current attempt, so it decreases at a rollback or a loss
+ * @param attemptCount 1 plus the number of rollbacks that included the stage
+ * @param recomputedTaskCount tasks run again within an attempt, because their output was lost
+ * @param startSeconds since submit, or null if no task has started
+ * @param endSeconds since submit, or null while the stage is incomplete
+ * @param taskSeconds the time of a batch divided by its task count
+ * @param taskRows the output rows of a task, which show skew
+ */
+public record StageStatus(
+    int id,
+    String description,
+    List<Integer> inputStageIds,
+    Determinism determinism,
+    Determinism effectiveDeterminism,
+    List<Origin> origins,
+    List<Origin> inheritedOrigins,
+    int taskCount,
+    int completedTaskCount,
+    int runningTaskCount,
+    int attemptCount,
+    long recomputedTaskCount,
+    boolean checkpointed,
+    long rowCount,
+    long outputBytes,
+    double cpuSeconds,
+    @Nullable Double startSeconds,
+    @Nullable Double endSeconds,
+    @Nullable Quantiles taskSeconds,
+    @Nullable Quantiles taskRows) {}
