@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param partitionColumns the indexes of the identity partition columns
  * @param baseSnapshotId the current snapshot at submit, or null if there was none
  * @param readByJob whether the job also reads the table, so that any change to it is a conflict
+ * @param dataLocation the parent of each job's data file directory
+ * @param catalogUrl the table in an Iceberg REST catalog, or null if {@code location} is the
+ *     catalog
  */
 public record TableTarget(
     String name,
@@ -21,11 +24,36 @@ public record TableTarget(
     Map<String, Integer> fieldIds,
     List<Integer> partitionColumns,
     @Nullable Long baseSnapshotId,
-    boolean readByJob) {
+    boolean readByJob,
+    String dataLocation,
+    @Nullable String catalogUrl) {
   public enum WriteMode {
     CREATE,
     APPEND,
     OVERWRITE,
     OVERWRITE_PARTITIONS
+  }
+
+  /** Describes a table that is entirely below {@code location}. */
+  public TableTarget(
+      String name,
+      String location,
+      WriteMode mode,
+      List<Field> schema,
+      Map<String, Integer> fieldIds,
+      List<Integer> partitionColumns,
+      @Nullable Long baseSnapshotId,
+      boolean readByJob) {
+    this(
+        name,
+        location,
+        mode,
+        schema,
+        fieldIds,
+        partitionColumns,
+        baseSnapshotId,
+        readByJob,
+        location + "/data",
+        null);
   }
 }

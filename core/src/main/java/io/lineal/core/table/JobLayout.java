@@ -1,0 +1,40 @@
+package io.lineal.core.table;
+
+import java.util.regex.Pattern;
+
+/**
+ * The directories that a job owns. It writes nowhere else, so logging the job logs its ownership.
+ * Job ids must be unique across all clusters that share a table (F29).
+ */
+public final class JobLayout {
+  /** Starts the name of each job directory inside a table. */
+  public static final String JOB_DIRECTORY_PREFIX = "lineal-";
+
+  private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
+
+  private JobLayout() {}
+
+  public static String getDataDirectory(TableTarget target, String jobId) {
+    return target.dataLocation() + "/" + JOB_DIRECTORY_PREFIX + checkJobId(jobId);
+  }
+
+  /** Returns the directory of the job's manifests, manifest lists and consistency records. */
+  public static String getMetadataDirectory(TableTarget target, String jobId) {
+    return target.location() + "/metadata/" + JOB_DIRECTORY_PREFIX + checkJobId(jobId);
+  }
+
+  public static String getCheckpointDirectory(String rootUri, String jobId) {
+    return rootUri + "/checkpoints/" + checkJobId(jobId);
+  }
+
+  public static String getResultDirectory(String rootUri, String jobId) {
+    return rootUri + "/results/" + checkJobId(jobId);
+  }
+
+  private static String checkJobId(String jobId) {
+    if (!JOB_ID.matcher(jobId).matches()) {
+      throw new IllegalArgumentException("jobId '" + jobId + "' does not match " + JOB_ID);
+    }
+    return jobId;
+  }
+}

@@ -1,0 +1,20 @@
+package io.lineal.table;
+
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The staged output of one table.
+ *
+ * @param inputs the job's scans, for the consistency record
+ * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+ */
+public record CommitRequest(
+    String jobId,
+    TableTarget target,
+    List<DataFile> files,
+    List<TableScan> inputs,
+    Map<Integer, Long> stageAttemptIds) {}
