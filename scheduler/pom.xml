@@ -15,5 +15,10 @@
       <artifactId>lineal-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

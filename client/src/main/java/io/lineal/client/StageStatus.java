@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param completedTaskCount in the current attempt, so it decreases at a rollback or a loss
  * @param attemptCount 1 plus the number of rollbacks that included the stage
  * @param recomputedTaskCount tasks run again within an attempt, because their output was lost
+ * @param checkpointReadCount reads of an input segment from its copy in the store
+ * @param batchCount the accepted batches of the current attempt
+ * @param skewSplitCount the tasks added to {@code taskCount} by splitting oversized partitions
  * @param startSeconds since submit, or null if no task has started
  * @param endSeconds since submit, or null while the stage is incomplete
  * @param taskSeconds the time of a batch divided by its task count
@@ -32,6 +35,12 @@ public record StageStatus(
     boolean checkpointed,
     long rowCount,
     long outputBytes,
+    long shuffleReadBytes,
+    long spilledBytes,
+    long checkpointReadCount,
+    int batchCount,
+    int speculativeBatchCount,
+    int skewSplitCount,
     double cpuSeconds,
     @Nullable Double startSeconds,
     @Nullable Double endSeconds,

@@ -23,6 +23,7 @@ public sealed interface WorkerMessage {
    */
   record Register(
       WorkerAddress address,
+      long pid,
       int slotCount,
       long memoryBytes,
       long highestEpoch,

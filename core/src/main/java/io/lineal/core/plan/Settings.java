@@ -54,6 +54,12 @@ public record Settings(Map<String, String> values) {
           "Whether shuffle output is copied off its worker: auto, always or never.");
   public static final Key<Integer> ROLLBACK_LIMIT =
       defineKey("rollback.limit", "3", Integer::parseUnsignedInt, "Most rollbacks of one stage.");
+  public static final Key<Integer> PROGRESS_TIMEOUT =
+      defineKey(
+          "progress.timeout_seconds",
+          "1800",
+          Settings::parsePositiveInteger,
+          "Seconds without a completed task after which the job fails with NO_PROGRESS.");
   public static final Key<ZoneId> TIME_ZONE =
       defineKey("time_zone", "UTC", ZoneId::of, "Time zone of TIMESTAMP values.");
 
@@ -98,6 +104,14 @@ public record Settings(Map<String, String> values) {
     }
     int shift = matcher.group(2).isEmpty() ? 0 : 10 * ("kmgt".indexOf(matcher.group(2)) + 1);
     return Math.multiplyExact(Long.parseLong(matcher.group(1)), 1L << shift);
+  }
+
+  private static int parsePositiveInteger(String text) {
+    int value = Integer.parseInt(text);
+    if (value < 1) {
+      throw new IllegalArgumentException(value + " is not positive");
+    }
+    return value;
   }
 
   /** Returns 0 for {@code auto}. */

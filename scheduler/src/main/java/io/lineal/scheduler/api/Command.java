@@ -1,0 +1,61 @@
+package io.lineal.scheduler.api;
+
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableTarget;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An effect for the coordinator to carry out at once. The scheduler releases a command only when
+ * the log records that justify it are durable.
+ */
+public sealed interface Command {
+  /**
+   * Sends a message to each connection that is still open, in the order of the commands. A large
+   * message (StartJob, a complete UpdateSegments) is the same instance in every command that sends
+   * it, so its encoding can be cached by identity.
+   */
+  record SendMessage(List<Long> connectionIds, CoordinatorMessage message) implements Command {}
+
+  /** The worker must register again. No ConnectionClosed event is required. */
+  record CloseConnection(long connectionId) implements Command {}
+
+  /**
+   * Acknowledges a request.
+   *
+   * @param jobId the job with the submission key, if one existed; null if no job has the id to
+   *     cancel
+   */
+  record Reply(long requestId, @Nullable String jobId) implements Command {}
+
+  /**
+   * Writes the manifests of the output of stage {@code stageId}, and publishes nothing.
+   *
+   * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+   */
+  record PrepareCommit(
+      JobSubmission job,
+      long requestId,
+      int stageId,
+      TableTarget target,
+      List<DataFile> files,
+      Map<Integer, Long> stageAttemptIds)
+      implements Command {}
+
+  /** Makes a logged intent, or finds out that it has been made or never can be. */
+  record PublishCommit(JobSubmission job, long requestId, CommitIntent intent) implements Command {}
+
+  /** The job's end is durable. A new leader repeats this for jobs that it still has to clean. */
+  record AnnounceJobEnd(EndedJob job) implements Command {}
+
+  /**
+   * Deletes the job's checkpoint directory and the table files that no commit names. It is repeated
+   * for as long as a paused process may write more.
+   *
+   * @param deleteResult whether to delete the result directory too
+   */
+  record CleanJob(EndedJob job, boolean deleteResult) implements Command {}
+}

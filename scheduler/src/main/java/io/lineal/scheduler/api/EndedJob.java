@@ -1,0 +1,23 @@
+package io.lineal.scheduler.api;
+
+import io.lineal.client.JobStatus;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import java.util.List;
+
+/**
+ * What is kept of a job after its end.
+ *
+ * @param resultFiles the rows of the job's query, in order; empty unless the job succeeded
+ * @param targets every table that the job may have written to
+ * @param commits every committed intent
+ */
+public record EndedJob(
+    JobStatus status,
+    long endTimeMillis,
+    String rootUri,
+    String attachment,
+    List<DataFile> resultFiles,
+    List<TableTarget> targets,
+    List<TableCommit> commits) {}

@@ -1,0 +1,41 @@
+package io.lineal.scheduler.api;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.table.CommitIntent;
+
+/** An input of the leader. Stale and repeated events are ignored. */
+public sealed interface Event {
+  /** Drives all timeouts; expected every {@link SchedulerConfig#TICK_INTERVAL_MILLIS}. */
+  record Tick() implements Event {}
+
+  /** The first {@code recordCount} records that this leader has emitted are durable. */
+  record LogDurable(long recordCount) implements Event {}
+
+  /** Answered by {@link Command.Reply}. */
+  record SubmitJob(long requestId, JobSubmission submission) implements Event {}
+
+  /** Answered by {@link Command.Reply}. The job may still succeed, if it has logged an intent. */
+  record CancelJob(long requestId, String jobId) implements Event {}
+
+  /** {@code connectionId} is unique among this leader's connections. */
+  record MessageReceived(long connectionId, WorkerMessage message) implements Event {}
+
+  record ConnectionClosed(long connectionId) implements Event {}
+
+  /** Answers {@link Command.PrepareCommit}. */
+  record CommitPrepared(String jobId, long requestId, CommitIntent intent) implements Event {}
+
+  /** Answers {@link Command.PrepareCommit}. The scheduler retries a transient {@code code}. */
+  record PrepareFailed(String jobId, long requestId, ErrorCode code, String message)
+      implements Event {}
+
+  /** Answers {@link Command.PublishCommit}: the intent is committed, or never can be. */
+  record CommitResolved(String jobId, long requestId, boolean committed) implements Event {}
+
+  /** Answers {@link Command.PublishCommit} after any exception. The scheduler repeats it. */
+  record CommitOutcomeUnknown(String jobId, long requestId, String message) implements Event {}
+
+  /** Answers {@link Command.CleanJob}. The scheduler repeats a pass that has not succeeded. */
+  record CleanupFinished(String jobId, boolean succeeded) implements Event {}
+}

@@ -1,0 +1,20 @@
+package io.lineal.scheduler.api;
+
+import io.lineal.core.plan.JobPlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned job. Logging it logs the ownership of all of its directories, see {@link JobLayout}.
+ *
+ * @param jobId unique across all clusters
+ * @param submissionKey a second submission with this key attaches to the first job
+ * @param rootUri the store directory for checkpoints and results
+ * @param attachment text that the scheduler keeps with the job and does not read
+ */
+public record JobSubmission(
+    String jobId,
+    @Nullable String submissionKey,
+    JobPlan plan,
+    String rootUri,
+    long submitTimeMillis,
+    String attachment) {}

@@ -1,0 +1,76 @@
+package io.lineal.scheduler.api;
+
+import io.lineal.client.TimelineEvent;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.table.CommitIntent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A durable change of one job. Records are immutable, so any thread may encode them. The records of
+ * one {@code takeLogRecords} call must be appended atomically.
+ */
+public sealed interface LogRecord {
+  /** The version of this format, for the writer to store with the records. */
+  int FORMAT_VERSION = 1;
+
+  String jobId();
+
+  record JobSubmitted(String jobId, JobSubmission submission) implements LogRecord {}
+
+  /** Fixes the inputs and the task layout of a stage's current attempt. */
+  record AttemptStarted(
+      String jobId,
+      int stageId,
+      List<StageAttempt> inputs,
+      List<SplitPartition> splits,
+      long timeMillis)
+      implements LogRecord {}
+
+  /**
+   * Accepts a batch, or the recomputation of a part of a lost segment. The record that completes an
+   * attempt's tasks is its seal.
+   */
+  record BatchAccepted(
+      String jobId, WorkerMessage.BatchSucceeded report, String workerId, long timeMillis)
+      implements LogRecord {}
+
+  /** A segment's copy in the store is complete, or was found damaged. */
+  record CheckpointChanged(String jobId, BatchId segment, boolean readable) implements LogRecord {}
+
+  /** From here on, {@code checkpoint=auto} copies the job's segments. */
+  record CheckpointingEnabled(String jobId) implements LogRecord {}
+
+  /**
+   * Starts a new attempt of each of {@code stageIds} and drops all their outputs.
+   *
+   * @param chargedStageIds the stages whose rollback limit this counts against
+   * @param reclassifiedStageId the stage whose fingerprints showed that it is not deterministic
+   */
+  record RolledBack(
+      String jobId,
+      List<Integer> stageIds,
+      List<Integer> chargedStageIds,
+      @Nullable Integer reclassifiedStageId)
+      implements LogRecord {}
+
+  record IntentLogged(String jobId, int stageId, CommitIntent intent) implements LogRecord {}
+
+  record IntentResolved(String jobId, boolean committed) implements LogRecord {}
+
+  /** The job ends with this error, unless its unresolved intent completes it. */
+  record StopRequested(String jobId, ErrorCode code, String message) implements LogRecord {}
+
+  record TimelineExtended(String jobId, TimelineEvent event) implements LogRecord {}
+
+  /** Replaces all earlier records of the job. */
+  record JobEnded(String jobId, EndedJob job) implements LogRecord {}
+
+  /** The last cleanup pass has succeeded. */
+  record JobCleaned(String jobId) implements LogRecord {}
+
+  record JobForgotten(String jobId) implements LogRecord {}
+}

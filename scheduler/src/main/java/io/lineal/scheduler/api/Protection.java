@@ -1,0 +1,32 @@
+package io.lineal.scheduler.api;
+
+/**
+ * A safety mechanism that a test can disable, to show that its checks detect the failure that the
+ * mechanism prevents. Disabling one gives wrong results, so production disables none.
+ */
+public enum Protection {
+  /** Without it, lost tasks of a nondeterministic stage are recomputed, with no verification. */
+  ROLLBACK,
+  /** Without it, a rollback includes only the direct consumers (F9). */
+  TRANSITIVE_ROLLBACK,
+  /** Without it, a success of an earlier stage attempt counts for the current one (F5, F7). */
+  STALE_ATTEMPT_CHECK,
+  /** Without it, any segment of the right tasks is adopted as the accepted one (F18). */
+  EXECUTION_IDS,
+  /** Without it, a recomputed task is not compared with the original. */
+  FINGERPRINT_CHECK,
+  /** Without it, commands are released before the records that justify them are durable (F14). */
+  WRITE_AHEAD,
+  /** Without it, an ancestor of a published output is rolled back like any other stage (F10). */
+  PUBLISHED_CONSUMER_CHECK,
+  /** Without it, a job ends and is cleaned while its intent is unresolved (F30). */
+  INTENT_RESOLUTION,
+  /** Without it, a commit that was prepared before a rollback is published. */
+  STALE_COMMIT_CHECK,
+  /**
+   * Without it, the production checks of coverage and of input attempts before a commit are off.
+   */
+  COMMIT_VERIFICATION,
+  /** Without it, cleanup runs only once (F36). */
+  REPEATED_CLEANUP
+}

@@ -1,0 +1,73 @@
+package io.lineal.scheduler.api;
+
+import java.util.Set;
+
+/**
+ * The cluster-wide parameters of the scheduler. journal/recovery-tuning.md explains the defaults.
+ *
+ * @param suspicionTimeoutMillis the silence after which a worker's batches are duplicated and its
+ *     segments are read from copies or recomputed
+ * @param lossTimeoutMillis the silence after which a worker is lost, which permits a rollback
+ * @param reconnectTimeoutMillis the time after a closed connection until the worker is lost
+ * @param registrationTimeoutMillis how long a new leader waits before it declares a loss
+ * @param speculationDelayMillis the least age of a batch that is duplicated as a straggler
+ * @param resultRetentionMillis how long the result files of a query are kept
+ * @param minSliceBytes the intended least size of what one batch reads from one segment, which
+ *     bounds the number of batches of a stage
+ * @param minSkewSplitBytes the size below which a partition is never split
+ * @param disabledProtections empty, except in tests
+ */
+public record SchedulerConfig(
+    long heartbeatIntervalMillis,
+    long suspicionTimeoutMillis,
+    long lossTimeoutMillis,
+    long reconnectTimeoutMillis,
+    long registrationTimeoutMillis,
+    long speculationDelayMillis,
+    long resultRetentionMillis,
+    long minSliceBytes,
+    long minSkewSplitBytes,
+    CheckpointScope checkpointScope,
+    Set<Protection> disabledProtections) {
+  public static final long TICK_INTERVAL_MILLIS = 50;
+
+  public static final SchedulerConfig DEFAULT =
+      new SchedulerConfig(
+          250,
+          1_500,
+          10_000,
+          1_000,
+          3_000,
+          3_000,
+          600_000,
+          16 << 10,
+          16 << 20,
+          CheckpointScope.ALL_STAGES,
+          Set.of());
+
+  /** The stages that {@code checkpoint=auto} copies once it has decided to checkpoint a job. */
+  public enum CheckpointScope {
+    ALL_STAGES,
+    NONDETERMINISTIC_STAGES
+  }
+
+  /** Returns this configuration without some protections, for tests. */
+  public SchedulerConfig disableProtections(Set<Protection> protections) {
+    return new SchedulerConfig(
+        heartbeatIntervalMillis,
+        suspicionTimeoutMillis,
+        lossTimeoutMillis,
+        reconnectTimeoutMillis,
+        registrationTimeoutMillis,
+        speculationDelayMillis,
+        resultRetentionMillis,
+        minSliceBytes,
+        minSkewSplitBytes,
+        checkpointScope,
+        Set.copyOf(protections));
+  }
+
+  public boolean isEnabled(Protection protection) {
+    return !disabledProtections.contains(protection);
+  }
+}
