@@ -26,6 +26,9 @@ public interface BatchContext {
   /** Returns a directory that the worker deletes when the batch ends. */
   Path getSpillDirectory();
 
+  /** Adds to the spilled bytes in the batch's metrics. */
+  default void recordSpilledBytes(long byteCount) {}
+
   /** Throws CANCELLED if the batch was cancelled; call it once per page. */
   void checkCancelled();
 }

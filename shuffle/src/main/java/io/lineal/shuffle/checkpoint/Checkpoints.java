@@ -1,0 +1,100 @@
+package io.lineal.shuffle.checkpoint;
+
+import java.lang.foreign.Arena;
+import io.lineal.core.message.BatchId;
+import java.nio.ByteBuffer;
+import io.lineal.core.codec.CorruptFrameException;
+import io.lineal.core.error.ErrorCode;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import io.lineal.shuffle.segment.LocalSegment;
+import java.lang.foreign.MemorySegment;
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.shuffle.segment.SegmentBytes;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.segment.SegmentIndex;
+import io.lineal.shuffle.segment.SliceReader;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+/**
+ * The copies of one job's segments in the store. A copy has the bytes of the segment's file, cut
+ * into objects of bounded size that rotate over the job's directories.
+ */
+public final class Checkpoints {
+  private static final int DEFAULT_OBJECT_BYTES = 32 << 20;
+  private static final int READ_BYTES = 2 << 20;
+
+  private final Store store;
+  private final List<String> directories;
+  private final int objectBytes;
+
+  public Checkpoints(Store store, List<String> directories) {
+    this(store, directories, DEFAULT_OBJECT_BYTES);
+  }
+
+  public Checkpoints(Store store, List<String> directories, int objectBytes) {
+    this.store = store;
+    this.directories = directories;
+    this.objectBytes = objectBytes;
+  }
+
+  /**
+   * Verifies a segment and makes its copy durable.
+   *
+   * @param cancellationCheck runs before each object
+   * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt
+   */
+  public void writeCheckpoint(LocalSegment segment, Runnable cancellationCheck) {
+    try (SegmentFile file = segment.openFile(); Arena arena = Arena.ofShared()) {
+      SliceReader.verifySegment(file, segment.getId());
+      MemorySegment content = file.channel().map(FileChannel.MapMode.READ_ONLY, 0, segment.getByteCount(), arena);
+      for (long offset = 0; offset < content.byteSize(); offset += objectBytes) {
+        cancellationCheck.run();
+        ByteBuffer part = content.asSlice(offset, Math.min(objectBytes, content.byteSize() - offset)).asByteBuffer();
+        store.putObject(getObjectUri(segment.getId(), offset), List.of(part));
+      }
+    } catch (IOException | CorruptFrameException e) {
+      throw new LinealException(ErrorCode.SEGMENT_UNAVAILABLE, "Cannot checkpoint segment " + SegmentIndex.formatId(segment.getId()) + ": " + e, e);
+    }
+  }
+
+  /** Reads of the result throw STORE_UNAVAILABLE unchanged, because that is no loss of the copy. */
+  public SegmentBytes openCheckpoint(BatchId id) {
+    return new SegmentBytes() {
+      @Override
+      public void readBytes(long offset, ByteBuffer target) throws IOException {
+        readRange(id, offset, target);
+      }
+
+      @Override
+      public int getPreferredReadBytes() {
+        return READ_BYTES;
+      }
+    };
+  }
+
+  private void readRange(BatchId id, long offset, ByteBuffer target) throws IOException {
+    long position = offset;
+    while (target.hasRemaining()) {
+      long objectOffset = position % objectBytes;
+      int length = (int) Math.min(target.remaining(), objectBytes - objectOffset);
+      try {
+        store.readRange(getObjectUri(id, position), null, objectOffset, target.slice(target.position(), length));
+      } catch (ObjectChangedException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+      target.position(target.position() + length);
+      position += length;
+    }
+  }
+
+  private String getObjectUri(BatchId id, long offset) {
+    long part = offset / objectBytes;
+    // Sequences of one stage can share a stride, so they are hashed.
+    long hash = (id.executionId().sequence() * 0x9E3779B97F4A7C15L) >>> 33;
+    String directory = directories.get((int) ((hash + part) % directories.size()));
+    return Uris.resolveUri(directory, "stage-" + id.stage().stageId() + "-execution-" + id.executionId() + "-part-" + part + ".segment");
+  }
+}

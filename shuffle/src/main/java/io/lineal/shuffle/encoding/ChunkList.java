@@ -1,0 +1,32 @@
+package io.lineal.shuffle.encoding;
+
+import java.util.ArrayList;
+import io.lineal.shuffle.memory.BlockArena;
+import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.core.codec.ByteWriter;
+import java.util.List;
+/** The encoded bytes of one column of a run: one chunk for the run's header, then one per page. */
+public final class ChunkList {
+  private final BlockArena arena;
+  private final ByteWriter output;
+  private final List<ByteRange> chunks = new ArrayList<>();
+
+  public ChunkList(BlockArena arena, ByteWriter output) {
+    this.arena = arena;
+    this.output = output;
+  }
+
+  /** Returns the writer of the current chunk. */
+  public ByteWriter getOutput() {
+    return output;
+  }
+
+  public void endChunk() {
+    chunks.add(arena.copyRange(output.getBytes(), 0, output.getSize()));
+    output.setSize(0);
+  }
+
+  public ByteRange getChunk(int index) {
+    return chunks.get(index);
+  }
+}

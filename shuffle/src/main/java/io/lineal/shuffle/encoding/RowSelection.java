@@ -1,0 +1,42 @@
+package io.lineal.shuffle.encoding;
+
+
+/** The rows of one output page: the next {@code getRowCount(i)} rows of run {@code getRun(i)}, for each i. */
+public final class RowSelection {
+  private final int[] runs;
+  private final int[] rowCounts;
+  private int size;
+  private int totalRowCount;
+
+  public RowSelection(int runCount) {
+    runs = new int[runCount];
+    rowCounts = new int[runCount];
+  }
+
+  public void clearRows() {
+    size = 0;
+    totalRowCount = 0;
+  }
+
+  public void addRows(int run, int rowCount) {
+    runs[size] = run;
+    rowCounts[size++] = rowCount;
+    totalRowCount += rowCount;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public int getRun(int index) {
+    return runs[index];
+  }
+
+  public int getRowCount(int index) {
+    return rowCounts[index];
+  }
+
+  public int getTotalRowCount() {
+    return totalRowCount;
+  }
+}

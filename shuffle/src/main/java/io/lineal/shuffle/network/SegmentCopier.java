@@ -1,0 +1,93 @@
+package io.lineal.shuffle.network;
+
+import io.lineal.core.message.BatchId;
+import java.util.concurrent.CompletableFuture;
+import io.lineal.core.codec.CorruptFrameException;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.segment.SegmentIndex;
+import io.lineal.shuffle.segment.SliceReader;
+import io.lineal.core.message.WorkerAddress;
+/** Downloads whole segments, so that this worker can read them repeatedly and serve them to others. */
+public final class SegmentCopier {
+  private static final System.Logger LOG = System.getLogger(SegmentCopier.class.getName());
+
+  private final ShuffleClient client;
+  private final LocalSegments segments;
+  private final StallPolicy policy;
+  private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> pending = new LinkedHashMap<>();
+  private @Nullable WorkerAddress redirectTarget;
+
+  private SegmentCopier(ShuffleClient client, LocalSegments segments, StallPolicy policy) {
+    this.client = client;
+    this.segments = segments;
+    this.policy = policy;
+  }
+
+  /**
+   * Copies those of {@code ids} that this worker has not already tried to copy. A failure leaves the
+   * segment absent, and the caller reads it elsewhere.
+   *
+   * @param self this worker's address if {@code owner} may redirect it to a peer, else null
+   */
+  public static void copySegments(ShuffleClient client, LocalSegments segments, WorkerAddress owner, List<BatchId> ids, @Nullable WorkerAddress self, StallPolicy policy) {
+    SegmentCopier copier = new SegmentCopier(client, segments, policy);
+    try {
+      copier.beginCopies(ids);
+      copier.requestFiles(owner, self);
+      if (copier.redirectTarget != null) {
+        copier.requestFiles(copier.redirectTarget, null);
+      }
+    } catch (IOException | CorruptFrameException e) {
+      LOG.log(System.Logger.Level.INFO, "Cannot copy " + copier.pending.size() + " segments of worker " + owner + ": " + e);
+    } finally {
+      copier.pending.values().forEach(copy -> copy.complete(null));
+    }
+    ids.forEach(segments::awaitCopy);
+  }
+
+  private void beginCopies(List<BatchId> ids) {
+    for (BatchId id : ids) {
+      CompletableFuture<@Nullable LocalSegment> copy = segments.beginCopy(id);
+      if (copy != null) {
+        pending.put(id, copy);
+      }
+    }
+  }
+
+  private void requestFiles(WorkerAddress peer, @Nullable WorkerAddress self) throws IOException {
+    if (!pending.isEmpty()) {
+      client.sendRequest(peer, () -> new ShuffleRequest.CopySegments(peer.workerId(), List.copyOf(pending.keySet()), self), policy, this::receiveFiles);
+    }
+  }
+
+  private void receiveFiles(ShuffleResponse response) throws IOException {
+    redirectTarget = response.readRedirect();
+    if (redirectTarget == null) {
+      for (BatchId id : List.copyOf(pending.keySet())) {
+        LocalSegment segment = receiveFile(id, response);
+        Objects.requireNonNull(pending.remove(id)).complete(segment);
+      }
+    }
+  }
+
+  private LocalSegment receiveFile(BatchId id, ShuffleResponse response) throws IOException {
+    Path path = segments.allocatePath(".segment");
+    try (SegmentFile file = SegmentFile.createFile(path)) {
+      long byteCount = response.readFile(file);
+      SliceReader.verifySegment(file, id);
+      return new LocalSegment(id, path, byteCount, SegmentIndex.readIndex(file, id));
+    } catch (IOException | RuntimeException e) {
+      LocalSegments.deleteFile(path);
+      throw e;
+    }
+  }
+}

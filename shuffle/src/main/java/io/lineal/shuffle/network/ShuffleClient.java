@@ -1,0 +1,117 @@
+package io.lineal.shuffle.network;
+
+import java.util.ArrayDeque;
+import java.io.Closeable;
+import java.util.concurrent.ConcurrentHashMap;
+import io.lineal.protocol.Connection;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.HashMap;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.Serialization;
+import java.util.function.Supplier;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.core.message.WorkerAddress;
+import java.net.SocketTimeoutException;
+/** Sends requests to peers over pooled connections, and remembers which peers failed. Thread-safe. */
+public final class ShuffleClient implements Closeable {
+  /** Reads a whole response. */
+  public interface ResponseHandler {
+    void readResponse(ShuffleResponse response) throws IOException;
+  }
+
+  private static final int MAX_IDLE_CONNECTIONS_PER_PEER = 8;
+  private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
+
+  private final TransportSecurity security;
+  private final Map<WorkerAddress, Deque<Connection>> idleConnections = new HashMap<>();
+  private final Map<WorkerAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
+
+  public ShuffleClient(TransportSecurity security) {
+    this.security = security;
+  }
+
+  /** Returns whether a request to {@code peer} failed recently, so that another copy is the better choice. */
+  public boolean isSuspected(WorkerAddress peer) {
+    Long failureTimeNanos = failureTimesNanos.get(peer);
+    return failureTimeNanos != null && System.nanoTime() - failureTimeNanos < SUSPICION_PERIOD.toNanos();
+  }
+
+  /**
+   * Performs one exchange. If a pooled connection turns out to be broken, the exchange is repeated on a
+   * new one, with the request that {@code requests} then supplies.
+   */
+  public void sendRequest(WorkerAddress peer, Supplier<ShuffleRequest> requests, StallPolicy policy, ResponseHandler handler) throws IOException {
+    try {
+      Connection pooled = pollConnection(peer);
+      if (pooled == null || !tryExchange(peer, pooled, requests.get(), policy, handler)) {
+        exchange(peer, openConnection(peer, policy), requests.get(), policy, handler);
+      }
+      failureTimesNanos.remove(peer);
+    } catch (IOException e) {
+      failureTimesNanos.put(peer, System.nanoTime());
+      throw e;
+    }
+  }
+
+  /** Closes the idle connections. The client stays usable. */
+  @Override
+  public synchronized void close() {
+    idleConnections.values().forEach(connections -> connections.forEach(Connection::close));
+    idleConnections.clear();
+    failureTimesNanos.clear();
+  }
+
+  private boolean tryExchange(WorkerAddress peer, Connection connection, ShuffleRequest request, StallPolicy policy, ResponseHandler handler) throws IOException {
+    try {
+      exchange(peer, connection, request, policy, handler);
+      return true;
+    } catch (SocketTimeoutException e) {
+      throw e;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void exchange(WorkerAddress peer, Connection connection, ShuffleRequest request, StallPolicy policy, ResponseHandler handler) throws IOException {
+    boolean isReusable = false;
+    try {
+      connection.setReadTimeout(ShuffleResponse.POLL_INTERVAL);
+      connection.setWriteTimeout(policy.getTimeout().plus(ShuffleResponse.POLL_INTERVAL));
+      connection.sendFrame(Serialization.BINARY.writeValueAsBytes(request));
+      handler.readResponse(new ShuffleResponse(connection, policy));
+      isReusable = true;
+    } finally {
+      if (!isReusable || !offerConnection(peer, connection)) {
+        connection.close();
+      }
+    }
+  }
+
+  /** Connects in steps of at most one second, so that the policy can end the wait. */
+  private Connection openConnection(WorkerAddress peer, StallPolicy policy) throws IOException {
+    InetSocketAddress address = InetSocketAddress.createUnresolved(peer.host(), peer.port());
+    for (int elapsedSeconds = 1; ; elapsedSeconds++) {
+      try {
+        return Connection.connectTo(address, security, Duration.ofSeconds(1));
+      } catch (SocketTimeoutException e) {
+        if (Duration.ofSeconds(elapsedSeconds).compareTo(policy.getTimeout()) >= 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private synchronized @Nullable Connection pollConnection(WorkerAddress peer) {
+    Deque<Connection> connections = idleConnections.get(peer);
+    return connections == null ? null : connections.poll();
+  }
+
+  private synchronized boolean offerConnection(WorkerAddress peer, Connection connection) {
+    Deque<Connection> connections = idleConnections.computeIfAbsent(peer, _ -> new ArrayDeque<>(2));
+    return connections.size() < MAX_IDLE_CONNECTIONS_PER_PEER && connections.offerFirst(connection);
+  }
+}

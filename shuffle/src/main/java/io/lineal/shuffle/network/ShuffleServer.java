@@ -1,0 +1,180 @@
+package io.lineal.shuffle.network;
+
+import io.lineal.core.message.BatchId;
+import io.lineal.shuffle.memory.ByteRange;
+import java.io.Closeable;
+import io.lineal.protocol.Connection;
+import io.lineal.core.codec.CorruptFrameException;
+import java.time.Duration;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import io.lineal.protocol.Listener;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Predicate;
+import io.lineal.shuffle.segment.SegmentBytes;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.segment.SegmentIndex;
+import io.lineal.core.Serialization;
+import io.lineal.shuffle.segment.SliceReader;
+import io.lineal.shuffle.segment.SliceSink;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.core.message.WorkerAddress;
+/** Serves this worker's segments to its peers. */
+public final class ShuffleServer implements Closeable {
+  private static final System.Logger LOG = System.getLogger(ShuffleServer.class.getName());
+  private static final int MAX_REQUEST_BYTES = 32 << 20;
+
+  /** Below this size, buffering with the adjacent elements is cheaper than a zero-copy transfer. */
+  private static final int MIN_TRANSFER_BYTES = 16 << 10;
+
+  /** Below this size, a redirect costs more than the data. */
+  private static final int MIN_RELAY_BYTES = 32 << 10;
+
+  private static final Duration PENDING_INTERVAL = Duration.ofMillis(20);
+
+  private final String workerId;
+  private final LocalSegments segments;
+  private final RelayTree relayTree = new RelayTree();
+  private final Listener listener;
+
+  public ShuffleServer(String workerId, InetSocketAddress bindAddress, TransportSecurity security, LocalSegments segments) {
+    this.workerId = workerId;
+    this.segments = segments;
+    listener = Listener.startListening(bindAddress, security, this::serveConnection);
+  }
+
+  public int getPort() {
+    return listener.getAddress().getPort();
+  }
+
+  public void removeStages(Predicate<StageAttempt> filter) {
+    relayTree.removeStages(filter);
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+  }
+
+  private void serveConnection(Connection connection) throws IOException, InterruptedException {
+    while (true) {
+      ShuffleRequest request = Serialization.BINARY.readValue(connection.receiveFrame(MAX_REQUEST_BYTES), ShuffleRequest.class);
+      if (!request.workerId().equals(workerId)) {
+        return;
+      }
+      switch (request) {
+        case ShuffleRequest.ReadSlices read -> sendSlices(read, connection);
+        case ShuffleRequest.CopySegments copy -> sendFiles(copy, connection);
+      }
+      connection.getOutput().flush();
+    }
+  }
+
+  private void sendSlices(ShuffleRequest.ReadSlices request, Connection connection) throws IOException {
+    SliceReader reader = new SliceReader(request.selection());
+    SliceSender sender = new SliceSender(connection);
+    for (BatchId id : request.segments()) {
+      LocalSegment segment = segments.findSegment(id);
+      boolean isComplete = segment != null && sendSegment(segment, reader, sender);
+      connection.getOutput().writeByte(isComplete ? ResponseTag.SEGMENT_END : ResponseTag.SEGMENT_DAMAGED);
+    }
+  }
+
+  private static boolean sendSegment(LocalSegment segment, SliceReader reader, SliceSender sender) throws IOException {
+    try {
+      segment.readSlices(reader, sender);
+      return true;
+    } catch (IOException | CorruptFrameException e) {
+      if (sender.isInsideElement) {
+        throw e;
+      }
+      LOG.log(System.Logger.Level.WARNING, "Cannot serve segment " + SegmentIndex.formatId(segment.getId()) + ": " + e);
+      return false;
+    }
+  }
+
+  private void sendFiles(ShuffleRequest.CopySegments request, Connection connection) throws IOException, InterruptedException {
+    WorkerAddress parent = findParent(request);
+    if (parent != null) {
+      connection.getOutput().writeByte(ResponseTag.REDIRECT);
+      connection.sendFrame(Serialization.BINARY.writeValueAsBytes(parent));
+      return;
+    }
+    for (BatchId id : request.segments()) {
+      while (segments.isCopyPending(id)) {
+        connection.getOutput().writeByte(ResponseTag.PENDING);
+        connection.getOutput().flush();
+        Thread.sleep(PENDING_INTERVAL);
+      }
+      sendFile(segments.findSegment(id), connection);
+    }
+  }
+
+  private @Nullable WorkerAddress findParent(ShuffleRequest.CopySegments request) {
+    long byteCount = request.segments().stream().map(segments::findSegment).filter(Objects::nonNull).mapToLong(LocalSegment::getByteCount).sum();
+    return request.requester() == null || byteCount < MIN_RELAY_BYTES
+        ? null
+        : relayTree.assignParent(request.segments().getFirst(), request.requester());
+  }
+
+  private static void sendFile(@Nullable LocalSegment segment, Connection connection) throws IOException {
+    if (segment == null) {
+      connection.getOutput().writeByte(ResponseTag.SEGMENT_DAMAGED);
+      return;
+    }
+    try (SegmentFile file = segment.openFile()) {
+      connection.getOutput().writeByte(ResponseTag.FILE);
+      connection.getOutput().writeLong(segment.getByteCount());
+      connection.transferFile(file.channel(), 0, segment.getByteCount());
+    }
+  }
+
+  private static final class SliceSender implements SliceSink {
+    private final Connection connection;
+
+    /** After a failure inside an element, the reader could not parse a further tag. */
+    private boolean isInsideElement;
+
+    SliceSender(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void beginSlice(ByteRange header, long rowCount) throws IOException {
+      isInsideElement = true;
+      connection.getOutput().writeByte(ResponseTag.SLICE);
+      connection.getOutput().writeLong(rowCount);
+      writeRange(header);
+    }
+
+    @Override
+    public void addPages(ByteRange pages) throws IOException {
+      isInsideElement = true;
+      connection.getOutput().writeByte(ResponseTag.PAGES);
+      writeRange(pages);
+    }
+
+    @Override
+    public boolean transferPages(SegmentBytes source, long offset, int length) throws IOException {
+      if (length < MIN_TRANSFER_BYTES || !(source instanceof SegmentFile file)) {
+        return false;
+      }
+      isInsideElement = true;
+      connection.getOutput().writeByte(ResponseTag.PAGES);
+      connection.getOutput().writeInt(length);
+      connection.transferFile(file.channel(), offset, length);
+      isInsideElement = false;
+      return true;
+    }
+
+    private void writeRange(ByteRange range) throws IOException {
+      connection.getOutput().writeInt(range.length());
+      connection.getOutput().write(range.bytes(), range.offset(), range.length());
+      isInsideElement = false;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.lineal.shuffle.read;
+
+import java.nio.ByteBuffer;
+import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.core.codec.Frames;
+import java.io.IOException;
+import io.lineal.core.codec.LittleEndian;
+import io.lineal.shuffle.segment.SegmentFile;
+import java.io.UncheckedIOException;
+/** Adjacent verified pages that a reader has fetched. */
+sealed interface Extent {
+  int length();
+
+  /** Returns the page frame that starts {@code position} bytes into the extent. */
+  ByteRange loadFrame(int position);
+
+  record InMemory(ByteRange range) implements Extent {
+    @Override
+    public int length() {
+      return range.length();
+    }
+
+    @Override
+    public ByteRange loadFrame(int position) {
+      int offset = range.offset() + position;
+      return new ByteRange(range.bytes(), offset, LittleEndian.getInt(range.bytes(), offset));
+    }
+  }
+
+  /** Pages are loaded one at a time, so a reader holds one page per run whatever the input's size. */
+  record OnDisk(SegmentFile file, long offset, int length) implements Extent {
+    @Override
+    public ByteRange loadFrame(int position) {
+      try {
+        byte[] header = new byte[Frames.HEADER_BYTES];
+        file.readBytes(offset + position, ByteBuffer.wrap(header));
+        byte[] frame = new byte[Frames.getFrameLength(header, 0, length - position)];
+        file.readBytes(offset + position, ByteBuffer.wrap(frame));
+        Frames.verifyFrame(frame, 0, frame.length);
+        return new ByteRange(frame, 0, frame.length);
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot read fetched shuffle pages from the worker's disk", e);
+      }
+    }
+  }
+}

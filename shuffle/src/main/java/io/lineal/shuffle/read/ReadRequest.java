@@ -1,0 +1,34 @@
+package io.lineal.shuffle.read;
+
+import io.lineal.core.message.BatchId;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import io.lineal.core.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.lineal.shuffle.segment.Selection;
+import io.lineal.core.task.TaskRange;
+import java.util.TreeSet;
+/**
+ * One input of one batch.
+ *
+ * @param producerTasks all tasks of the producer, or the part that a skew split reads
+ * @param partitions the reader's tasks, or null to read all partitions as task 0 (a broadcast)
+ * @param columns the producer's column for each output column
+ */
+public record ReadRequest(
+    BatchId reader,
+    SegmentList segmentList,
+    Checkpoints checkpoints,
+    TaskRange producerTasks,
+    @Nullable TaskRange partitions,
+    List<Integer> columns,
+    List<DataType> types) {
+  boolean isBroadcast() {
+    return partitions == null;
+  }
+
+  Selection createSelection() {
+    return new Selection(Objects.requireNonNullElse(partitions, Selection.ALL_PARTITIONS), List.copyOf(new TreeSet<>(columns)));
+  }
+}

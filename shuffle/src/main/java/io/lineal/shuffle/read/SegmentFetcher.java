@@ -1,0 +1,254 @@
+package io.lineal.shuffle.read;
+
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import io.lineal.core.message.BatchId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import io.lineal.core.codec.CorruptFrameException;
+import java.util.Deque;
+import java.time.Duration;
+import io.lineal.core.error.ErrorCode;
+import java.util.HashMap;
+import java.io.IOException;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import io.lineal.shuffle.segment.LocalSegment;
+import java.util.Map;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import io.lineal.shuffle.segment.SegmentBytes;
+import io.lineal.shuffle.network.SegmentCopier;
+import io.lineal.shuffle.segment.SegmentIndex;
+import io.lineal.shuffle.segment.Selection;
+import io.lineal.shuffle.network.ShuffleRequest;
+import io.lineal.shuffle.network.ShuffleResponse;
+import io.lineal.shuffle.segment.SliceReader;
+import io.lineal.shuffle.network.StallPolicy;
+import io.lineal.core.task.TaskRange;
+import java.util.concurrent.ThreadLocalRandom;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.message.WorkerMessage.FetchError;
+/**
+ * Fetches the selected slices of each producer task exactly once. It tries the copies of a segment in
+ * the order local file, worker, checkpoint, and consults the current segment list again after each
+ * failure. Complete segments are kept, whatever happens to the others.
+ */
+final class SegmentFetcher {
+  private static final System.Logger LOG = System.getLogger(SegmentFetcher.class.getName());
+
+  /** The silence after which a reader switches to a checkpoint; a wrong switch costs little. */
+  private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The silence after which a reader without another copy fails; it outlasts a full garbage collection. */
+  private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(6);
+
+  /** One copy of a segment; {@code worker} is null for the checkpoint. */
+  private record Copy(BatchId segment, @Nullable WorkerAddress worker) {}
+
+  private record FetchedSegment(TaskRange tasks, List<Slice> slices) {}
+
+  private final ReadEnvironment environment;
+  private final ReadRequest request;
+  private final Selection selection;
+  private final FetchBuffer buffer;
+  private final FetchGroup group;
+  private final Map<Copy, String> failureReasons = new ConcurrentHashMap<>();
+  private final Queue<FetchedSegment> fetched = new ConcurrentLinkedQueue<>();
+  private final AtomicLong checkpointReadCount = new AtomicLong();
+
+  SegmentFetcher(ReadEnvironment environment, ReadRequest request, FetchBuffer buffer, FetchGroup group) {
+    this.environment = environment;
+    this.request = request;
+    this.buffer = buffer;
+    this.group = group;
+    selection = request.createSelection();
+  }
+
+  void startFetching() {
+    group.addStep(() -> scheduleFetches(request.segmentList().listSegments(request.producerTasks())));
+  }
+
+  /** Returns the slices in the order of their producer tasks, once the group has succeeded. */
+  List<Slice> collectSlices() {
+    List<FetchedSegment> segments = new ArrayList<>(fetched);
+    segments.sort(Comparator.comparingInt(segment -> segment.tasks().start()));
+    SegmentList.checkCoverage(segments.stream().map(FetchedSegment::tasks).toList(), request.producerTasks());
+    return segments.stream().flatMap(segment -> segment.slices().stream()).toList();
+  }
+
+  long getCheckpointReadCount() {
+    return checkpointReadCount.get();
+  }
+
+  private void scheduleFetches(List<SegmentLocation> locations) {
+    Map<WorkerAddress, List<BatchId>> idsByWorker = new HashMap<>();
+    List<Runnable> steps = new ArrayList<>();
+    for (SegmentLocation location : locations) {
+      WorkerAddress worker = chooseWorker(location);
+      if (worker != null) {
+        idsByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(location.id());
+      } else if (hasUsableCheckpoint(location)) {
+        steps.add(() -> readCheckpoint(location.id()));
+      } else {
+        throw createUnavailableFailure(location);
+      }
+    }
+    idsByWorker.forEach((worker, ids) -> steps.add(() -> readFromWorker(worker, ids)));
+    // In list order, all readers would load the same worker at the same time.
+    Collections.shuffle(steps, ThreadLocalRandom.current());
+    steps.forEach(group::addStep);
+  }
+
+  private @Nullable WorkerAddress chooseWorker(SegmentLocation location) {
+    if (environment.segments().findSegment(location.id()) != null && isUsable(location.id(), environment.self())) {
+      return environment.self();
+    }
+    WorkerAddress worker = location.worker();
+    if (worker == null || !isUsable(location.id(), worker)) {
+      return null;
+    }
+    return environment.client().isSuspected(worker) && hasUsableCheckpoint(location) ? null : worker;
+  }
+
+  private boolean isUsable(BatchId id, @Nullable WorkerAddress worker) {
+    return failureReasons.isEmpty() || !failureReasons.containsKey(new Copy(id, worker));
+  }
+
+  private boolean hasUsableCheckpoint(SegmentLocation location) {
+    return location.checkpointed() && isUsable(location.id(), null);
+  }
+
+  private void readFromWorker(WorkerAddress worker, List<BatchId> ids) {
+    SliceReader reader = new SliceReader(selection);
+    if (worker.equals(environment.self())) {
+      ids.forEach(id -> readLocalFile(id, reader));
+      return;
+    }
+    Deque<BatchId> remaining = new ArrayDeque<>(ids);
+    StallPolicy policy = () -> getStallTimeout(worker, remaining);
+    if (request.isBroadcast()) {
+      SegmentCopier.copySegments(environment.client(), environment.segments(), worker, ids, environment.self(), policy);
+      ids.stream().filter(id -> environment.segments().findSegment(id) != null && isUsable(id, environment.self())).forEach(id -> {
+        remaining.remove(id);
+        readLocalFile(id, reader);
+      });
+    }
+    if (!remaining.isEmpty()) {
+      readRemoteFiles(worker, remaining, policy);
+    }
+  }
+
+  private void readLocalFile(BatchId id, SliceReader reader) {
+    try {
+      LocalSegment segment = environment.segments().findSegment(id);
+      if (segment == null) {
+        throw new NoSuchFileException(SegmentIndex.formatId(id));
+      }
+      SliceCollector collector = createCollector();
+      segment.readSlices(reader, collector);
+      addSegment(id, collector);
+    } catch (IOException | CorruptFrameException e) {
+      handleFailure(List.of(id), environment.self(), FetchError.SEGMENT_DAMAGED, e.toString());
+    }
+  }
+
+  private void readRemoteFiles(WorkerAddress worker, Deque<BatchId> remaining, StallPolicy policy) {
+    try {
+      environment.client().sendRequest(
+          worker,
+          () -> new ShuffleRequest.ReadSlices(worker.workerId(), List.copyOf(remaining), selection),
+          policy,
+          response -> receiveSegments(worker, remaining, response));
+    } catch (CorruptFrameException e) {
+      handleFailure(List.of(remaining.remove()), worker, FetchError.SEGMENT_DAMAGED, e.toString());
+      scheduleFetches(findCurrentLocations(remaining));
+    } catch (IOException e) {
+      handleFailure(List.copyOf(remaining), worker, FetchError.WORKER_UNREACHABLE, e.toString());
+    }
+  }
+
+  private void receiveSegments(WorkerAddress worker, Deque<BatchId> remaining, ShuffleResponse response) throws IOException {
+    while (!remaining.isEmpty()) {
+      SliceCollector collector = createCollector();
+      if (response.readSlices(collector)) {
+        addSegment(remaining.element(), collector);
+      } else {
+        handleFailure(List.of(remaining.element()), worker, FetchError.SEGMENT_DAMAGED, "the file is missing or corrupt");
+      }
+      remaining.remove();
+    }
+  }
+
+  private void readCheckpoint(BatchId id) {
+    Map<BatchId, SegmentIndex> indexes = request.segmentList().getCheckpointIndexes();
+    SegmentBytes source = request.checkpoints().openCheckpoint(id);
+    try {
+      SegmentIndex index = indexes.get(id);
+      if (index == null) {
+        index = SegmentIndex.readIndex(source, id);
+        indexes.put(id, index);
+      }
+      SliceCollector collector = createCollector();
+      new SliceReader(selection).readSlices(index, source, collector);
+      addSegment(id, collector);
+      checkpointReadCount.incrementAndGet();
+    } catch (IOException | CorruptFrameException e) {
+      handleFailure(List.of(id), null, FetchError.CHECKPOINT_DAMAGED, e.toString());
+    }
+  }
+
+  private Duration getStallTimeout(WorkerAddress worker, Collection<BatchId> remaining) {
+    group.checkFailure();
+    List<SegmentLocation> listed = findCurrentLocations(remaining).stream().filter(location -> worker.equals(location.worker())).toList();
+    if (listed.isEmpty()) {
+      return Duration.ZERO;
+    }
+    return listed.stream().allMatch(this::hasUsableCheckpoint) ? SWITCH_TIMEOUT : FAILURE_TIMEOUT;
+  }
+
+  private SliceCollector createCollector() {
+    return new SliceCollector(buffer, group::checkFailure);
+  }
+
+  private void addSegment(BatchId id, SliceCollector collector) {
+    fetched.add(new FetchedSegment(id.tasks(), collector.finishSlices()));
+  }
+
+  /** Reports the failed copies, then fetches the same producer tasks from wherever they now are. */
+  private void handleFailure(List<BatchId> ids, @Nullable WorkerAddress worker, FetchError error, String reason) {
+    group.checkFailure();
+    LOG.log(System.Logger.Level.INFO, "Cannot read " + SegmentIndex.formatId(ids.getFirst()) + " from " + describeCopy(worker) + ": " + reason);
+    ids.forEach(id -> failureReasons.put(new Copy(id, worker), reason));
+    environment.failureListener().accept(new WorkerMessage.FetchFailed(request.reader(), ids.getFirst(), worker == null ? null : worker.workerId(), error));
+    scheduleFetches(findCurrentLocations(ids));
+  }
+
+  private List<SegmentLocation> findCurrentLocations(Collection<BatchId> ids) {
+    return ids.stream().flatMap(id -> request.segmentList().listSegments(id.tasks()).stream()).toList();
+  }
+
+  private LinealException createUnavailableFailure(SegmentLocation location) {
+    BatchId id = location.id();
+    String reasons =
+        failureReasons.entrySet().stream()
+            .filter(entry -> entry.getKey().segment().equals(id))
+            .map(entry -> describeCopy(entry.getKey().worker()) + ": " + entry.getValue())
+            .collect(Collectors.joining("; "));
+    return new LinealException(
+        ErrorCode.SEGMENT_UNAVAILABLE,
+        "No readable copy of stage %d attempt %d, tasks %d to %d, execution %s (%s)"
+            .formatted(id.stage().stageId(), id.stage().attempt(), id.tasks().start(), id.tasks().end() - 1, id.executionId(), reasons.isEmpty() ? "listed as lost" : reasons));
+  }
+
+  private static String describeCopy(@Nullable WorkerAddress worker) {
+    return worker == null ? "its checkpoint" : "worker " + worker;
+  }
+}

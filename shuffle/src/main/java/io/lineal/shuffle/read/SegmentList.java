@@ -1,0 +1,67 @@
+package io.lineal.shuffle.read;
+
+import io.lineal.core.message.BatchId;
+import java.util.concurrent.ConcurrentHashMap;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import io.lineal.shuffle.segment.SegmentIndex;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.task.TaskRange;
+import java.util.TreeMap;
+/** A worker's view of the accepted segments of one stage attempt. Thread-safe. */
+public final class SegmentList {
+  private final NavigableMap<Integer, SegmentLocation> byFirstTask = new TreeMap<>();
+  private final Map<BatchId, SegmentIndex> checkpointIndexes = new ConcurrentHashMap<>();
+  private int taskCount;
+
+  public synchronized void applyUpdate(CoordinatorMessage.UpdateSegments update) {
+    taskCount = update.taskCount();
+    if (update.complete()) {
+      byFirstTask.clear();
+    }
+    for (SegmentSource source : update.sources()) {
+      for (SegmentSource.Segment segment : source.segments()) {
+        TaskRange tasks = segment.tasks();
+        Map.Entry<Integer, SegmentLocation> previous = byFirstTask.lowerEntry(tasks.start());
+        if (previous != null && previous.getValue().id().tasks().overlaps(tasks)) {
+          byFirstTask.remove(previous.getKey());
+        }
+        byFirstTask.subMap(tasks.start(), tasks.end()).clear();
+        BatchId id = new BatchId(update.stage(), segment.executionId(), tasks);
+        byFirstTask.put(tasks.start(), new SegmentLocation(id, source.worker(), segment.checkpointed()));
+      }
+    }
+  }
+
+  public synchronized TaskRange getAllTasks() {
+    return new TaskRange(0, taskCount);
+  }
+
+  /** Returns the current segments of {@code tasks}, which cover each task exactly once (invariant 3). */
+  synchronized List<SegmentLocation> listSegments(TaskRange tasks) {
+    List<SegmentLocation> locations = List.copyOf(byFirstTask.subMap(tasks.start(), tasks.end()).values());
+    checkCoverage(locations.stream().map(location -> location.id().tasks()).toList(), tasks);
+    return locations;
+  }
+
+  /** The indexes of checkpoints, kept so that each later batch needs one request per run. */
+  Map<BatchId, SegmentIndex> getCheckpointIndexes() {
+    return checkpointIndexes;
+  }
+
+  static void checkCoverage(List<TaskRange> sortedRanges, TaskRange expected) {
+    int nextTask = expected.start();
+    boolean isContiguous = true;
+    for (TaskRange range : sortedRanges) {
+      isContiguous &= range.start() == nextTask;
+      nextTask = range.end();
+    }
+    if (!isContiguous || nextTask != expected.end()) {
+      throw new LinealException(ErrorCode.INTERNAL, "The " + sortedRanges.size() + " listed segments do not cover each producer task of " + expected + " exactly once");
+    }
+  }
+}

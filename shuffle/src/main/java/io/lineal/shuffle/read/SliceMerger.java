@@ -1,0 +1,75 @@
+package io.lineal.shuffle.read;
+
+import java.util.Arrays;
+import io.lineal.core.column.Column;
+import io.lineal.shuffle.encoding.ColumnDecoder;
+import io.lineal.core.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.column.Page;
+import io.lineal.shuffle.encoding.RowSelection;
+/** Assembles pages of one partition from the rows that each slice has of it. */
+final class SliceMerger {
+  /** Bounds output pages of wide rows, in encoded bytes. */
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  private final ColumnDecoder[] decoders;
+  private final RunCursor[] cursors;
+
+  /** Mirrors the cursors, so that the search for a partition's runs reads one array. */
+  private final int[] nextPartitions;
+
+  private final RowSelection selection;
+  private int nextRun;
+
+  SliceMerger(List<Slice> slices, List<DataType> types) {
+    decoders = new ColumnDecoder[types.size()];
+    Arrays.setAll(decoders, column -> ColumnDecoder.createDecoder(types.get(column), slices.stream().map(slice -> slice.headerChunks()[column + 1]).toList()));
+    cursors = new RunCursor[slices.size()];
+    Arrays.setAll(cursors, run -> new RunCursor(run, slices.get(run), decoders));
+    nextPartitions = new int[cursors.length];
+    Arrays.setAll(nextPartitions, run -> cursors[run].getPartition());
+    selection = new RowSelection(cursors.length);
+  }
+
+  /** Returns more rows of the partitions {@code start .. end)}, or null. Earlier partitions are discarded. */
+  @Nullable Page readPage(int start, int end) {
+    selectRows(start, end);
+    if (selection.getSize() == 0) {
+      return null;
+    }
+    Column[] columns = new Column[decoders.length];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = decoders[column].readRows(selection);
+    }
+    for (int i = 0; i < selection.getSize(); i++) {
+      int run = selection.getRun(i);
+      cursors[run].consumeRows(selection.getRowCount(i));
+      nextPartitions[run] = cursors[run].getPartition();
+    }
+    return new Page(selection.getTotalRowCount(), columns);
+  }
+
+  /** Visits each run at most once, continuing where the previous page stopped. */
+  private void selectRows(int start, int end) {
+    selection.clearRows();
+    long byteCount = 0;
+    int run = nextRun;
+    for (int visited = 0; visited < cursors.length; visited++) {
+      if (nextPartitions[run] < start) {
+        cursors[run].skipToPartition(start);
+        nextPartitions[run] = cursors[run].getPartition();
+      }
+      if (nextPartitions[run] < end) {
+        int rowCount = Math.min(cursors[run].getAvailableRowCount(), Page.TARGET_ROW_COUNT - selection.getTotalRowCount());
+        selection.addRows(run, rowCount);
+        byteCount += (long) rowCount * cursors[run].getBytesPerRow();
+        if (selection.getTotalRowCount() == Page.TARGET_ROW_COUNT || byteCount >= MAX_PAGE_BYTES) {
+          break;
+        }
+      }
+      run = run + 1 == cursors.length ? 0 : run + 1;
+    }
+    nextRun = run;
+  }
+}

@@ -1,0 +1,114 @@
+package io.lineal.shuffle.segment;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import io.lineal.core.message.BatchId;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import io.lineal.core.message.StageAttempt;
+import java.util.stream.Stream;
+/** The segments on this worker's disk: those that it wrote, and copies of other workers'. Thread-safe. */
+public final class LocalSegments {
+  private static final System.Logger LOG = System.getLogger(LocalSegments.class.getName());
+  private static final Executor DELETER = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("segment-deleter").daemon().factory());
+
+  private final Path directory;
+  private final AtomicLong nextFileNumber = new AtomicLong();
+  private final Map<BatchId, LocalSegment> originals = new ConcurrentHashMap<>();
+
+  /** A copy completes with null if its download fails. */
+  private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> copies = new ConcurrentHashMap<>();
+
+  public LocalSegments(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Deletes a file. A failure is only logged, because nothing depends on the deletion. */
+  public static void deleteFile(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      LOG.log(System.Logger.Level.WARNING, "Cannot delete " + file + ": " + e);
+    }
+  }
+
+  /** Returns an unused path in the data directory, which is created again if it has vanished. */
+  public Path allocatePath(String extension) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+    }
+    return directory.resolve(nextFileNumber.incrementAndGet() + extension);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public void addOriginal(LocalSegment segment) {
+    originals.put(segment.getId(), segment);
+  }
+
+  /** Returns the future that the caller must complete, or null if a copy exists or is being downloaded. */
+  public @Nullable CompletableFuture<@Nullable LocalSegment> beginCopy(BatchId id) {
+    CompletableFuture<@Nullable LocalSegment> copy = new CompletableFuture<>();
+    return !originals.containsKey(id) && copies.putIfAbsent(id, copy) == null ? copy : null;
+  }
+
+  /** Waits for a download of another thread, which has its own timeouts. */
+  public void awaitCopy(BatchId id) {
+    CompletableFuture<@Nullable LocalSegment> copy = copies.get(id);
+    if (copy != null) {
+      copy.join();
+    }
+  }
+
+  public boolean isCopyPending(BatchId id) {
+    CompletableFuture<@Nullable LocalSegment> copy = copies.get(id);
+    return copy != null && !copy.isDone();
+  }
+
+  public @Nullable LocalSegment findSegment(BatchId id) {
+    LocalSegment original = originals.get(id);
+    CompletableFuture<@Nullable LocalSegment> copy = original == null ? copies.get(id) : null;
+    return copy == null ? original : copy.getNow(null);
+  }
+
+  public List<BatchId> listOriginals() {
+    return List.copyOf(originals.keySet());
+  }
+
+  public long sumOriginalBytes() {
+    return originals.values().stream().mapToLong(LocalSegment::getByteCount).sum();
+  }
+
+  /** Forgets a segment at once, and deletes its file in the background. */
+  public void deleteSegment(BatchId id) {
+    deleteInBackground(originals.remove(id));
+    CompletableFuture<@Nullable LocalSegment> copy = copies.remove(id);
+    if (copy != null) {
+      var _ = copy.thenAccept(LocalSegments::deleteInBackground);
+    }
+  }
+
+  public void deleteSegments(Predicate<StageAttempt> filter) {
+    Stream.concat(originals.keySet().stream(), copies.keySet().stream())
+        .filter(id -> filter.test(id.stage()))
+        .forEach(this::deleteSegment);
+  }
+
+  /** Freeing the page cache of a large file takes long enough to delay the leader's next command. */
+  private static void deleteInBackground(@Nullable LocalSegment segment) {
+    if (segment != null) {
+      DELETER.execute(() -> deleteFile(segment.getFile()));
+    }
+  }
+
+}

@@ -1,0 +1,68 @@
+package io.lineal.shuffle.segment;
+
+import java.util.ArrayList;
+import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.Frames;
+import java.util.List;
+import io.lineal.core.codec.LittleEndian;
+/**
+ * The frames of a run: one header, then pages. Each is a list of length-prefixed chunks: the
+ * partition directory (empty in the header), then one chunk per column.
+ */
+public final class PageFrames {
+  private PageFrames() {}
+
+  public static void writeFrame(List<ByteRange> chunks, ByteWriter output) {
+    int frameOffset = Frames.beginFrame(output);
+    output.writeVarLong(chunks.size());
+    for (ByteRange chunk : chunks) {
+      output.writeVarLong(chunk.length());
+      output.writeBytes(chunk.bytes(), chunk.offset(), chunk.length());
+    }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  /** Returns the chunks of the verified frame at {@code offset}. */
+  public static ByteRange[] readChunks(byte[] bytes, int offset) {
+    ByteReader input = new ByteReader(bytes, offset + Frames.HEADER_BYTES);
+    ByteRange[] chunks = new ByteRange[input.readVarInt()];
+    for (int i = 0; i < chunks.length; i++) {
+      int length = input.readVarInt();
+      chunks[i] = new ByteRange(bytes, input.skipBytes(length), length);
+    }
+    return chunks;
+  }
+
+  /** Verifies adjacent frames and returns the sum of their row counts. */
+  public static long verifyFrames(ByteRange frames) {
+    long rowCount = 0;
+    int end = frames.offset() + frames.length();
+    for (int offset = frames.offset(); offset < end; offset += LittleEndian.getInt(frames.bytes(), offset)) {
+      ByteReader input = Frames.verifyFrame(frames.bytes(), offset, end - offset);
+      input.readVarInt();
+      boolean hasDirectory = input.readVarInt() > 0;
+      rowCount += hasDirectory ? input.readVarInt() : 0;
+    }
+    return rowCount;
+  }
+
+  /** Verifies adjacent frames, and returns them with only {@code columns}, stored in {@code output}. */
+  static ByteRange projectFrames(ByteRange frames, List<Integer> columns, ByteWriter output) {
+    output.setSize(0);
+    List<ByteRange> selected = new ArrayList<>();
+    int end = frames.offset() + frames.length();
+    for (int offset = frames.offset(); offset < end; offset += LittleEndian.getInt(frames.bytes(), offset)) {
+      Frames.verifyFrame(frames.bytes(), offset, end - offset);
+      ByteRange[] chunks = readChunks(frames.bytes(), offset);
+      selected.clear();
+      selected.add(chunks[0]);
+      for (int column : columns) {
+        selected.add(chunks[column + 1]);
+      }
+      writeFrame(selected, output);
+    }
+    return new ByteRange(output.getBytes(), 0, output.getSize());
+  }
+}

@@ -1,0 +1,33 @@
+package io.lineal.shuffle.write;
+
+import io.lineal.core.column.Page;
+/**
+ * Sizes runs and pages for the number of batches that will read them. Each reader fetches the
+ * header and up to two partly needed pages of every run, so more readers call for smaller pages
+ * and longer runs. See journal/shuffle-layout.md.
+ */
+record RunGeometry(int readerCount) {
+  static final int MIN_READER_COUNT = 64;
+
+  private static final int PAGES_PER_READER = 16;
+  private static final int MIN_PAGE_ROWS = 48;
+  private static final int MAX_PAGE_BYTES = 128 << 10;
+  private static final int MIN_HEADER_BYTES = 256;
+  private static final int RUN_ROWS_PER_READER = 4096;
+  private static final int MIN_RUN_ROWS = 1 << 20;
+  private static final int MAX_RUN_ROWS = 1 << 23;
+
+  int getMaxRunRows() {
+    return Math.clamp((long) readerCount * RUN_ROWS_PER_READER, MIN_RUN_ROWS, MAX_RUN_ROWS);
+  }
+
+  int getTargetPageRows(int runRowCount, long runByteCount) {
+    int rowCount = Math.clamp(runRowCount / readerCount / PAGES_PER_READER, MIN_PAGE_ROWS, Page.TARGET_ROW_COUNT / 2);
+    return Math.clamp((long) MAX_PAGE_BYTES * runRowCount / Math.max(1, runByteCount), 1, rowCount);
+  }
+
+  /** All readers together fetch at most about one byte of dictionary per row. */
+  int getMaxHeaderBytes(int runRowCount) {
+    return Math.max(runRowCount / readerCount, MIN_HEADER_BYTES);
+  }
+}

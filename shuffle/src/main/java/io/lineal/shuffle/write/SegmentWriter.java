@@ -1,0 +1,100 @@
+package io.lineal.shuffle.write;
+
+import java.util.ArrayList;
+import io.lineal.core.message.BatchId;
+import io.lineal.shuffle.memory.BlockArena;
+import io.lineal.shuffle.memory.BlockPool;
+import java.io.IOException;
+import java.util.List;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.lineal.core.column.Page;
+import io.lineal.core.task.PageSink;
+import io.lineal.core.message.PartitionSizes;
+import java.nio.file.Path;
+import io.lineal.shuffle.segment.RunIndex;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.segment.SegmentIndex;
+/** Writes the output of one batch as one segment, with a new sorted run whenever its buffer is full. */
+public final class SegmentWriter implements PageSink, AutoCloseable {
+  /** A finished segment, whose file the caller now owns. */
+  public record Result(LocalSegment segment, PartitionSizes partitionSizes) {}
+
+  private final BatchId id;
+  private final ShuffleOutput shuffle;
+  private final RunGeometry geometry;
+  private final long memoryLimitBytes;
+  private final BlockArena arena;
+  private final Path path;
+  private final FrameOutput output;
+  private final List<RunIndex> runs = new ArrayList<>();
+  private final long[] partitionBytes;
+  private RunBuffer buffer;
+  private boolean finished;
+
+  public SegmentWriter(BatchId id, ShuffleOutput shuffle, LocalSegments segments, BlockPool pool, long memoryLimitBytes) {
+    this.id = id;
+    this.shuffle = shuffle;
+    this.memoryLimitBytes = memoryLimitBytes;
+    geometry = new RunGeometry(shuffle.estimateReaderCount(id.tasks()));
+    arena = new BlockArena(pool);
+    buffer = new RunBuffer(shuffle, arena);
+    partitionBytes = new long[shuffle.getPartitionCount()];
+    try {
+      path = segments.allocatePath(".segment");
+      output = new FrameOutput(path);
+    } catch (IOException e) {
+      throw SegmentFile.createWriteFailure(segments.getDirectory(), e);
+    }
+  }
+
+  @Override
+  public void addPage(Page page, int @Nullable [] partitions) {
+    buffer.appendPage(page, Objects.requireNonNull(partitions, "partitions"));
+    if (buffer.getRowCount() >= geometry.getMaxRunRows() || buffer.estimatePeakBytes() > memoryLimitBytes) {
+      flushRun();
+    }
+  }
+
+  public Result finishSegment() {
+    flushRun();
+    SegmentIndex index = new SegmentIndex(shuffle.getColumnCount(), List.copyOf(runs));
+    try (output) {
+      output.writeIndex(index.encodeIndex(id));
+    } catch (IOException e) {
+      throw SegmentFile.createWriteFailure(path, e);
+    }
+    Result result = new Result(new LocalSegment(id, path, output.getOffset(), index), PartitionSizes.summarize(partitionBytes));
+    finished = true;
+    return result;
+  }
+
+  /** Releases memory, and deletes the file unless it is finished. */
+  @Override
+  public void close() {
+    arena.releaseBlocks();
+    if (!finished) {
+      LocalSegments.deleteFile(path);
+      try {
+        output.close();
+      } catch (IOException e) {
+        throw SegmentFile.createWriteFailure(path, e);
+      }
+    }
+  }
+
+  private void flushRun() {
+    if (buffer.getRowCount() == 0) {
+      return;
+    }
+    try {
+      runs.add(buffer.writeRun(geometry, output, partitionBytes));
+    } catch (IOException e) {
+      throw SegmentFile.createWriteFailure(path, e);
+    }
+    arena.releaseBlocks();
+    buffer = new RunBuffer(shuffle, arena);
+  }
+}

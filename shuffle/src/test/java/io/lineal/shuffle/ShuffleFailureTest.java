@@ -1,0 +1,250 @@
+package io.lineal.shuffle;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import io.lineal.core.column.Column;
+import java.util.concurrent.CountDownLatch;
+import io.lineal.core.type.DataType;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.lineal.core.error.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import io.lineal.protocol.Listener;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Random;
+import io.lineal.shuffle.read.ShuffleInput;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+import io.lineal.core.task.TaskRange;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.core.message.WorkerAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.lineal.core.message.WorkerMessage.FetchError;
+import io.lineal.core.message.WorkerMessage.FetchFailed;
+class ShuffleFailureTest {
+  private static final List<Integer> ALL_COLUMNS = List.of(0, 1);
+  private static final TaskRange ALL_TASKS = new TaskRange(0, 6);
+
+  enum Damage {
+    DELETE,
+    TRUNCATE,
+    EMPTY,
+    ZERO_FILL,
+    FLIP_BIT;
+
+    void damageFile(Path file) throws IOException {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 4;
+      switch (this) {
+        case DELETE -> Files.delete(file);
+        case TRUNCATE -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+        case EMPTY -> Files.write(file, new byte[0]);
+        case ZERO_FILL -> Files.write(file, new byte[bytes.length]);
+        case FLIP_BIT -> Files.write(file, bytes);
+      }
+    }
+  }
+
+  @TempDir Path directory;
+  private ShuffleFixture fixture;
+  private ShuffleNode writer;
+  private ShuffleNode reader;
+  private final List<LocalSegment> segments = new ArrayList<>();
+
+  @BeforeEach
+  void writeSegments() {
+    fixture = new ShuffleFixture(directory, List.of(DataType.BIGINT, DataType.BIGINT), 6, 1);
+    writer = fixture.startNode();
+    reader = fixture.startNode();
+    for (int task = 0; task < 6; task += 2) {
+      segments.add(writeSegment(writer, new TaskRange(task, task + 2)));
+    }
+  }
+
+  @AfterEach
+  void stopNodes() {
+    fixture.close();
+  }
+
+  // F25
+  @ParameterizedTest
+  @EnumSource
+  void readsOnlyTheDamagedSegmentFromItsCheckpoint(Damage damage) throws IOException {
+    checkpointSegments(writer.address);
+    damage.damageFile(segments.get(1).getFile());
+    assertThat(checkRows(reader, ALL_COLUMNS)).isEqualTo(1);
+    assertThat(checkRows(reader, List.of(1))).isEqualTo(1);
+    assertThat(checkRows(writer, ALL_COLUMNS)).isEqualTo(1);
+    for (ShuffleNode node : List.of(reader, writer)) {
+      assertThat(node.failures).isNotEmpty().allMatch(failure -> failure.segment().equals(segments.get(1).getId()) && failure.error() == FetchError.SEGMENT_DAMAGED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesToCheckpointADamagedSegment(Damage damage) throws IOException {
+    damage.damageFile(segments.getFirst().getFile());
+    assertThatThrownBy(() -> fixture.checkpoints.writeCheckpoint(segments.getFirst(), () -> {}))
+        .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsADamagedCheckpoint(Damage damage) throws IOException {
+    checkpointSegments(null);
+    damage.damageFile(findCheckpointObject(2, 1));
+    assertUnavailable("tasks 2 to 3");
+    assertThat(reader.failures).extracting(FetchFailed::error).containsExactly(FetchError.CHECKPOINT_DAMAGED);
+  }
+
+  // F18, F19
+  @Test
+  void rejectsTheCheckpointOfAnotherExecution() throws IOException {
+    checkpointSegments(null);
+    for (int part = 0; part < 4; part++) {
+      Files.copy(findCheckpointObject(1, part), findCheckpointObject(2, part), StandardCopyOption.REPLACE_EXISTING);
+    }
+    assertUnavailable("expected job-stage-1-execution-1-2");
+  }
+
+  // F17
+  @Test
+  void namesTheProducerWhenItsWorkerIsDead() {
+    checkRows(reader, ALL_COLUMNS);
+    writer.close();
+    assertUnavailable(writer.address.workerId());
+    assertThat(reader.failures).singleElement().satisfies(failure -> {
+      assertThat(failure.sourceWorkerId()).isEqualTo(writer.address.workerId());
+      assertThat(failure.error()).isEqualTo(FetchError.WORKER_UNREACHABLE);
+    });
+  }
+
+  @Test
+  void treatsANewProcessOnTheSamePortAsUnreachable() {
+    checkpointSegments(new WorkerAddress("previous", writer.address.host(), writer.address.port()));
+    assertThat(checkRows(reader, ALL_COLUMNS)).isEqualTo(3);
+    assertThat(reader.failures).extracting(FetchFailed::error).containsExactly(FetchError.WORKER_UNREACHABLE);
+  }
+
+  @Test
+  void switchesFromAPausedPeerOnceAndThenAvoidsIt() {
+    try (Listener paused = startPausedServer(new CountDownLatch(1))) {
+      checkpointSegments(getAddress(paused));
+      assertThat(checkRows(reader, ALL_COLUMNS)).isEqualTo(3);
+      assertThat(checkRows(reader, ALL_COLUMNS)).isEqualTo(3);
+      assertThat(reader.failures).hasSize(1);
+    }
+  }
+
+  @Test
+  void followsARecomputationThatSplitsARange() throws InterruptedException {
+    CountDownLatch requestReceived = new CountDownLatch(1);
+    try (Listener paused = startPausedServer(requestReceived)) {
+      List<LocalSegment> repairs = List.of(writeSegment(writer, new TaskRange(2, 3)), writeSegment(reader, new TaskRange(3, 4)));
+      fixture.listSegment(segments.get(1).getId(), getAddress(paused), false);
+      try (ShuffleInput input = fixture.openInput(reader, ALL_TASKS, new TaskRange(0, 1), ALL_COLUMNS)) {
+        requestReceived.await();
+        synchronized (fixture.segmentList) {
+          fixture.listSegment(repairs.get(0).getId(), writer.address, false);
+          fixture.listSegment(repairs.get(1).getId(), reader.address, false);
+        }
+        assertThat(fixture.readRows(input, 0, ALL_COLUMNS)).isEqualTo(fixture.getExpectedRows(_ -> true, ALL_COLUMNS));
+      }
+    }
+  }
+
+  // F15
+  @Test
+  void refusesAListThatDoesNotCoverEveryTask() {
+    writeSegment(writer, new TaskRange(2, 3));
+    assertThatThrownBy(() -> checkRows(reader, ALL_COLUMNS)).hasMessageContaining("exactly once");
+  }
+
+  // F26
+  @Test
+  void failsTheReadWhenABackgroundThreadCannotSpill() throws IOException {
+    ShuffleNode node = fixture.startNode(0);
+    Files.createFile(node.segments.getDirectory());
+    assertThatThrownBy(() -> checkRows(node, ALL_COLUMNS)).isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
+    assertThat(node.failures).isEmpty();
+  }
+
+  @Test
+  void relaysABroadcastThroughEarlierReaders() throws IOException {
+    List<ShuffleNode> firstReaders = Stream.generate(fixture::startNode).limit(4).toList();
+    firstReaders.forEach(this::checkBroadcast);
+    for (LocalSegment segment : segments) {
+      Damage.FLIP_BIT.damageFile(segment.getFile());
+    }
+    Stream.generate(fixture::startNode).limit(20).toList().parallelStream().forEach(this::checkBroadcast);
+  }
+
+  @Test
+  void readsABroadcastFromItsOwnerWhenTheRelayIsDead() {
+    List<ShuffleNode> firstReaders = Stream.generate(fixture::startNode).limit(4).toList();
+    firstReaders.forEach(this::checkBroadcast);
+    firstReaders.forEach(ShuffleNode::close);
+    checkBroadcast(reader);
+    assertThat(reader.failures).isEmpty();
+  }
+
+  private LocalSegment writeSegment(ShuffleNode node, TaskRange tasks) {
+    Column values = new LongColumn(20_000, new Random(tasks.hashCode()).longs(20_000).toArray(), null);
+    return fixture.writeSegment(node, tasks, 64 << 20, List.of(new Page(20_000, new Column[] {values, values})), _ -> 0);
+  }
+
+  private void checkpointSegments(WorkerAddress worker) {
+    segments.forEach(segment -> fixture.checkpointSegment(segment, worker));
+  }
+
+  private Path findCheckpointObject(int sequence, int part) throws IOException {
+    try (Stream<Path> files = Files.walk(fixture.storeDirectory)) {
+      return files.filter(file -> file.toString().endsWith("-1-" + sequence + "-part-" + part + ".segment")).findFirst().orElseThrow();
+    }
+  }
+
+  /** Returns the number of segments that were read from their checkpoint. */
+  private long checkRows(ShuffleNode node, List<Integer> columns) {
+    try (ShuffleInput input = fixture.openInput(node, ALL_TASKS, new TaskRange(0, 1), columns)) {
+      assertThat(fixture.readRows(input, 0, columns).equals(fixture.getExpectedRows(_ -> true, columns))).isTrue();
+      return input.getCheckpointReadCount();
+    }
+  }
+
+  private void checkBroadcast(ShuffleNode node) {
+    try (ShuffleInput input = fixture.openInput(node, ALL_TASKS, null, List.of(1))) {
+      assertThat(fixture.readRows(input, 0, List.of(1)).equals(fixture.getExpectedRows(_ -> true, List.of(1)))).isTrue();
+    }
+  }
+
+  private void assertUnavailable(String expectedText) {
+    assertThatThrownBy(() -> checkRows(reader, ALL_COLUMNS))
+        .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE))
+        .hasMessageContaining(expectedText);
+  }
+
+  /** Accepts a request and never answers it. */
+  private static Listener startPausedServer(CountDownLatch requestReceived) {
+    return Listener.startListening(new InetSocketAddress("127.0.0.1", 0), TransportSecurity.NONE, connection -> {
+      connection.receiveFrame(1 << 20);
+      requestReceived.countDown();
+      connection.receiveFrame(1 << 20);
+    });
+  }
+
+  private static WorkerAddress getAddress(Listener listener) {
+    return new WorkerAddress("paused", "127.0.0.1", listener.getAddress().getPort());
+  }
+}

@@ -1,0 +1,242 @@
+package io.lineal.worker;
+
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.table.DataFile;
+import io.lineal.format.DataFileWriter;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.task.ExecutionId;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import io.lineal.core.task.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.lineal.core.task.PageSink;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.plan.Partitioning;
+import java.nio.file.Path;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.shuffle.read.ReadEnvironment;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.write.SegmentWriter;
+import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.core.message.WorkerMessage;
+import java.lang.System.Logger.Level;
+/** One batch on this worker, from its arrival to its outcome. One thread at a time uses it; any may cancel it. */
+final class BatchExecution {
+  private static final System.Logger LOG = System.getLogger(BatchExecution.class.getName());
+
+  private final CoordinatorMessage.RunBatch command;
+  private final StageState stage;
+  private final WorkerResources resources;
+  private final BatchInputs inputs;
+  private final MemoryBudget operatorBudget;
+  private volatile boolean cancelled;
+  private @Nullable Path spillDirectory;
+  private long spilledBytes;
+  private long startNanos;
+  private long startCpuNanos;
+
+  BatchExecution(CoordinatorMessage.RunBatch command, JobState job, WorkerResources resources, ReadEnvironment environment) {
+    this.command = command;
+    this.resources = resources;
+    inputs = new BatchInputs(command, job, environment, resources.store(), this::checkNotCancelled);
+    stage = job.acquireStage(command.batch().stage());
+    operatorBudget = new MemoryBudget(resources.memory().getOperatorBytes(command.immediate()));
+  }
+
+  BatchId getId() {
+    return command.batch();
+  }
+
+  boolean isImmediate() {
+    return command.immediate();
+  }
+
+  long getReservedBytes() {
+    return operatorBudget.getReservedBytes();
+  }
+
+  void cancelBatch() {
+    cancelled = true;
+  }
+
+  boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Starts the fetches of a queued batch. */
+  void prefetchInputs() {
+    try {
+      inputs.prefetchInputs();
+    } catch (LinealException e) {
+      LOG.log(Level.DEBUG, "The batch will report this failure when it opens the input", e);
+    }
+  }
+
+  /** Runs the batch and releases all that it holds. Every failure becomes the outcome. */
+  BatchOutcome runBatch() {
+    startNanos = System.nanoTime();
+    startCpuNanos = resources.cpuClock().getThreadNanos();
+    try (inputs) {
+      checkNotCancelled();
+      inputs.prefetchInputs();
+      return writeOutput();
+    } catch (Throwable e) {
+      return new BatchOutcome(createFailureReport(e), null);
+    } finally {
+      stage.releaseReference();
+      if (spillDirectory != null) {
+        DataDirectory.deleteTree(spillDirectory);
+      }
+    }
+  }
+
+  private BatchOutcome writeOutput() {
+    long outputBytes = resources.memory().getOutputBytes(command.immediate());
+    ExecutionId executionId = getId().executionId();
+    return switch (stage.getPlan().output()) {
+      case StageOutput.Shuffle shuffle -> writeSegment(shuffle.partitioning(), outputBytes);
+      case StageOutput.TableWrite write ->
+          writeFiles(DataFileWriter.createForTable(resources.store(), write.target(), getOutputDirectory(), executionId, new MemoryBudget(outputBytes)));
+      case StageOutput.Result result ->
+          writeFiles(DataFileWriter.createForResult(resources.store(), result.fields(), getOutputDirectory(), executionId, new MemoryBudget(outputBytes)));
+    };
+  }
+
+  private BatchOutcome writeSegment(Partitioning partitioning, long memoryBytes) {
+    try (SegmentWriter writer = new SegmentWriter(getId(), stage.getShuffleOutput(partitioning), resources.segments(), resources.memory().getBlockPool(), memoryBytes)) {
+      TaskResults results = executeTasks(writer);
+      SegmentWriter.Result output = writer.finishSegment();
+      BatchMetrics metrics = collectMetrics(output.segment().getByteCount());
+      return new BatchOutcome(new WorkerMessage.BatchSucceeded(getId(), results, List.of(), output.partitionSizes(), metrics), output.segment());
+    }
+  }
+
+  private BatchOutcome writeFiles(DataFileWriter writer) {
+    try (writer) {
+      TaskResults results = executeTasks(writer);
+      List<DataFile> files = writer.finish();
+      BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
+      return new BatchOutcome(new WorkerMessage.BatchSucceeded(getId(), results, files, PartitionSizes.NONE, metrics), null);
+    }
+  }
+
+  private TaskResults executeTasks(PageSink sink) {
+    TaskResults results = stage.getExecutor().executeBatch(new Context(sink));
+    inputs.close();
+    checkNotCancelled();
+    return results;
+  }
+
+  private String getOutputDirectory() {
+    return Objects.requireNonNull(command.outputDirectory(), "outputDirectory");
+  }
+
+  private void checkNotCancelled() {
+    if (cancelled) {
+      throw new LinealException(ErrorCode.CANCELLED, "The batch was cancelled");
+    }
+  }
+
+  private WorkerMessage createFailureReport(Throwable failure) {
+    ErrorCode code =
+        switch (failure) {
+          case LinealException typed -> typed.getCode();
+          case OutOfMemoryError _ -> ErrorCode.OUT_OF_MEMORY;
+          default -> ErrorCode.INTERNAL;
+        };
+    if (code == ErrorCode.INTERNAL || code == ErrorCode.OUT_OF_MEMORY) {
+      LOG.log(Level.ERROR, "Batch failed: " + getId(), failure);
+    }
+    String message = failure instanceof LinealException ? String.valueOf(failure.getMessage()) : failure.toString();
+    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(0));
+  }
+
+  private BatchMetrics collectMetrics(long outputBytes) {
+    return new BatchMetrics(
+        System.nanoTime() - startNanos,
+        resources.cpuClock().getThreadNanos() - startCpuNanos,
+        resources.cpuClock().takeProcessNanos(),
+        inputs.getRowCount(),
+        inputs.getScanBytes(),
+        inputs.sumShuffleCounter(ShuffleInput::getFetchedBytes),
+        outputBytes,
+        spilledBytes + inputs.sumShuffleCounter(ShuffleInput::getSpilledBytes),
+        inputs.sumShuffleCounter(ShuffleInput::getCheckpointReadCount));
+  }
+
+  private final class Context implements BatchContext {
+    private final PageSink sink;
+
+    Context(PageSink sink) {
+      this.sink = sink;
+    }
+
+    @Override
+    public TaskRange getTasks() {
+      return command.getPartitions();
+    }
+
+    @Override
+    public long getStageAttemptId() {
+      return command.stageAttemptId();
+    }
+
+    @Override
+    public TaskInput openScan(TableScan scan) {
+      return inputs.openScan(scan);
+    }
+
+    @Override
+    public TaskInput openShuffle(PlanNode.ShuffleRead read) {
+      return inputs.openShuffle(read);
+    }
+
+    @Override
+    public TaskInput openBroadcast(PlanNode.BroadcastRead read) {
+      return inputs.openBroadcast(read);
+    }
+
+    @Override
+    public PageSink getSink() {
+      return sink;
+    }
+
+    @Override
+    public MemoryBudget getMemoryBudget() {
+      return operatorBudget;
+    }
+
+    @Override
+    public Path getSpillDirectory() {
+      try {
+        if (spillDirectory == null) {
+          spillDirectory = Files.createDirectory(resources.segments().allocatePath(".spill"));
+        }
+        return spillDirectory;
+      } catch (IOException e) {
+        throw SegmentFile.createWriteFailure(resources.segments().getDirectory(), e);
+      }
+    }
+
+    @Override
+    public void recordSpilledBytes(long byteCount) {
+      spilledBytes += byteCount;
+    }
+
+    @Override
+    public void checkCancelled() {
+      checkNotCancelled();
+    }
+  }
+}

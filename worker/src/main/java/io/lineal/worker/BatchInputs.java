@@ -1,0 +1,147 @@
+package io.lineal.worker;
+
+import java.util.ArrayList;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.type.DataType;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.format.FileScans;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.shuffle.read.ReadEnvironment;
+import io.lineal.shuffle.read.ReadRequest;
+import io.lineal.shuffle.read.SegmentList;
+import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.core.message.SkewSplit;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.storage.Store;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
+import java.util.function.ToLongFunction;
+/** Opens the inputs of one batch, counts what it reads, and closes whatever the operators left open. */
+final class BatchInputs implements AutoCloseable {
+  private final CoordinatorMessage.RunBatch command;
+  private final JobState job;
+  private final StagePlan stage;
+  private final ReadEnvironment environment;
+  private final Store store;
+  private final Runnable cancellationCheck;
+  private final List<ShuffleInput> shuffleInputs = new ArrayList<>();
+  private final Map<PlanNode.ShuffleRead, ShuffleInput> prefetched = new IdentityHashMap<>();
+
+  /** Resolved at once, so that a list that is dropped later is not created again. */
+  private final Map<Integer, SegmentList> segmentLists = new HashMap<>();
+
+  private boolean isPrefetching;
+  private long rowCount;
+  private long scanBytes;
+
+  BatchInputs(CoordinatorMessage.RunBatch command, JobState job, ReadEnvironment environment, Store store, Runnable cancellationCheck) {
+    this.command = command;
+    this.job = job;
+    this.environment = environment;
+    this.store = store;
+    this.cancellationCheck = cancellationCheck;
+    stage = job.getPlan().getStage(command.batch().stage().stageId());
+    command.inputs().forEach(input -> segmentLists.put(input.stageId(), job.getSegmentList(input)));
+  }
+
+  /** Starts to fetch all partitioned inputs, so that they arrive while other work runs. */
+  void prefetchInputs() {
+    if (!isPrefetching) {
+      isPrefetching = true;
+      prefetchNode(stage.root());
+    }
+  }
+
+  TaskInput openScan(TableScan scan) {
+    long tableBytes = scan.files().stream().mapToLong(InputFile::size).sum();
+    scanBytes += (long) ((double) tableBytes * command.getPartitions().getTaskCount() / stage.taskCount());
+    return new CountingInput(FileScans.open(store, scan, stage.taskCount(), command.getPartitions()));
+  }
+
+  TaskInput openShuffle(PlanNode.ShuffleRead read) {
+    ShuffleInput input = prefetched.remove(read);
+    return new CountingInput(input != null ? input : startShuffleRead(read));
+  }
+
+  TaskInput openBroadcast(PlanNode.BroadcastRead read) {
+    SegmentList list = getSegmentList(read.stageId());
+    return new CountingInput(startRead(list, list.getAllTasks(), null, read.columns(), read.outputTypes()));
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the batch's share of the size of the scanned files, before any pruning of columns. */
+  long getScanBytes() {
+    return scanBytes;
+  }
+
+  long sumShuffleCounter(ToLongFunction<ShuffleInput> counter) {
+    return shuffleInputs.stream().mapToLong(counter).sum();
+  }
+
+  @Override
+  public void close() {
+    shuffleInputs.forEach(ShuffleInput::close);
+  }
+
+  private void prefetchNode(PlanNode node) {
+    if (node instanceof PlanNode.ShuffleRead read) {
+      prefetched.computeIfAbsent(read, this::startShuffleRead);
+    }
+    node.getInputs().forEach(this::prefetchNode);
+  }
+
+  private ShuffleInput startShuffleRead(PlanNode.ShuffleRead read) {
+    SegmentList list = getSegmentList(read.stageId());
+    SkewSplit split = command.skewSplit();
+    TaskRange producerTasks = split != null && split.producerStageId() == read.stageId() ? split.producerTasks() : list.getAllTasks();
+    return startRead(list, producerTasks, command.getPartitions(), read.columns(), read.outputTypes());
+  }
+
+  private ShuffleInput startRead(SegmentList list, TaskRange producerTasks, @Nullable TaskRange partitions, List<Integer> columns, List<DataType> types) {
+    ReadRequest request = new ReadRequest(command.batch(), list, job.getCheckpoints(), producerTasks, partitions, columns, types);
+    ShuffleInput input = new ShuffleInput(environment, request, cancellationCheck);
+    shuffleInputs.add(input);
+    return input;
+  }
+
+  private SegmentList getSegmentList(int stageId) {
+    SegmentList list = segmentLists.get(stageId);
+    if (list == null || list.getAllTasks().getTaskCount() == 0) {
+      throw new LinealException(ErrorCode.INTERNAL, "Batch " + command.batch() + " has no segment list of its input stage " + stageId);
+    }
+    return list;
+  }
+
+  private final class CountingInput implements TaskInput {
+    private final TaskInput input;
+
+    CountingInput(TaskInput input) {
+      this.input = input;
+    }
+
+    @Override
+    public @Nullable Page readPage(int taskIndex) {
+      cancellationCheck.run();
+      Page page = input.readPage(taskIndex);
+      rowCount += page == null ? 0 : page.rowCount();
+      return page;
+    }
+
+    @Override
+    public void close() {
+      input.close();
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.lineal.worker;
+
+import io.lineal.shuffle.segment.LocalSegment;
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.message.WorkerMessage;
+/**
+ * The end of one execution.
+ *
+ * @param report a BatchSucceeded or a BatchFailed
+ * @param segment the output of a successful shuffle batch
+ */
+record BatchOutcome(WorkerMessage report, @Nullable LocalSegment segment) {}

@@ -1,0 +1,108 @@
+package io.lineal.worker;
+
+import java.util.ArrayDeque;
+import io.lineal.core.message.BatchId;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import java.util.function.Consumer;
+import java.util.Deque;
+import io.lineal.core.error.ErrorCode;
+import java.util.HashSet;
+import io.lineal.core.error.LinealException;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
+import java.util.function.Predicate;
+import java.util.Set;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerMessage;
+/** Copies segments to the store in the background, urgent ones first. Thread-safe. */
+final class CheckpointQueue {
+  private static final class Request {
+    final BatchId segment;
+    final Checkpoints checkpoints;
+    volatile boolean cancelled;
+
+    Request(BatchId segment, Checkpoints checkpoints) {
+      this.segment = segment;
+      this.checkpoints = checkpoints;
+    }
+  }
+
+  private final int maxUploadCount;
+  private final LocalSegments segments;
+  private final Consumer<WorkerMessage> reporter;
+  private final Deque<Request> urgentRequests = new ArrayDeque<>();
+  private final Deque<Request> backgroundRequests = new ArrayDeque<>();
+  private final Set<Request> uploads = new HashSet<>();
+  private final Set<BatchId> completed = new HashSet<>();
+
+  CheckpointQueue(int maxUploadCount, LocalSegments segments, Consumer<WorkerMessage> reporter) {
+    this.maxUploadCount = maxUploadCount;
+    this.segments = segments;
+    this.reporter = reporter;
+  }
+
+  synchronized void addRequest(BatchId segment, Checkpoints checkpoints, boolean urgent) {
+    completed.remove(segment);
+    (urgent ? urgentRequests : backgroundRequests).add(new Request(segment, checkpoints));
+    startUploads();
+  }
+
+  /** Cancelled requests are not answered. An object that is already being written may still appear. */
+  synchronized void cancelRequests(Predicate<StageAttempt> filter) {
+    urgentRequests.removeIf(request -> filter.test(request.segment.stage()));
+    backgroundRequests.removeIf(request -> filter.test(request.segment.stage()));
+    uploads.forEach(request -> request.cancelled |= filter.test(request.segment.stage()));
+    completed.removeIf(segment -> filter.test(segment.stage()));
+  }
+
+  /** Frees disk space by deleting the segments that readers can also get from the store. */
+  synchronized void evictCheckpointedSegments() {
+    completed.forEach(segments::deleteSegment);
+    completed.clear();
+  }
+
+  private void startUploads() {
+    while (uploads.size() < maxUploadCount && !(urgentRequests.isEmpty() && backgroundRequests.isEmpty())) {
+      Request request = (urgentRequests.isEmpty() ? backgroundRequests : urgentRequests).remove();
+      uploads.add(request);
+      Thread.ofPlatform().name("checkpoint").daemon().start(() -> runUpload(request));
+    }
+  }
+
+  private void runUpload(Request request) {
+    WorkerMessage report = writeCheckpoint(request);
+    if (finishUpload(request, report instanceof WorkerMessage.CheckpointSucceeded)) {
+      reporter.accept(report);
+    }
+  }
+
+  private synchronized boolean finishUpload(Request request, boolean succeeded) {
+    uploads.remove(request);
+    startUploads();
+    if (succeeded && !request.cancelled) {
+      completed.add(request.segment);
+    }
+    return !request.cancelled;
+  }
+
+  private WorkerMessage writeCheckpoint(Request request) {
+    try {
+      LocalSegment segment = segments.findSegment(request.segment);
+      if (segment == null) {
+        throw new LinealException(ErrorCode.SEGMENT_UNAVAILABLE, "The worker has no segment " + request.segment);
+      }
+      request.checkpoints.writeCheckpoint(segment, () -> checkCancelled(request));
+      return new WorkerMessage.CheckpointSucceeded(request.segment);
+    } catch (LinealException e) {
+      return new WorkerMessage.CheckpointFailed(request.segment, e.getCode(), String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      return new WorkerMessage.CheckpointFailed(request.segment, ErrorCode.INTERNAL, e.toString());
+    }
+  }
+
+  private static void checkCancelled(Request request) {
+    if (request.cancelled) {
+      throw new LinealException(ErrorCode.CANCELLED, "The checkpoint was cancelled");
+    }
+  }
+}

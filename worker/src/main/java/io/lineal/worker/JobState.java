@@ -1,0 +1,120 @@
+package io.lineal.worker;
+
+import java.util.ArrayList;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import java.util.concurrent.ConcurrentHashMap;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.error.ErrorCode;
+import java.nio.file.Files;
+import io.lineal.functions.Functions;
+import java.util.HashMap;
+import java.io.IOException;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.read.SegmentList;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.execution.StageExecutor;
+/** What a worker keeps for one job. Batches hold a reference, so it outlives the job until they stop. */
+final class JobState {
+  private final JobPlan plan;
+  private final WorkerResources resources;
+  private final Checkpoints checkpoints;
+  private final Map<StageAttempt, SegmentList> segmentLists = new ConcurrentHashMap<>();
+  private final Map<StageAttempt, StageState> stages = new HashMap<>();
+  private final Object functionsLock = new Object();
+  private @Nullable Functions functions;
+  private volatile @Nullable Path jarDirectory;
+  private volatile boolean ended;
+
+  JobState(CoordinatorMessage.StartJob message, WorkerResources resources) {
+    this.resources = resources;
+    plan = message.plan();
+    checkpoints = new Checkpoints(resources.store(), message.checkpointDirectories());
+  }
+
+  JobPlan getPlan() {
+    return plan;
+  }
+
+  Checkpoints getCheckpoints() {
+    return checkpoints;
+  }
+
+  SegmentList getSegmentList(StageAttempt stage) {
+    return segmentLists.computeIfAbsent(stage, _ -> new SegmentList());
+  }
+
+  /** Returns the stage's cached state, which the caller must release. */
+  StageState acquireStage(StageAttempt stage) {
+    StageState state = stages.computeIfAbsent(stage, _ -> new StageState(plan.getStage(stage.stageId()), () -> createExecutor(stage)));
+    state.retainReference();
+    return state;
+  }
+
+  /** Drops the cached state of a stage attempt; running batches keep theirs. */
+  void releaseStage(StageAttempt stage) {
+    StageState state = stages.remove(stage);
+    if (state != null) {
+      state.releaseReference();
+    }
+  }
+
+  void dropStage(StageAttempt stage) {
+    releaseStage(stage);
+    segmentLists.remove(stage);
+  }
+
+  void endJob() {
+    ended = true;
+    List.copyOf(stages.keySet()).forEach(this::releaseStage);
+    deleteJarsIfEnded();
+  }
+
+  private StageExecutor createExecutor(StageAttempt stage) {
+    return new StageExecutor(plan, stage.stageId(), loadFunctions(), resources.memory().getBroadcastBudget());
+  }
+
+  private Functions loadFunctions() {
+    synchronized (functionsLock) {
+      if (functions == null) {
+        try {
+          functions = FunctionRegistry.create(plan.jarUris().isEmpty() ? List.of() : downloadJars());
+        } finally {
+          deleteJarsIfEnded();
+        }
+      }
+      return functions;
+    }
+  }
+
+  private List<Path> downloadJars() {
+    try {
+      Path directory = Objects.requireNonNullElse(jarDirectory, resources.segments().allocatePath(".jars"));
+      jarDirectory = Files.createDirectories(directory);
+      List<Path> jars = new ArrayList<>();
+      for (String uri : plan.jarUris()) {
+        byte[] content = resources.store().readObject(uri);
+        if (content == null) {
+          throw new LinealException(ErrorCode.INPUT_CHANGED, "User function archive " + uri + " no longer exists");
+        }
+        jars.add(Files.write(directory.resolve(jars.size() + ".jar"), content));
+      }
+      return jars;
+    } catch (IOException e) {
+      throw SegmentFile.createWriteFailure(resources.segments().getDirectory(), e);
+    }
+  }
+
+  private void deleteJarsIfEnded() {
+    Path directory = jarDirectory;
+    if (ended && directory != null) {
+      DataDirectory.deleteTree(directory);
+    }
+  }
+}

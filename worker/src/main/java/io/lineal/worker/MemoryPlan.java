@@ -1,0 +1,61 @@
+package io.lineal.worker;
+
+import io.lineal.shuffle.memory.BlockPool;
+import io.lineal.core.task.MemoryBudget;
+/**
+ * The division of a worker's heap. The shares add up to 70%, because long-lived data must fit in the
+ * old generation, and pages in flight need the rest.
+ */
+final class MemoryPlan {
+  private static final int OPERATOR_PERCENT = 34;
+  private static final int BROADCAST_PERCENT = 14;
+  private static final int OUTPUT_PERCENT = 12;
+  private static final int FETCH_PERCENT = 10;
+
+  /** Longer runs and row groups gain nothing more. */
+  private static final long MAX_OUTPUT_BYTES = 2L << 30;
+
+  private final long memoryBytes;
+  private final int slotCount;
+  private final MemoryBudget broadcastBudget;
+  private final MemoryBudget fetchBudget;
+  private final BlockPool blockPool;
+
+  MemoryPlan(long memoryBytes, int slotCount) {
+    this.memoryBytes = memoryBytes;
+    this.slotCount = slotCount;
+    broadcastBudget = new MemoryBudget(getShare(BROADCAST_PERCENT));
+    fetchBudget = new MemoryBudget(getShare(FETCH_PERCENT));
+    blockPool = new BlockPool(getShare(OUTPUT_PERCENT + FETCH_PERCENT));
+  }
+
+  MemoryBudget getBroadcastBudget() {
+    return broadcastBudget;
+  }
+
+  MemoryBudget getFetchBudget() {
+    return fetchBudget;
+  }
+
+  BlockPool getBlockPool() {
+    return blockPool;
+  }
+
+  long getOperatorBytes(boolean immediate) {
+    return getBatchShare(OPERATOR_PERCENT, immediate);
+  }
+
+  /** Returns the memory of one batch's segment writer or file writer. */
+  long getOutputBytes(boolean immediate) {
+    return Math.min(getBatchShare(OUTPUT_PERCENT, immediate), MAX_OUTPUT_BYTES);
+  }
+
+  /** An immediate batch runs beside the slots and uses the reserve, so it gets a third of a slot's share. */
+  private long getBatchShare(int percent, boolean immediate) {
+    return getShare(percent) / slotCount / (immediate ? 3 : 1);
+  }
+
+  private long getShare(int percent) {
+    return memoryBytes / 100 * percent;
+  }
+}

@@ -1,0 +1,105 @@
+package io.lineal.worker;
+
+import java.util.ArrayDeque;
+import io.lineal.core.message.BatchId;
+import java.util.function.BiConsumer;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.lineal.core.task.MemoryBudget;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+/**
+ * Starts batches in arrival order as slots become free. Its owner serializes all calls, and calls
+ * {@link #finishBatch} for each outcome.
+ */
+final class SlotPool {
+  private final int slotCount;
+  private final MemoryBudget fetchBudget;
+  private final BiConsumer<BatchExecution, BatchOutcome> outcomeListener;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("slot-", 0).daemon().factory());
+
+  /** Running and queued batches, in arrival order. */
+  private final Map<BatchId, BatchExecution> batches = new LinkedHashMap<>();
+
+  private final Deque<BatchExecution> queue = new ArrayDeque<>();
+  private final Set<BatchExecution> slotHolders = new HashSet<>();
+
+  SlotPool(int slotCount, MemoryBudget fetchBudget, BiConsumer<BatchExecution, BatchOutcome> outcomeListener) {
+    this.slotCount = slotCount;
+    this.fetchBudget = fetchBudget;
+    this.outcomeListener = outcomeListener;
+  }
+
+  List<BatchId> listBatches() {
+    return List.copyOf(batches.keySet());
+  }
+
+  boolean hasBatch(BatchId id) {
+    return batches.containsKey(id);
+  }
+
+  long sumReservedBytes() {
+    return batches.values().stream().mapToLong(BatchExecution::getReservedBytes).sum();
+  }
+
+  void addBatch(BatchExecution batch) {
+    batches.put(batch.getId(), batch);
+    if (batch.isImmediate()) {
+      startBatch(batch);
+    } else {
+      queue.add(batch);
+      fillSlots();
+    }
+  }
+
+  void finishBatch(BatchExecution batch) {
+    batches.remove(batch.getId());
+    slotHolders.remove(batch);
+    fillSlots();
+  }
+
+  /** A queued batch is started without a slot, and then only releases its resources and reports. */
+  void cancelBatches(Predicate<BatchId> filter) {
+    for (BatchExecution batch : batches.values()) {
+      if (filter.test(batch.getId())) {
+        batch.cancelBatch();
+        if (queue.remove(batch)) {
+          startBatch(batch);
+        }
+      }
+    }
+  }
+
+  /** Accepts no more batches; all must have been cancelled. */
+  void shutDown() {
+    threads.shutdown();
+  }
+
+  /** Waits for the threads to end. The owner's lock must not be held. */
+  void awaitThreads(Duration timeout) throws InterruptedException {
+    var _ = threads.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void fillSlots() {
+    while (slotHolders.size() < slotCount && !queue.isEmpty()) {
+      BatchExecution batch = queue.remove();
+      slotHolders.add(batch);
+      startBatch(batch);
+    }
+    // Prefetched input must not push the input of running batches to disk.
+    if (!queue.isEmpty() && fetchBudget.getReservedBytes() < fetchBudget.getLimitBytes() / 2) {
+      queue.element().prefetchInputs();
+    }
+  }
+
+  private void startBatch(BatchExecution batch) {
+    threads.execute(() -> outcomeListener.accept(batch, batch.runBatch()));
+  }
+}

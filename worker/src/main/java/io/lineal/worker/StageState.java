@@ -1,0 +1,57 @@
+package io.lineal.worker;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.shuffle.write.ShuffleOutput;
+import io.lineal.execution.StageExecutor;
+import io.lineal.core.plan.StagePlan;
+import java.util.function.Supplier;
+/** What the batches of one stage attempt share on a worker. Reference-counted and thread-safe. */
+final class StageState {
+  private final StagePlan plan;
+  private final Supplier<StageExecutor> executorFactory;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private @Nullable StageExecutor executor;
+  private @Nullable ShuffleOutput shuffleOutput;
+
+  StageState(StagePlan plan, Supplier<StageExecutor> executorFactory) {
+    this.plan = plan;
+    this.executorFactory = executorFactory;
+  }
+
+  StagePlan getPlan() {
+    return plan;
+  }
+
+  /** Creates the executor on the first batch's thread, because that may download and load user code. */
+  synchronized StageExecutor getExecutor() {
+    if (executor == null) {
+      executor = executorFactory.get();
+    }
+    return executor;
+  }
+
+  synchronized ShuffleOutput getShuffleOutput(Partitioning partitioning) {
+    if (shuffleOutput == null) {
+      shuffleOutput = new ShuffleOutput(plan.root().outputTypes(), partitioning.partitionCount(), plan.taskCount());
+    }
+    return shuffleOutput;
+  }
+
+  void retainReference() {
+    referenceCount.incrementAndGet();
+  }
+
+  void releaseReference() {
+    if (referenceCount.decrementAndGet() == 0) {
+      closeExecutor();
+    }
+  }
+
+  private synchronized void closeExecutor() {
+    if (executor != null) {
+      executor.close();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.lineal.worker;
+
+import io.lineal.protocol.Addresses;
+import io.lineal.core.message.CoordinatorMessage;
+import java.util.concurrent.CountDownLatch;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.net.InetAddress;
+import io.lineal.protocol.LeaderLink;
+import io.lineal.shuffle.segment.LocalSegments;
+import java.util.Objects;
+import io.lineal.shuffle.network.ShuffleClient;
+import io.lineal.shuffle.network.ShuffleServer;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import io.lineal.core.message.WorkerAddress;
+/** A running worker: a shuffle server, slots for batches, and a link to the current leader. */
+public final class Worker implements AutoCloseable {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+  private final WorkerConfig config;
+
+  /** New for each start, so that nothing that a previous process held is attributed to this one. */
+  private final String workerId = HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
+
+  private final CountDownLatch shutdownSignal = new CountDownLatch(1);
+  private final WorkerResources resources;
+  private final ShuffleServer server;
+  private final WorkerState state;
+  private final LeaderSession session;
+  private final LeaderLink<CoordinatorMessage> link;
+  private boolean closed;
+
+  private Worker(WorkerConfig config, Store store) {
+    this.config = config;
+    LocalSegments segments = new LocalSegments(DataDirectory.createDirectory(config.dataDirectory(), workerId));
+    server = new ShuffleServer(workerId, config.bindAddress(), config.security(), segments);
+    MemoryPlan memory = new MemoryPlan(config.memoryBytes(), config.coreCount());
+    resources = new WorkerResources(store, segments, new ShuffleClient(config.security()), memory, new CpuClock());
+    state = new WorkerState(config, resources, server, shutdownSignal::countDown);
+    session = new LeaderSession(this::resolveAddress, state, segments);
+    link = new LeaderLink<>(config.coordinators(), config.security(), CoordinatorMessage.class, session);
+  }
+
+  /** Starts a worker, which connects to the coordinators in the background. The caller owns {@code store}. */
+  public static Worker startWorker(WorkerConfig config, Store store) {
+    Worker worker = new Worker(config, store);
+    worker.link.startConnecting();
+    return worker;
+  }
+
+  /** Runs a worker as the only work of this process: until the leader stops it, or it has drained after SIGTERM. */
+  public static void runProcess(WorkerConfig config) throws InterruptedException {
+    try (Stores store = Stores.create(); Worker worker = startWorker(config, store)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(worker::drainAndClose, "drain"));
+      worker.awaitShutdown();
+    }
+  }
+
+  public String getWorkerId() {
+    return workerId;
+  }
+
+  /** Waits until the leader tells the worker to stop, or it is closed. */
+  public void awaitShutdown() throws InterruptedException {
+    shutdownSignal.await();
+  }
+
+  /** Keeps serving until the leader has copied what is needed or the drain timeout passes, then closes. */
+  public void drainAndClose() {
+    try {
+      if (state.startDraining()) {
+        var _ = shutdownSignal.await(config.drainTimeout().toMillis(), TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      close();
+    }
+  }
+
+  /** Stops at once, which the cluster sees as the loss of the worker, and deletes the worker's files. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    link.close();
+    session.close();
+    server.close();
+    try {
+      state.stopBatches(STOP_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    resources.client().close();
+    DataDirectory.deleteTree(resources.segments().getDirectory());
+    shutdownSignal.countDown();
+  }
+
+  private WorkerAddress resolveAddress(InetAddress routeToLeader) {
+    InetAddress bound = Addresses.resolveAddress(config.bindAddress()).getAddress();
+    String derivedHost = (bound.isAnyLocalAddress() ? routeToLeader : bound).getHostAddress();
+    return new WorkerAddress(workerId, Objects.requireNonNullElse(config.advertisedHost(), derivedHost), server.getPort());
+  }
+}
