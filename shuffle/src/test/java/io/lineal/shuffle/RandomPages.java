@@ -1,22 +1,30 @@
 package io.lineal.shuffle;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.type.DataType;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
-import java.util.List;
 import io.lineal.core.column.Page;
+import io.lineal.core.type.DataType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+
 /** Seeded pages with every layout, input encoding and kind of string data. */
 final class RandomPages {
   static final List<DataType> TYPES =
-      List.of(DataType.BIGINT, DataType.BIGINT, DataType.STRING, DataType.STRING, DataType.BINARY, DataType.createDecimal(30, 2), DataType.createArray(DataType.STRING));
+      List.of(
+          DataType.BIGINT,
+          DataType.BIGINT,
+          DataType.STRING,
+          DataType.STRING,
+          DataType.BINARY,
+          DataType.createDecimal(30, 2),
+          DataType.createArray(DataType.STRING));
 
   private final Random random;
   private final int distinctStringCount;
@@ -52,7 +60,10 @@ final class RandomPages {
     if (dictionaries[column] == null || random.nextInt(4) == 0) {
       dictionaries[column] = createFlatColumn(column, 1 + random.nextInt(3000));
     }
-    return new DictionaryColumn(rowCount, random.ints(rowCount, 0, dictionaries[column].rowCount()).toArray(), dictionaries[column]);
+    return new DictionaryColumn(
+        rowCount,
+        random.ints(rowCount, 0, dictionaries[column].rowCount()).toArray(),
+        dictionaries[column]);
   }
 
   private FlatColumn createFlatColumn(int column, int rowCount) {
@@ -68,7 +79,12 @@ final class RandomPages {
       case 0 -> random.nextLong();
       case 1 -> 1_800_000_000_000_000L + 1000L * random.nextInt(1_000_000);
       case 2 -> List.of("", "US", "DE", "affiliate", "\0", "\0\0").get(random.nextInt(6));
-      case 3 -> "https://example.org/ü/" + random.nextInt(distinctStringCount) + (random.nextInt(500) == 0 ? Character.toString(0x4e00 + random.nextInt(999)) + "\0" : "");
+      case 3 ->
+          "https://example.org/ü/"
+              + random.nextInt(distinctStringCount)
+              + (random.nextInt(500) == 0
+                  ? Character.toString(0x4e00 + random.nextInt(999)) + "\0"
+                  : "");
       case 4 -> {
         byte[] bytes = new byte[random.nextInt(20_000) == 0 ? 1_200_000 : random.nextInt(24)];
         random.nextBytes(bytes);

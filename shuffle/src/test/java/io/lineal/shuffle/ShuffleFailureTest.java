@@ -1,38 +1,40 @@
 package io.lineal.shuffle;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import io.lineal.core.column.Column;
-import java.util.concurrent.CountDownLatch;
-import io.lineal.core.type.DataType;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import io.lineal.protocol.Listener;
-import io.lineal.shuffle.segment.LocalSegment;
-import io.lineal.core.column.LongColumn;
-import io.lineal.core.column.Page;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import io.lineal.shuffle.read.ShuffleInput;
-import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
-import io.lineal.core.task.TaskRange;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.lineal.protocol.TransportSecurity;
-import io.lineal.core.message.WorkerAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.core.message.WorkerMessage.FetchFailed;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.DataType;
+import io.lineal.protocol.Listener;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.shuffle.segment.LocalSegment;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 class ShuffleFailureTest {
   private static final List<Integer> ALL_COLUMNS = List.of(0, 1);
   private static final TaskRange ALL_TASKS = new TaskRange(0, 6);
@@ -88,7 +90,12 @@ class ShuffleFailureTest {
     assertThat(checkRows(reader, List.of(1))).isEqualTo(1);
     assertThat(checkRows(writer, ALL_COLUMNS)).isEqualTo(1);
     for (ShuffleNode node : List.of(reader, writer)) {
-      assertThat(node.failures).isNotEmpty().allMatch(failure -> failure.segment().equals(segments.get(1).getId()) && failure.error() == FetchError.SEGMENT_DAMAGED);
+      assertThat(node.failures)
+          .isNotEmpty()
+          .allMatch(
+              failure ->
+                  failure.segment().equals(segments.get(1).getId())
+                      && failure.error() == FetchError.SEGMENT_DAMAGED);
     }
   }
 
@@ -97,7 +104,9 @@ class ShuffleFailureTest {
   void refusesToCheckpointADamagedSegment(Damage damage) throws IOException {
     damage.damageFile(segments.getFirst().getFile());
     assertThatThrownBy(() -> fixture.checkpoints.writeCheckpoint(segments.getFirst(), () -> {}))
-        .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE));
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE));
   }
 
   @ParameterizedTest
@@ -106,7 +115,9 @@ class ShuffleFailureTest {
     checkpointSegments(null);
     damage.damageFile(findCheckpointObject(2, 1));
     assertUnavailable("tasks 2 to 3");
-    assertThat(reader.failures).extracting(FetchFailed::error).containsExactly(FetchError.CHECKPOINT_DAMAGED);
+    assertThat(reader.failures)
+        .extracting(FetchFailed::error)
+        .containsExactly(FetchError.CHECKPOINT_DAMAGED);
   }
 
   // F18, F19
@@ -114,7 +125,10 @@ class ShuffleFailureTest {
   void rejectsTheCheckpointOfAnotherExecution() throws IOException {
     checkpointSegments(null);
     for (int part = 0; part < 4; part++) {
-      Files.copy(findCheckpointObject(1, part), findCheckpointObject(2, part), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          findCheckpointObject(1, part),
+          findCheckpointObject(2, part),
+          StandardCopyOption.REPLACE_EXISTING);
     }
     assertUnavailable("expected job-stage-1-execution-1-2");
   }
@@ -125,17 +139,22 @@ class ShuffleFailureTest {
     checkRows(reader, ALL_COLUMNS);
     writer.close();
     assertUnavailable(writer.address.workerId());
-    assertThat(reader.failures).singleElement().satisfies(failure -> {
-      assertThat(failure.sourceWorkerId()).isEqualTo(writer.address.workerId());
-      assertThat(failure.error()).isEqualTo(FetchError.WORKER_UNREACHABLE);
-    });
+    assertThat(reader.failures)
+        .singleElement()
+        .satisfies(
+            failure -> {
+              assertThat(failure.sourceWorkerId()).isEqualTo(writer.address.workerId());
+              assertThat(failure.error()).isEqualTo(FetchError.WORKER_UNREACHABLE);
+            });
   }
 
   @Test
   void treatsANewProcessOnTheSamePortAsUnreachable() {
     checkpointSegments(new WorkerAddress("previous", writer.address.host(), writer.address.port()));
     assertThat(checkRows(reader, ALL_COLUMNS)).isEqualTo(3);
-    assertThat(reader.failures).extracting(FetchFailed::error).containsExactly(FetchError.WORKER_UNREACHABLE);
+    assertThat(reader.failures)
+        .extracting(FetchFailed::error)
+        .containsExactly(FetchError.WORKER_UNREACHABLE);
   }
 
   @Test
@@ -152,15 +171,19 @@ class ShuffleFailureTest {
   void followsARecomputationThatSplitsARange() throws InterruptedException {
     CountDownLatch requestReceived = new CountDownLatch(1);
     try (Listener paused = startPausedServer(requestReceived)) {
-      List<LocalSegment> repairs = List.of(writeSegment(writer, new TaskRange(2, 3)), writeSegment(reader, new TaskRange(3, 4)));
+      List<LocalSegment> repairs =
+          List.of(
+              writeSegment(writer, new TaskRange(2, 3)), writeSegment(reader, new TaskRange(3, 4)));
       fixture.listSegment(segments.get(1).getId(), getAddress(paused), false);
-      try (ShuffleInput input = fixture.openInput(reader, ALL_TASKS, new TaskRange(0, 1), ALL_COLUMNS)) {
+      try (ShuffleInput input =
+          fixture.openInput(reader, ALL_TASKS, new TaskRange(0, 1), ALL_COLUMNS)) {
         requestReceived.await();
         synchronized (fixture.segmentList) {
           fixture.listSegment(repairs.get(0).getId(), writer.address, false);
           fixture.listSegment(repairs.get(1).getId(), reader.address, false);
         }
-        assertThat(fixture.readRows(input, 0, ALL_COLUMNS)).isEqualTo(fixture.getExpectedRows(_ -> true, ALL_COLUMNS));
+        assertThat(fixture.readRows(input, 0, ALL_COLUMNS))
+            .isEqualTo(fixture.getExpectedRows(_ -> true, ALL_COLUMNS));
       }
     }
   }
@@ -177,7 +200,9 @@ class ShuffleFailureTest {
   void failsTheReadWhenABackgroundThreadCannotSpill() throws IOException {
     ShuffleNode node = fixture.startNode(0);
     Files.createFile(node.segments.getDirectory());
-    assertThatThrownBy(() -> checkRows(node, ALL_COLUMNS)).isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
+    assertThatThrownBy(() -> checkRows(node, ALL_COLUMNS))
+        .isInstanceOfSatisfying(
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
     assertThat(node.failures).isEmpty();
   }
 
@@ -188,7 +213,8 @@ class ShuffleFailureTest {
     for (LocalSegment segment : segments) {
       Damage.FLIP_BIT.damageFile(segment.getFile());
     }
-    Stream.generate(fixture::startNode).limit(20).toList().parallelStream().forEach(this::checkBroadcast);
+    Stream.generate(fixture::startNode).limit(20).toList().parallelStream()
+        .forEach(this::checkBroadcast);
   }
 
   @Test
@@ -201,8 +227,10 @@ class ShuffleFailureTest {
   }
 
   private LocalSegment writeSegment(ShuffleNode node, TaskRange tasks) {
-    Column values = new LongColumn(20_000, new Random(tasks.hashCode()).longs(20_000).toArray(), null);
-    return fixture.writeSegment(node, tasks, 64 << 20, List.of(new Page(20_000, new Column[] {values, values})), _ -> 0);
+    Column values =
+        new LongColumn(20_000, new Random(tasks.hashCode()).longs(20_000).toArray(), null);
+    return fixture.writeSegment(
+        node, tasks, 64 << 20, List.of(new Page(20_000, new Column[] {values, values})), _ -> 0);
   }
 
   private void checkpointSegments(WorkerAddress worker) {
@@ -211,37 +239,53 @@ class ShuffleFailureTest {
 
   private Path findCheckpointObject(int sequence, int part) throws IOException {
     try (Stream<Path> files = Files.walk(fixture.storeDirectory)) {
-      return files.filter(file -> file.toString().endsWith("-1-" + sequence + "-part-" + part + ".segment")).findFirst().orElseThrow();
+      return files
+          .filter(file -> file.toString().endsWith("-1-" + sequence + "-part-" + part + ".segment"))
+          .findFirst()
+          .orElseThrow();
     }
   }
 
   /** Returns the number of segments that were read from their checkpoint. */
   private long checkRows(ShuffleNode node, List<Integer> columns) {
     try (ShuffleInput input = fixture.openInput(node, ALL_TASKS, new TaskRange(0, 1), columns)) {
-      assertThat(fixture.readRows(input, 0, columns).equals(fixture.getExpectedRows(_ -> true, columns))).isTrue();
+      assertThat(
+              fixture
+                  .readRows(input, 0, columns)
+                  .equals(fixture.getExpectedRows(_ -> true, columns)))
+          .isTrue();
       return input.getCheckpointReadCount();
     }
   }
 
   private void checkBroadcast(ShuffleNode node) {
     try (ShuffleInput input = fixture.openInput(node, ALL_TASKS, null, List.of(1))) {
-      assertThat(fixture.readRows(input, 0, List.of(1)).equals(fixture.getExpectedRows(_ -> true, List.of(1)))).isTrue();
+      assertThat(
+              fixture
+                  .readRows(input, 0, List.of(1))
+                  .equals(fixture.getExpectedRows(_ -> true, List.of(1))))
+          .isTrue();
     }
   }
 
   private void assertUnavailable(String expectedText) {
     assertThatThrownBy(() -> checkRows(reader, ALL_COLUMNS))
-        .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE))
         .hasMessageContaining(expectedText);
   }
 
   /** Accepts a request and never answers it. */
   private static Listener startPausedServer(CountDownLatch requestReceived) {
-    return Listener.startListening(new InetSocketAddress("127.0.0.1", 0), TransportSecurity.NONE, connection -> {
-      connection.receiveFrame(1 << 20);
-      requestReceived.countDown();
-      connection.receiveFrame(1 << 20);
-    });
+    return Listener.startListening(
+        new InetSocketAddress("127.0.0.1", 0),
+        TransportSecurity.NONE,
+        connection -> {
+          connection.receiveFrame(1 << 20);
+          requestReceived.countDown();
+          connection.receiveFrame(1 << 20);
+        });
   }
 
   private static WorkerAddress getAddress(Listener listener) {

@@ -1,37 +1,39 @@
 package io.lineal.shuffle;
 
-import java.util.function.ToIntFunction;
-import java.util.ArrayList;
-import io.lineal.core.message.BatchId;
-import io.lineal.shuffle.checkpoint.Checkpoints;
-import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.type.DataType;
-import io.lineal.core.task.ExecutionId;
-import java.util.HashMap;
-import java.util.HexFormat;
 import io.lineal.core.column.JavaValues;
-import java.util.List;
-import io.lineal.shuffle.segment.LocalSegment;
-import java.util.Map;
 import io.lineal.core.column.Page;
-import java.nio.file.Path;
-import java.util.function.Predicate;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.DataType;
+import io.lineal.shuffle.checkpoint.Checkpoints;
 import io.lineal.shuffle.read.ReadRequest;
 import io.lineal.shuffle.read.SegmentList;
-import io.lineal.core.message.SegmentSource;
-import io.lineal.shuffle.write.SegmentWriter;
 import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.write.SegmentWriter;
 import io.lineal.shuffle.write.ShuffleOutput;
-import io.lineal.core.message.StageAttempt;
 import io.lineal.storage.Stores;
-import java.util.stream.Stream;
-import io.lineal.core.task.TaskRange;
 import io.lineal.storage.Uris;
-import io.lineal.core.message.WorkerAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
 /** Writes the segments of one stage, remembers their rows, and reads them back. */
 final class ShuffleFixture implements AutoCloseable {
   static final StageAttempt STAGE = new StageAttempt("job", 1, 1);
-  private static final BatchId READER = new BatchId(new StageAttempt("job", 2, 1), new ExecutionId(1, 0), new TaskRange(0, 1));
+  private static final BatchId READER =
+      new BatchId(new StageAttempt("job", 2, 1), new ExecutionId(1, 0), new TaskRange(0, 1));
 
   record Row(int producerTask, int partition, List<Object> values) {}
 
@@ -52,7 +54,10 @@ final class ShuffleFixture implements AutoCloseable {
     this.taskCount = taskCount;
     output = new ShuffleOutput(types, partitionCount, taskCount);
     storeDirectory = directory.resolve("store");
-    List<String> directories = Stream.of("a", "b").map(name -> Uris.normalizeUri(storeDirectory.resolve(name).toString())).toList();
+    List<String> directories =
+        Stream.of("a", "b")
+            .map(name -> Uris.normalizeUri(storeDirectory.resolve(name).toString()))
+            .toList();
     checkpoints = new Checkpoints(Stores.create(), directories, 100_000);
   }
 
@@ -66,10 +71,16 @@ final class ShuffleFixture implements AutoCloseable {
   }
 
   /** Writes and lists a segment, which replaces the rows of earlier segments of the same tasks. */
-  LocalSegment writeSegment(ShuffleNode node, TaskRange tasks, long memoryBytes, List<Page> pages, ToIntFunction<List<Object>> partitioner) {
+  LocalSegment writeSegment(
+      ShuffleNode node,
+      TaskRange tasks,
+      long memoryBytes,
+      List<Page> pages,
+      ToIntFunction<List<Object>> partitioner) {
     rows.removeIf(row -> row.producerTask() >= tasks.start() && row.producerTask() < tasks.end());
     BatchId id = new BatchId(STAGE, new ExecutionId(1, nextSequence++), tasks);
-    try (SegmentWriter writer = new SegmentWriter(id, output, node.segments, node.environment.pool(), memoryBytes)) {
+    try (SegmentWriter writer =
+        new SegmentWriter(id, output, node.segments, node.environment.pool(), memoryBytes)) {
       for (Page page : pages) {
         int[] partitions = new int[page.rowCount()];
         for (int row = 0; row < partitions.length; row++) {
@@ -87,8 +98,11 @@ final class ShuffleFixture implements AutoCloseable {
   }
 
   void listSegment(BatchId id, WorkerAddress worker, boolean checkpointed) {
-    SegmentSource source = new SegmentSource(worker, List.of(new SegmentSource.Segment(id.executionId(), id.tasks(), checkpointed)));
-    segmentList.applyUpdate(new CoordinatorMessage.UpdateSegments(STAGE, taskCount, false, List.of(source)));
+    SegmentSource source =
+        new SegmentSource(
+            worker, List.of(new SegmentSource.Segment(id.executionId(), id.tasks(), checkpointed)));
+    segmentList.applyUpdate(
+        new CoordinatorMessage.UpdateSegments(STAGE, taskCount, false, List.of(source)));
   }
 
   void checkpointSegment(LocalSegment segment, WorkerAddress worker) {
@@ -97,8 +111,19 @@ final class ShuffleFixture implements AutoCloseable {
   }
 
   /** A null {@code partitions} opens a broadcast. */
-  ShuffleInput openInput(ShuffleNode node, TaskRange producerTasks, TaskRange partitions, List<Integer> columns) {
-    return new ShuffleInput(node.environment, new ReadRequest(READER, segmentList, checkpoints, producerTasks, partitions, columns, selectValues(types, columns)), () -> {});
+  ShuffleInput openInput(
+      ShuffleNode node, TaskRange producerTasks, TaskRange partitions, List<Integer> columns) {
+    return new ShuffleInput(
+        node.environment,
+        new ReadRequest(
+            READER,
+            segmentList,
+            checkpoints,
+            producerTasks,
+            partitions,
+            columns,
+            selectValues(types, columns)),
+        () -> {});
   }
 
   /** Returns how often each row occurs in the rest of a task. */
@@ -115,13 +140,19 @@ final class ShuffleFixture implements AutoCloseable {
 
   Map<List<Object>, Integer> getExpectedRows(Predicate<Row> filter, List<Integer> columns) {
     Map<List<Object>, Integer> counts = new HashMap<>();
-    rows.stream().filter(filter).forEach(row -> counts.merge(selectValues(row.values(), columns), 1, Integer::sum));
+    rows.stream()
+        .filter(filter)
+        .forEach(row -> counts.merge(selectValues(row.values(), columns), 1, Integer::sum));
     return counts;
   }
 
   Map<Integer, Map<List<Object>, Integer>> getExpectedRowsByPartition(List<Integer> columns) {
     Map<Integer, Map<List<Object>, Integer>> counts = new HashMap<>();
-    rows.forEach(row -> counts.computeIfAbsent(row.partition(), _ -> new HashMap<>()).merge(selectValues(row.values(), columns), 1, Integer::sum));
+    rows.forEach(
+        row ->
+            counts
+                .computeIfAbsent(row.partition(), _ -> new HashMap<>())
+                .merge(selectValues(row.values(), columns), 1, Integer::sum));
     return counts;
   }
 

@@ -1,18 +1,19 @@
 package io.lineal.shuffle;
 
-import io.lineal.shuffle.memory.BlockPool;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.net.InetSocketAddress;
-import java.util.List;
-import io.lineal.shuffle.segment.LocalSegments;
-import io.lineal.core.task.MemoryBudget;
-import java.nio.file.Path;
-import io.lineal.shuffle.read.ReadEnvironment;
-import io.lineal.shuffle.network.ShuffleClient;
-import io.lineal.shuffle.network.ShuffleServer;
-import io.lineal.protocol.TransportSecurity;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage.FetchFailed;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.shuffle.memory.BlockPool;
+import io.lineal.shuffle.network.ShuffleClient;
+import io.lineal.shuffle.network.ShuffleServer;
+import io.lineal.shuffle.read.ReadEnvironment;
+import io.lineal.shuffle.segment.LocalSegments;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /** The shuffle services of one worker, with a real server on the loopback interface. */
 final class ShuffleNode implements AutoCloseable {
   final LocalSegments segments;
@@ -24,10 +25,19 @@ final class ShuffleNode implements AutoCloseable {
 
   ShuffleNode(Path directory, String workerId, long fetchBytes) {
     segments = new LocalSegments(directory.resolve(workerId));
-    server = new ShuffleServer(workerId, new InetSocketAddress("127.0.0.1", 0), TransportSecurity.NONE, segments);
+    server =
+        new ShuffleServer(
+            workerId, new InetSocketAddress("127.0.0.1", 0), TransportSecurity.NONE, segments);
     address = new WorkerAddress(workerId, "127.0.0.1", server.getPort());
     budget = new MemoryBudget(fetchBytes);
-    environment = new ReadEnvironment(address, segments, new ShuffleClient(TransportSecurity.NONE), new BlockPool(16 << 20), budget, failures::add);
+    environment =
+        new ReadEnvironment(
+            address,
+            segments,
+            new ShuffleClient(TransportSecurity.NONE),
+            new BlockPool(16 << 20),
+            budget,
+            failures::add);
   }
 
   @Override

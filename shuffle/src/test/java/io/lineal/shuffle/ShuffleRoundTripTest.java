@@ -1,23 +1,25 @@
 package io.lineal.shuffle;
 
-import io.lineal.core.column.Column;
-import io.lineal.core.type.DataType;
-import java.util.stream.IntStream;
-import io.lineal.core.column.JavaValues;
-import java.util.List;
-import io.lineal.shuffle.segment.LocalSegment;
-import io.lineal.core.column.LongColumn;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.lineal.core.column.Page;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import io.lineal.shuffle.read.ShuffleInput;
-import io.lineal.core.task.TaskRange;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.DataType;
+import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.shuffle.segment.LocalSegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 class ShuffleRoundTripTest {
   private static final long MEMORY_BYTES = 64 << 20;
 
@@ -33,17 +35,34 @@ class ShuffleRoundTripTest {
     Random random = new Random(seed * 7919L);
     int partitionCount = List.of(1, 2, 37, 2000, 60_000).get(seed % 5);
     int segmentCount = 1 + random.nextInt(4);
-    try (ShuffleFixture fixture = new ShuffleFixture(directory, RandomPages.TYPES, segmentCount, partitionCount)) {
-      List<ShuffleNode> nodes = List.of(fixture.startNode(random.nextBoolean() ? 50_000 : 1L << 30), fixture.startNode());
+    try (ShuffleFixture fixture =
+        new ShuffleFixture(directory, RandomPages.TYPES, segmentCount, partitionCount)) {
+      List<ShuffleNode> nodes =
+          List.of(fixture.startNode(random.nextBoolean() ? 50_000 : 1L << 30), fixture.startNode());
       for (int task = 0; task < segmentCount; task++) {
-        List<Page> pages = new RandomPages(random).createPages(random.nextInt(5) == 0 ? random.nextInt(3) : random.nextInt(20_000));
+        List<Page> pages =
+            new RandomPages(random)
+                .createPages(random.nextInt(5) == 0 ? random.nextInt(3) : random.nextInt(20_000));
         long memoryBytes = random.nextBoolean() ? MEMORY_BYTES : 1 << 20;
-        fixture.writeSegment(nodes.get(task % 2), new TaskRange(task, task + 1), memoryBytes, pages, values -> getSkewedPartition((Long) values.getFirst(), partitionCount));
+        fixture.writeSegment(
+            nodes.get(task % 2),
+            new TaskRange(task, task + 1),
+            memoryBytes,
+            pages,
+            values -> getSkewedPartition((Long) values.getFirst(), partitionCount));
       }
-      List<Integer> columns = seed % 2 == 0 ? List.of(0, 1, 2, 3, 4, 5, 6) : random.ints(random.nextInt(6), 0, 7).boxed().toList();
+      List<Integer> columns =
+          seed % 2 == 0
+              ? List.of(0, 1, 2, 3, 4, 5, 6)
+              : random.ints(random.nextInt(6), 0, 7).boxed().toList();
       checkPartitions(fixture, nodes.getFirst(), partitionCount, columns, random);
-      try (ShuffleInput broadcast = fixture.openInput(nodes.getFirst(), fixture.segmentList.getAllTasks(), null, columns)) {
-        assertThat(fixture.readRows(broadcast, 0, columns).equals(fixture.getExpectedRows(_ -> true, columns))).isTrue();
+      try (ShuffleInput broadcast =
+          fixture.openInput(nodes.getFirst(), fixture.segmentList.getAllTasks(), null, columns)) {
+        assertThat(
+                fixture
+                    .readRows(broadcast, 0, columns)
+                    .equals(fixture.getExpectedRows(_ -> true, columns)))
+            .isTrue();
       }
       assertThat(nodes.getFirst().failures).isEmpty();
       assertThat(nodes.getFirst().budget.getReservedBytes()).isZero();
@@ -53,13 +72,25 @@ class ShuffleRoundTripTest {
   // F24
   @Test
   void findsTenRowsAmongManyPartitions() {
-    try (ShuffleFixture fixture = new ShuffleFixture(directory, List.of(DataType.BIGINT), 10, 2001)) {
+    try (ShuffleFixture fixture =
+        new ShuffleFixture(directory, List.of(DataType.BIGINT), 10, 2001)) {
       ShuffleNode writer = fixture.startNode();
       for (int task = 0; task < 10; task++) {
-        fixture.writeSegment(writer, new TaskRange(task, task + 1), MEMORY_BYTES, List.of(createPage(task * 222L)), values -> ((Long) values.getFirst()).intValue());
+        fixture.writeSegment(
+            writer,
+            new TaskRange(task, task + 1),
+            MEMORY_BYTES,
+            List.of(createPage(task * 222L)),
+            values -> ((Long) values.getFirst()).intValue());
       }
-      try (ShuffleInput input = fixture.openInput(fixture.startNode(), new TaskRange(0, 10), new TaskRange(0, 2001), List.of(0))) {
-        assertThat(IntStream.range(0, 2001).map(task -> fixture.readRows(input, task, List.of(0)).size()).sum()).isEqualTo(10);
+      try (ShuffleInput input =
+          fixture.openInput(
+              fixture.startNode(), new TaskRange(0, 10), new TaskRange(0, 2001), List.of(0))) {
+        assertThat(
+                IntStream.range(0, 2001)
+                    .map(task -> fixture.readRows(input, task, List.of(0)).size())
+                    .sum())
+            .isEqualTo(10);
       }
     }
   }
@@ -70,11 +101,21 @@ class ShuffleRoundTripTest {
     try (ShuffleFixture fixture = new ShuffleFixture(directory, List.of(DataType.BIGINT), 4, 1)) {
       ShuffleNode writer = fixture.startNode();
       for (int task = 0; task < 4; task++) {
-        fixture.checkpointSegment(fixture.writeSegment(writer, new TaskRange(task, task + 1), MEMORY_BYTES, List.of(createPage(task)), _ -> 0), writer.address);
+        fixture.checkpointSegment(
+            fixture.writeSegment(
+                writer,
+                new TaskRange(task, task + 1),
+                MEMORY_BYTES,
+                List.of(createPage(task)),
+                _ -> 0),
+            writer.address);
       }
       for (int checkpointReadCount : new int[] {0, 2}) {
-        try (ShuffleInput input = fixture.openInput(fixture.startNode(), new TaskRange(1, 3), new TaskRange(0, 1), List.of(0))) {
-          assertThat(fixture.readRows(input, 0, List.of(0))).isEqualTo(Map.of(List.of(1L), 1, List.of(2L), 1));
+        try (ShuffleInput input =
+            fixture.openInput(
+                fixture.startNode(), new TaskRange(1, 3), new TaskRange(0, 1), List.of(0))) {
+          assertThat(fixture.readRows(input, 0, List.of(0)))
+              .isEqualTo(Map.of(List.of(1L), 1, List.of(2L), 1));
           assertThat(input.getCheckpointReadCount()).isEqualTo(checkpointReadCount);
         }
         writer.close();
@@ -84,13 +125,23 @@ class ShuffleRoundTripTest {
 
   @Test
   void fetchesLittleMoreThanTheSelectedPartitionsAndColumns() {
-    try (ShuffleFixture fixture = new ShuffleFixture(directory, List.of(DataType.BIGINT, DataType.BIGINT), 1, 60_000)) {
+    try (ShuffleFixture fixture =
+        new ShuffleFixture(directory, List.of(DataType.BIGINT, DataType.BIGINT), 1, 60_000)) {
       Column values = new LongColumn(300_000, new Random(1).longs(300_000).toArray(), null);
       List<Page> pages = List.of(new Page(300_000, new Column[] {values, values}));
-      LocalSegment segment = fixture.writeSegment(fixture.startNode(), new TaskRange(0, 1), MEMORY_BYTES, pages, row -> Math.floorMod((Long) row.getFirst(), 60_000));
-      try (ShuffleInput input = fixture.openInput(fixture.startNode(), new TaskRange(0, 1), new TaskRange(600, 1200), List.of(1))) {
+      LocalSegment segment =
+          fixture.writeSegment(
+              fixture.startNode(),
+              new TaskRange(0, 1),
+              MEMORY_BYTES,
+              pages,
+              row -> Math.floorMod((Long) row.getFirst(), 60_000));
+      try (ShuffleInput input =
+          fixture.openInput(
+              fixture.startNode(), new TaskRange(0, 1), new TaskRange(600, 1200), List.of(1))) {
         input.readPage(600);
-        assertThat(input.getFetchedBytes()).isBetween(segment.getByteCount() / 240, segment.getByteCount() / 150);
+        assertThat(input.getFetchedBytes())
+            .isBetween(segment.getByteCount() / 240, segment.getByteCount() / 150);
       }
     }
   }
@@ -98,9 +149,21 @@ class ShuffleRoundTripTest {
   @Test
   void compressesDistinctUrls() {
     try (ShuffleFixture fixture = new ShuffleFixture(directory, List.of(DataType.STRING), 1, 100)) {
-      List<String> urls = new Random(1).ints(50_000, 0, 1_000_000).mapToObj(id -> "https://example.org/articles/" + id + "?source=newsletter").toList();
-      List<Page> pages = List.of(new Page(urls.size(), new Column[] {JavaValues.createColumn(DataType.STRING, urls)}));
-      LocalSegment segment = fixture.writeSegment(fixture.startNode(), new TaskRange(0, 1), MEMORY_BYTES, pages, row -> Math.floorMod(row.hashCode(), 100));
+      List<String> urls =
+          new Random(1)
+              .ints(50_000, 0, 1_000_000)
+              .mapToObj(id -> "https://example.org/articles/" + id + "?source=newsletter")
+              .toList();
+      List<Page> pages =
+          List.of(
+              new Page(urls.size(), new Column[] {JavaValues.createColumn(DataType.STRING, urls)}));
+      LocalSegment segment =
+          fixture.writeSegment(
+              fixture.startNode(),
+              new TaskRange(0, 1),
+              MEMORY_BYTES,
+              pages,
+              row -> Math.floorMod(row.hashCode(), 100));
       assertThat(segment.getByteCount()).isLessThan(13L * urls.size());
     }
   }
@@ -110,17 +173,30 @@ class ShuffleRoundTripTest {
   }
 
   /** Reads in batches of random size, and abandons or skips some tasks as LIMIT does. */
-  private static void checkPartitions(ShuffleFixture fixture, ShuffleNode reader, int partitionCount, List<Integer> columns, Random random) {
+  private static void checkPartitions(
+      ShuffleFixture fixture,
+      ShuffleNode reader,
+      int partitionCount,
+      List<Integer> columns,
+      Random random) {
     Map<Integer, Map<List<Object>, Integer>> expected = fixture.getExpectedRowsByPartition(columns);
     int start = 0;
     while (start < partitionCount) {
       int end = Math.min(partitionCount, start + 1 + random.nextInt(1 + partitionCount / 4));
-      try (ShuffleInput input = fixture.openInput(reader, fixture.segmentList.getAllTasks(), new TaskRange(start, end), columns)) {
+      try (ShuffleInput input =
+          fixture.openInput(
+              reader, fixture.segmentList.getAllTasks(), new TaskRange(start, end), columns)) {
         for (int task = start; task < end; task++) {
           switch (random.nextInt(10)) {
             case 0 -> {}
             case 1 -> input.readPage(task);
-            default -> assertThat(fixture.readRows(input, task, columns).equals(expected.getOrDefault(task, Map.of()))).as("rows of partition %d", task).isTrue();
+            default ->
+                assertThat(
+                        fixture
+                            .readRows(input, task, columns)
+                            .equals(expected.getOrDefault(task, Map.of())))
+                    .as("rows of partition %d", task)
+                    .isTrue();
           }
         }
       }

@@ -1,37 +1,41 @@
 package io.lineal.worker;
 
-import io.lineal.core.task.BatchContext;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.table.DataFile;
-import io.lineal.format.DataFileWriter;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.task.ExecutionId;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import io.lineal.core.task.MemoryBudget;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.lineal.core.task.PageSink;
 import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Partitioning;
-import java.nio.file.Path;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.shuffle.read.ReadEnvironment;
-import io.lineal.shuffle.segment.SegmentFile;
-import io.lineal.shuffle.write.SegmentWriter;
-import io.lineal.shuffle.read.ShuffleInput;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
-import io.lineal.core.message.WorkerMessage;
+import io.lineal.format.DataFileWriter;
+import io.lineal.shuffle.read.ReadEnvironment;
+import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.write.SegmentWriter;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
-/** One batch on this worker, from its arrival to its outcome. One thread at a time uses it; any may cancel it. */
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch on this worker, from its arrival to its outcome. One thread at a time uses it; any may
+ * cancel it.
+ */
 final class BatchExecution {
   private static final System.Logger LOG = System.getLogger(BatchExecution.class.getName());
 
@@ -46,7 +50,11 @@ final class BatchExecution {
   private long startNanos;
   private long startCpuNanos;
 
-  BatchExecution(CoordinatorMessage.RunBatch command, JobState job, WorkerResources resources, ReadEnvironment environment) {
+  BatchExecution(
+      CoordinatorMessage.RunBatch command,
+      JobState job,
+      WorkerResources resources,
+      ReadEnvironment environment) {
     this.command = command;
     this.resources = resources;
     inputs = new BatchInputs(command, job, environment, resources.store(), this::checkNotCancelled);
@@ -107,18 +115,39 @@ final class BatchExecution {
     return switch (stage.getPlan().output()) {
       case StageOutput.Shuffle shuffle -> writeSegment(shuffle.partitioning(), outputBytes);
       case StageOutput.TableWrite write ->
-          writeFiles(DataFileWriter.createForTable(resources.store(), write.target(), getOutputDirectory(), executionId, new MemoryBudget(outputBytes)));
+          writeFiles(
+              DataFileWriter.createForTable(
+                  resources.store(),
+                  write.target(),
+                  getOutputDirectory(),
+                  executionId,
+                  new MemoryBudget(outputBytes)));
       case StageOutput.Result result ->
-          writeFiles(DataFileWriter.createForResult(resources.store(), result.fields(), getOutputDirectory(), executionId, new MemoryBudget(outputBytes)));
+          writeFiles(
+              DataFileWriter.createForResult(
+                  resources.store(),
+                  result.fields(),
+                  getOutputDirectory(),
+                  executionId,
+                  new MemoryBudget(outputBytes)));
     };
   }
 
   private BatchOutcome writeSegment(Partitioning partitioning, long memoryBytes) {
-    try (SegmentWriter writer = new SegmentWriter(getId(), stage.getShuffleOutput(partitioning), resources.segments(), resources.memory().getBlockPool(), memoryBytes)) {
+    try (SegmentWriter writer =
+        new SegmentWriter(
+            getId(),
+            stage.getShuffleOutput(partitioning),
+            resources.segments(),
+            resources.memory().getBlockPool(),
+            memoryBytes)) {
       TaskResults results = executeTasks(writer);
       SegmentWriter.Result output = writer.finishSegment();
       BatchMetrics metrics = collectMetrics(output.segment().getByteCount());
-      return new BatchOutcome(new WorkerMessage.BatchSucceeded(getId(), results, List.of(), output.partitionSizes(), metrics), output.segment());
+      return new BatchOutcome(
+          new WorkerMessage.BatchSucceeded(
+              getId(), results, List.of(), output.partitionSizes(), metrics),
+          output.segment());
     }
   }
 
@@ -127,7 +156,9 @@ final class BatchExecution {
       TaskResults results = executeTasks(writer);
       List<DataFile> files = writer.finish();
       BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
-      return new BatchOutcome(new WorkerMessage.BatchSucceeded(getId(), results, files, PartitionSizes.NONE, metrics), null);
+      return new BatchOutcome(
+          new WorkerMessage.BatchSucceeded(getId(), results, files, PartitionSizes.NONE, metrics),
+          null);
     }
   }
 
@@ -158,7 +189,10 @@ final class BatchExecution {
     if (code == ErrorCode.INTERNAL || code == ErrorCode.OUT_OF_MEMORY) {
       LOG.log(Level.ERROR, "Batch failed: " + getId(), failure);
     }
-    String message = failure instanceof LinealException ? String.valueOf(failure.getMessage()) : failure.toString();
+    String message =
+        failure instanceof LinealException
+            ? String.valueOf(failure.getMessage())
+            : failure.toString();
     return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(0));
   }
 

@@ -1,31 +1,34 @@
 package io.lineal.worker;
 
-import java.util.ArrayList;
-import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.type.DataType;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.format.FileScans;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import io.lineal.core.table.InputFile;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.DataType;
+import io.lineal.format.FileScans;
 import io.lineal.shuffle.read.ReadEnvironment;
 import io.lineal.shuffle.read.ReadRequest;
 import io.lineal.shuffle.read.SegmentList;
 import io.lineal.shuffle.read.ShuffleInput;
-import io.lineal.core.message.SkewSplit;
-import io.lineal.core.plan.StagePlan;
 import io.lineal.storage.Store;
-import io.lineal.core.table.TableScan;
-import io.lineal.core.task.TaskInput;
-import io.lineal.core.task.TaskRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
-/** Opens the inputs of one batch, counts what it reads, and closes whatever the operators left open. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the inputs of one batch, counts what it reads, and closes whatever the operators left open.
+ */
 final class BatchInputs implements AutoCloseable {
   private final CoordinatorMessage.RunBatch command;
   private final JobState job;
@@ -43,7 +46,12 @@ final class BatchInputs implements AutoCloseable {
   private long rowCount;
   private long scanBytes;
 
-  BatchInputs(CoordinatorMessage.RunBatch command, JobState job, ReadEnvironment environment, Store store, Runnable cancellationCheck) {
+  BatchInputs(
+      CoordinatorMessage.RunBatch command,
+      JobState job,
+      ReadEnvironment environment,
+      Store store,
+      Runnable cancellationCheck) {
     this.command = command;
     this.job = job;
     this.environment = environment;
@@ -63,8 +71,10 @@ final class BatchInputs implements AutoCloseable {
 
   TaskInput openScan(TableScan scan) {
     long tableBytes = scan.files().stream().mapToLong(InputFile::size).sum();
-    scanBytes += (long) ((double) tableBytes * command.getPartitions().getTaskCount() / stage.taskCount());
-    return new CountingInput(FileScans.open(store, scan, stage.taskCount(), command.getPartitions()));
+    scanBytes +=
+        (long) ((double) tableBytes * command.getPartitions().getTaskCount() / stage.taskCount());
+    return new CountingInput(
+        FileScans.open(store, scan, stage.taskCount(), command.getPartitions()));
   }
 
   TaskInput openShuffle(PlanNode.ShuffleRead read) {
@@ -74,7 +84,8 @@ final class BatchInputs implements AutoCloseable {
 
   TaskInput openBroadcast(PlanNode.BroadcastRead read) {
     SegmentList list = getSegmentList(read.stageId());
-    return new CountingInput(startRead(list, list.getAllTasks(), null, read.columns(), read.outputTypes()));
+    return new CountingInput(
+        startRead(list, list.getAllTasks(), null, read.columns(), read.outputTypes()));
   }
 
   long getRowCount() {
@@ -105,12 +116,23 @@ final class BatchInputs implements AutoCloseable {
   private ShuffleInput startShuffleRead(PlanNode.ShuffleRead read) {
     SegmentList list = getSegmentList(read.stageId());
     SkewSplit split = command.skewSplit();
-    TaskRange producerTasks = split != null && split.producerStageId() == read.stageId() ? split.producerTasks() : list.getAllTasks();
-    return startRead(list, producerTasks, command.getPartitions(), read.columns(), read.outputTypes());
+    TaskRange producerTasks =
+        split != null && split.producerStageId() == read.stageId()
+            ? split.producerTasks()
+            : list.getAllTasks();
+    return startRead(
+        list, producerTasks, command.getPartitions(), read.columns(), read.outputTypes());
   }
 
-  private ShuffleInput startRead(SegmentList list, TaskRange producerTasks, @Nullable TaskRange partitions, List<Integer> columns, List<DataType> types) {
-    ReadRequest request = new ReadRequest(command.batch(), list, job.getCheckpoints(), producerTasks, partitions, columns, types);
+  private ShuffleInput startRead(
+      SegmentList list,
+      TaskRange producerTasks,
+      @Nullable TaskRange partitions,
+      List<Integer> columns,
+      List<DataType> types) {
+    ReadRequest request =
+        new ReadRequest(
+            command.batch(), list, job.getCheckpoints(), producerTasks, partitions, columns, types);
     ShuffleInput input = new ShuffleInput(environment, request, cancellationCheck);
     shuffleInputs.add(input);
     return input;
@@ -119,7 +141,9 @@ final class BatchInputs implements AutoCloseable {
   private SegmentList getSegmentList(int stageId) {
     SegmentList list = segmentLists.get(stageId);
     if (list == null || list.getAllTasks().getTaskCount() == 0) {
-      throw new LinealException(ErrorCode.INTERNAL, "Batch " + command.batch() + " has no segment list of its input stage " + stageId);
+      throw new LinealException(
+          ErrorCode.INTERNAL,
+          "Batch " + command.batch() + " has no segment list of its input stage " + stageId);
     }
     return list;
   }

@@ -1,8 +1,9 @@
 package io.lineal.worker;
 
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.shuffle.segment.LocalSegment;
 import org.jspecify.annotations.Nullable;
-import io.lineal.core.message.WorkerMessage;
+
 /**
  * The end of one execution.
  *

@@ -1,19 +1,20 @@
 package io.lineal.worker;
 
-import java.util.ArrayDeque;
-import io.lineal.core.message.BatchId;
-import io.lineal.shuffle.checkpoint.Checkpoints;
-import java.util.function.Consumer;
-import java.util.Deque;
 import io.lineal.core.error.ErrorCode;
-import java.util.HashSet;
 import io.lineal.core.error.LinealException;
-import io.lineal.shuffle.segment.LocalSegment;
-import io.lineal.shuffle.segment.LocalSegments;
-import java.util.function.Predicate;
-import java.util.Set;
+import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
 /** Copies segments to the store in the background, urgent ones first. Thread-safe. */
 final class CheckpointQueue {
   private static final class Request {
@@ -47,7 +48,9 @@ final class CheckpointQueue {
     startUploads();
   }
 
-  /** Cancelled requests are not answered. An object that is already being written may still appear. */
+  /**
+   * Cancelled requests are not answered. An object that is already being written may still appear.
+   */
   synchronized void cancelRequests(Predicate<StageAttempt> filter) {
     urgentRequests.removeIf(request -> filter.test(request.segment.stage()));
     backgroundRequests.removeIf(request -> filter.test(request.segment.stage()));
@@ -62,7 +65,8 @@ final class CheckpointQueue {
   }
 
   private void startUploads() {
-    while (uploads.size() < maxUploadCount && !(urgentRequests.isEmpty() && backgroundRequests.isEmpty())) {
+    while (uploads.size() < maxUploadCount
+        && !(urgentRequests.isEmpty() && backgroundRequests.isEmpty())) {
       Request request = (urgentRequests.isEmpty() ? backgroundRequests : urgentRequests).remove();
       uploads.add(request);
       Thread.ofPlatform().name("checkpoint").daemon().start(() -> runUpload(request));
@@ -89,12 +93,14 @@ final class CheckpointQueue {
     try {
       LocalSegment segment = segments.findSegment(request.segment);
       if (segment == null) {
-        throw new LinealException(ErrorCode.SEGMENT_UNAVAILABLE, "The worker has no segment " + request.segment);
+        throw new LinealException(
+            ErrorCode.SEGMENT_UNAVAILABLE, "The worker has no segment " + request.segment);
       }
       request.checkpoints.writeCheckpoint(segment, () -> checkCancelled(request));
       return new WorkerMessage.CheckpointSucceeded(request.segment);
     } catch (LinealException e) {
-      return new WorkerMessage.CheckpointFailed(request.segment, e.getCode(), String.valueOf(e.getMessage()));
+      return new WorkerMessage.CheckpointFailed(
+          request.segment, e.getCode(), String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
       return new WorkerMessage.CheckpointFailed(request.segment, ErrorCode.INTERNAL, e.toString());
     }

@@ -1,13 +1,14 @@
 package io.lineal.worker;
 
-
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+
 /** Measures CPU time for batch reports. Thread-safe. */
 final class CpuClock {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-  private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+  private final OperatingSystemMXBean system =
+      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   private long reportedProcessNanos;
 
   long getThreadNanos() {

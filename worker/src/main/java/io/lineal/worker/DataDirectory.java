@@ -1,18 +1,20 @@
 package io.lineal.worker;
 
 import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.lineal.core.error.LinealException;
-import java.util.regex.Matcher;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
- * A worker's own subdirectory of the configured data directory. Its name records the process and the
- * time, so a new worker deletes what dead workers left, and nothing of live workers or of the user.
+ * A worker's own subdirectory of the configured data directory. Its name records the process and
+ * the time, so a new worker deletes what dead workers left, and nothing of live workers or of the
+ * user.
  */
 final class DataDirectory {
   private static final System.Logger LOG = System.getLogger(DataDirectory.class.getName());
@@ -22,13 +24,15 @@ final class DataDirectory {
   private DataDirectory() {}
 
   static Path createDirectory(Path parent, String workerId) {
-    String name = PREFIX + ProcessHandle.current().pid() + "-" + System.currentTimeMillis() + "-" + workerId;
+    String name =
+        PREFIX + ProcessHandle.current().pid() + "-" + System.currentTimeMillis() + "-" + workerId;
     try {
       Files.createDirectories(parent);
       deleteAbandonedDirectories(parent);
       return Files.createDirectory(parent.resolve(name));
     } catch (IOException e) {
-      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Cannot use data directory %s: %s".formatted(parent, e), e);
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT, "Cannot use data directory %s: %s".formatted(parent, e), e);
     }
   }
 
@@ -50,7 +54,8 @@ final class DataDirectory {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(parent)) {
       for (Path child : children) {
         Matcher name = NAME.matcher(child.getFileName().toString());
-        if (name.matches() && !isRunningSince(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))) {
+        if (name.matches()
+            && !isRunningSince(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))) {
           deleteTree(child);
         }
       }
@@ -59,6 +64,9 @@ final class DataDirectory {
 
   /** A process that started after the directory was created has only reused the process id. */
   private static boolean isRunningSince(long processId, long timeMillis) {
-    return ProcessHandle.of(processId).flatMap(process -> process.info().startInstant()).filter(start -> start.toEpochMilli() <= timeMillis).isPresent();
+    return ProcessHandle.of(processId)
+        .flatMap(process -> process.info().startInstant())
+        .filter(start -> start.toEpochMilli() <= timeMillis)
+        .isPresent();
   }
 }

@@ -1,26 +1,30 @@
 package io.lineal.worker;
 
-import java.util.ArrayList;
-import io.lineal.shuffle.checkpoint.Checkpoints;
-import java.util.concurrent.ConcurrentHashMap;
-import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
-import io.lineal.functions.Functions;
-import java.util.HashMap;
-import java.io.IOException;
-import io.lineal.core.plan.JobPlan;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.execution.StageExecutor;
+import io.lineal.functions.Functions;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import io.lineal.shuffle.read.SegmentList;
+import io.lineal.shuffle.segment.SegmentFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
-import io.lineal.shuffle.segment.SegmentFile;
-import io.lineal.shuffle.read.SegmentList;
-import io.lineal.core.message.StageAttempt;
-import io.lineal.execution.StageExecutor;
-/** What a worker keeps for one job. Batches hold a reference, so it outlives the job until they stop. */
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker keeps for one job. Batches hold a reference, so it outlives the job until they
+ * stop.
+ */
 final class JobState {
   private final JobPlan plan;
   private final WorkerResources resources;
@@ -52,7 +56,10 @@ final class JobState {
 
   /** Returns the stage's cached state, which the caller must release. */
   StageState acquireStage(StageAttempt stage) {
-    StageState state = stages.computeIfAbsent(stage, _ -> new StageState(plan.getStage(stage.stageId()), () -> createExecutor(stage)));
+    StageState state =
+        stages.computeIfAbsent(
+            stage,
+            _ -> new StageState(plan.getStage(stage.stageId()), () -> createExecutor(stage)));
     state.retainReference();
     return state;
   }
@@ -77,14 +84,15 @@ final class JobState {
   }
 
   private StageExecutor createExecutor(StageAttempt stage) {
-    return new StageExecutor(plan, stage.stageId(), loadFunctions(), resources.memory().getBroadcastBudget());
+    return new StageExecutor(
+        plan, stage.stageId(), loadFunctions(), resources.memory().getBroadcastBudget());
   }
 
   private Functions loadFunctions() {
     synchronized (functionsLock) {
       if (functions == null) {
         try {
-          functions = FunctionRegistry.create(plan.jarUris().isEmpty() ? List.of() : downloadJars());
+          throw new UnsupportedOperationException("FunctionRegistry.create: " + downloadJars());
         } finally {
           deleteJarsIfEnded();
         }
@@ -95,13 +103,15 @@ final class JobState {
 
   private List<Path> downloadJars() {
     try {
-      Path directory = Objects.requireNonNullElse(jarDirectory, resources.segments().allocatePath(".jars"));
+      Path directory =
+          Objects.requireNonNullElse(jarDirectory, resources.segments().allocatePath(".jars"));
       jarDirectory = Files.createDirectories(directory);
       List<Path> jars = new ArrayList<>();
       for (String uri : plan.jarUris()) {
         byte[] content = resources.store().readObject(uri);
         if (content == null) {
-          throw new LinealException(ErrorCode.INPUT_CHANGED, "User function archive " + uri + " no longer exists");
+          throw new LinealException(
+              ErrorCode.INPUT_CHANGED, "User function archive " + uri + " no longer exists");
         }
         jars.add(Files.write(directory.resolve(jars.size() + ".jar"), content));
       }

@@ -1,32 +1,41 @@
 package io.lineal.worker;
 
-import java.util.concurrent.CompletableFuture;
 import io.lineal.core.message.CoordinatorMessage;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
-import java.util.concurrent.Future;
-import java.net.InetAddress;
-import io.lineal.protocol.LeaderLink;
-import io.lineal.shuffle.segment.LocalSegments;
-import io.lineal.protocol.MessageChannel;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.protocol.LeaderLink;
+import io.lineal.protocol.MessageChannel;
+import io.lineal.shuffle.segment.LocalSegments;
 import java.lang.System.Logger.Level;
-/** Registers with each leader, sends heartbeats, and passes the leader's commands to the worker's state. */
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Registers with each leader, sends heartbeats, and passes the leader's commands to the worker's
+ * state.
+ */
 final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(LeaderSession.class.getName());
 
-  /** A worker that is cut off cannot learn that its jobs ended, and P3 bounds the life of their files. */
+  /**
+   * A worker that is cut off cannot learn that its jobs ended, and P3 bounds the life of their
+   * files.
+   */
   private static final Duration ISOLATION_TIMEOUT = Duration.ofMinutes(5);
 
   private final Function<InetAddress, WorkerAddress> addressResolver;
   private final WorkerState state;
   private final LocalSegments segments;
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("heartbeat").daemon().factory());
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("heartbeat").daemon().factory());
 
   /** The heartbeats while there is a leader, or else the isolation timeout. */
   private Future<?> timerTask = CompletableFuture.completedFuture(null);
@@ -34,8 +43,13 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
   private @Nullable WorkerAddress address;
   private long highestEpoch;
 
-  /** @param addressResolver maps the local address of the first connection to the advertised address */
-  LeaderSession(Function<InetAddress, WorkerAddress> addressResolver, WorkerState state, LocalSegments segments) {
+  /**
+   * @param addressResolver maps the local address of the first connection to the advertised address
+   */
+  LeaderSession(
+      Function<InetAddress, WorkerAddress> addressResolver,
+      WorkerState state,
+      LocalSegments segments) {
     this.addressResolver = addressResolver;
     this.state = state;
     this.segments = segments;
@@ -57,7 +71,9 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
     if (message instanceof CoordinatorMessage.Registered registered && !timer.isShutdown()) {
       timerTask.cancel(false);
       long intervalMillis = registered.heartbeatIntervalMillis();
-      timerTask = timer.scheduleWithFixedDelay(this::sendHeartbeat, 0, intervalMillis, TimeUnit.MILLISECONDS);
+      timerTask =
+          timer.scheduleWithFixedDelay(
+              this::sendHeartbeat, 0, intervalMillis, TimeUnit.MILLISECONDS);
     }
     state.applyCommand(message);
   }
@@ -67,7 +83,8 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
     state.disconnectFromLeader();
     timerTask.cancel(false);
     if (!timer.isShutdown()) {
-      timerTask = timer.schedule(state::endAllJobs, ISOLATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      timerTask =
+          timer.schedule(state::endAllJobs, ISOLATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 
@@ -79,9 +96,12 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
   private void sendHeartbeat() {
     try {
       long freeDiskBytes = segments.getDirectory().getParent().toFile().getUsableSpace();
-      state.sendMessage(new WorkerMessage.Heartbeat(segments.sumOriginalBytes(), freeDiskBytes, state.sumReservedBytes()));
+      state.sendMessage(
+          new WorkerMessage.Heartbeat(
+              segments.sumOriginalBytes(), freeDiskBytes, state.sumReservedBytes()));
     } catch (OutOfMemoryError e) {
-      // An exception would end the schedule, although the batch that exhausted the heap soon releases it.
+      // An exception would end the schedule, although the batch that exhausted the heap soon
+      // releases it.
       LOG.log(Level.WARNING, "Skipped a heartbeat", e);
     }
   }

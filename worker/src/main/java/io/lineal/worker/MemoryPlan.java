@@ -1,10 +1,11 @@
 package io.lineal.worker;
 
-import io.lineal.shuffle.memory.BlockPool;
 import io.lineal.core.task.MemoryBudget;
+import io.lineal.shuffle.memory.BlockPool;
+
 /**
- * The division of a worker's heap. The shares add up to 70%, because long-lived data must fit in the
- * old generation, and pages in flight need the rest.
+ * The division of a worker's heap. The shares add up to 70%, because long-lived data must fit in
+ * the old generation, and pages in flight need the rest.
  */
 final class MemoryPlan {
   private static final int OPERATOR_PERCENT = 34;
@@ -50,7 +51,10 @@ final class MemoryPlan {
     return Math.min(getBatchShare(OUTPUT_PERCENT, immediate), MAX_OUTPUT_BYTES);
   }
 
-  /** An immediate batch runs beside the slots and uses the reserve, so it gets a third of a slot's share. */
+  /**
+   * An immediate batch runs beside the slots and uses the reserve, so it gets a third of a slot's
+   * share.
+   */
   private long getBatchShare(int percent, boolean immediate) {
     return getShare(percent) / slotCount / (immediate ? 3 : 1);
   }

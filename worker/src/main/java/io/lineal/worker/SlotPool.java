@@ -1,20 +1,21 @@
 package io.lineal.worker;
 
-import java.util.ArrayDeque;
 import io.lineal.core.message.BatchId;
-import java.util.function.BiConsumer;
-import java.util.Deque;
+import io.lineal.core.task.MemoryBudget;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.lineal.core.task.MemoryBudget;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
 /**
  * Starts batches in arrival order as slots become free. Its owner serializes all calls, and calls
  * {@link #finishBatch} for each outcome.
@@ -23,7 +24,8 @@ final class SlotPool {
   private final int slotCount;
   private final MemoryBudget fetchBudget;
   private final BiConsumer<BatchExecution, BatchOutcome> outcomeListener;
-  private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("slot-", 0).daemon().factory());
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("slot-", 0).daemon().factory());
 
   /** Running and queued batches, in arrival order. */
   private final Map<BatchId, BatchExecution> batches = new LinkedHashMap<>();
@@ -31,7 +33,10 @@ final class SlotPool {
   private final Deque<BatchExecution> queue = new ArrayDeque<>();
   private final Set<BatchExecution> slotHolders = new HashSet<>();
 
-  SlotPool(int slotCount, MemoryBudget fetchBudget, BiConsumer<BatchExecution, BatchOutcome> outcomeListener) {
+  SlotPool(
+      int slotCount,
+      MemoryBudget fetchBudget,
+      BiConsumer<BatchExecution, BatchOutcome> outcomeListener) {
     this.slotCount = slotCount;
     this.fetchBudget = fetchBudget;
     this.outcomeListener = outcomeListener;

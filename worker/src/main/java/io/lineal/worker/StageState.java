@@ -1,12 +1,13 @@
 package io.lineal.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.plan.Partitioning;
-import io.lineal.shuffle.write.ShuffleOutput;
-import io.lineal.execution.StageExecutor;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.execution.StageExecutor;
+import io.lineal.shuffle.write.ShuffleOutput;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** What the batches of one stage attempt share on a worker. Reference-counted and thread-safe. */
 final class StageState {
   private final StagePlan plan;
@@ -24,7 +25,9 @@ final class StageState {
     return plan;
   }
 
-  /** Creates the executor on the first batch's thread, because that may download and load user code. */
+  /**
+   * Creates the executor on the first batch's thread, because that may download and load user code.
+   */
   synchronized StageExecutor getExecutor() {
     if (executor == null) {
       executor = executorFactory.get();
@@ -34,7 +37,9 @@ final class StageState {
 
   synchronized ShuffleOutput getShuffleOutput(Partitioning partitioning) {
     if (shuffleOutput == null) {
-      shuffleOutput = new ShuffleOutput(plan.root().outputTypes(), partitioning.partitionCount(), plan.taskCount());
+      shuffleOutput =
+          new ShuffleOutput(
+              plan.root().outputTypes(), partitioning.partitionCount(), plan.taskCount());
     }
     return shuffleOutput;
   }

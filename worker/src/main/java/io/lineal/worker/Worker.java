@@ -1,21 +1,22 @@
 package io.lineal.worker;
 
-import io.lineal.protocol.Addresses;
 import io.lineal.core.message.CoordinatorMessage;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import java.util.HexFormat;
-import java.net.InetAddress;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.protocol.Addresses;
 import io.lineal.protocol.LeaderLink;
-import io.lineal.shuffle.segment.LocalSegments;
-import java.util.Objects;
 import io.lineal.shuffle.network.ShuffleClient;
 import io.lineal.shuffle.network.ShuffleServer;
+import io.lineal.shuffle.segment.LocalSegments;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
-import java.util.concurrent.TimeUnit;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Objects;
 import java.util.UUID;
-import io.lineal.core.message.WorkerAddress;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
 /** A running worker: a shuffle server, slots for batches, and a link to the current leader. */
 public final class Worker implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
@@ -23,7 +24,8 @@ public final class Worker implements AutoCloseable {
   private final WorkerConfig config;
 
   /** New for each start, so that nothing that a previous process held is attributed to this one. */
-  private final String workerId = HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
+  private final String workerId =
+      HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
 
   private final CountDownLatch shutdownSignal = new CountDownLatch(1);
   private final WorkerResources resources;
@@ -35,25 +37,37 @@ public final class Worker implements AutoCloseable {
 
   private Worker(WorkerConfig config, Store store) {
     this.config = config;
-    LocalSegments segments = new LocalSegments(DataDirectory.createDirectory(config.dataDirectory(), workerId));
+    LocalSegments segments =
+        new LocalSegments(DataDirectory.createDirectory(config.dataDirectory(), workerId));
     server = new ShuffleServer(workerId, config.bindAddress(), config.security(), segments);
     MemoryPlan memory = new MemoryPlan(config.memoryBytes(), config.coreCount());
-    resources = new WorkerResources(store, segments, new ShuffleClient(config.security()), memory, new CpuClock());
+    resources =
+        new WorkerResources(
+            store, segments, new ShuffleClient(config.security()), memory, new CpuClock());
     state = new WorkerState(config, resources, server, shutdownSignal::countDown);
     session = new LeaderSession(this::resolveAddress, state, segments);
-    link = new LeaderLink<>(config.coordinators(), config.security(), CoordinatorMessage.class, session);
+    link =
+        new LeaderLink<>(
+            config.coordinators(), config.security(), CoordinatorMessage.class, session);
   }
 
-  /** Starts a worker, which connects to the coordinators in the background. The caller owns {@code store}. */
+  /**
+   * Starts a worker, which connects to the coordinators in the background. The caller owns {@code
+   * store}.
+   */
   public static Worker startWorker(WorkerConfig config, Store store) {
     Worker worker = new Worker(config, store);
     worker.link.startConnecting();
     return worker;
   }
 
-  /** Runs a worker as the only work of this process: until the leader stops it, or it has drained after SIGTERM. */
+  /**
+   * Runs a worker as the only work of this process: until the leader stops it, or it has drained
+   * after SIGTERM.
+   */
   public static void runProcess(WorkerConfig config) throws InterruptedException {
-    try (Stores store = Stores.create(); Worker worker = startWorker(config, store)) {
+    try (Stores store = Stores.create();
+        Worker worker = startWorker(config, store)) {
       Runtime.getRuntime().addShutdownHook(new Thread(worker::drainAndClose, "drain"));
       worker.awaitShutdown();
     }
@@ -68,7 +82,10 @@ public final class Worker implements AutoCloseable {
     shutdownSignal.await();
   }
 
-  /** Keeps serving until the leader has copied what is needed or the drain timeout passes, then closes. */
+  /**
+   * Keeps serving until the leader has copied what is needed or the drain timeout passes, then
+   * closes.
+   */
   public void drainAndClose() {
     try {
       if (state.startDraining()) {
@@ -81,7 +98,10 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  /** Stops at once, which the cluster sees as the loss of the worker, and deletes the worker's files. */
+  /**
+   * Stops at once, which the cluster sees as the loss of the worker, and deletes the worker's
+   * files.
+   */
   @Override
   public synchronized void close() {
     if (closed) {
@@ -104,6 +124,9 @@ public final class Worker implements AutoCloseable {
   private WorkerAddress resolveAddress(InetAddress routeToLeader) {
     InetAddress bound = Addresses.resolveAddress(config.bindAddress()).getAddress();
     String derivedHost = (bound.isAnyLocalAddress() ? routeToLeader : bound).getHostAddress();
-    return new WorkerAddress(workerId, Objects.requireNonNullElse(config.advertisedHost(), derivedHost), server.getPort());
+    return new WorkerAddress(
+        workerId,
+        Objects.requireNonNullElse(config.advertisedHost(), derivedHost),
+        server.getPort());
   }
 }

@@ -1,20 +1,22 @@
 package io.lineal.worker;
 
-import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.protocol.TransportSecurity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import io.lineal.core.error.LinealException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.lineal.protocol.TransportSecurity;
+
 /**
  * The settings of one worker.
  *
  * @param coordinators the control addresses of all coordinators
  * @param bindAddress of the shuffle server; port 0 picks a free one
- * @param advertisedHost the host under which peers reach this worker; null derives it from {@code bindAddress} or the route to the leader
+ * @param advertisedHost the host under which peers reach this worker; null derives it from {@code
+ *     bindAddress} or the route to the leader
  * @param memoryBytes the heap that the worker divides into budgets
  * @param drainTimeout the longest time from a request to drain until the worker stops
  */
@@ -34,18 +36,33 @@ public record WorkerConfig(
 
   public WorkerConfig {
     if (coordinators.isEmpty()) {
-      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "A worker needs the address of at least one coordinator");
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT, "A worker needs the address of at least one coordinator");
     }
     if (coreCount < 1 || memoryBytes / coreCount < MIN_BYTES_PER_CORE) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "A worker needs at least 1 core and 16 MiB of memory per core, but has %d cores and %d MiB".formatted(coreCount, memoryBytes >> 20));
+          "A worker needs at least 1 core and 16 MiB of memory per core, but has %d cores and %d MiB"
+              .formatted(coreCount, memoryBytes >> 20));
     }
   }
 
   /** Returns the settings of a worker that serves only on the loopback interface. */
-  public static WorkerConfig createLocal(List<InetSocketAddress> coordinators, Path dataDirectory, int coreCount, long memoryBytes, TransportSecurity security) {
+  public static WorkerConfig createLocal(
+      List<InetSocketAddress> coordinators,
+      Path dataDirectory,
+      int coreCount,
+      long memoryBytes,
+      TransportSecurity security) {
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    return new WorkerConfig(coordinators, loopback, null, dataDirectory, coreCount, memoryBytes, security, DEFAULT_DRAIN_TIMEOUT);
+    return new WorkerConfig(
+        coordinators,
+        loopback,
+        null,
+        dataDirectory,
+        coreCount,
+        memoryBytes,
+        security,
+        DEFAULT_DRAIN_TIMEOUT);
   }
 }

@@ -1,11 +1,12 @@
 package io.lineal.worker;
 
 import io.lineal.protocol.Addresses;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Path;
 import io.lineal.protocol.Secret;
-import java.util.stream.Stream;
 import io.lineal.protocol.TransportSecurity;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
 /**
  * The entry point of the workers that a local cluster starts. It loads no command line library, and
  * takes its secret from the environment, where other users cannot read it.
@@ -15,10 +16,14 @@ public final class WorkerMain {
 
   private WorkerMain() {}
 
-  /** Takes the coordinators' comma-separated control addresses, the data directory, the core count, and optionally the id of a process whose exit ends this one. */
+  /**
+   * Takes the coordinators' comma-separated control addresses, the data directory, the core count,
+   * and optionally the id of a process whose exit ends this one.
+   */
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length < 3 || arguments.length > 4) {
-      System.err.println("Usage: WorkerMain HOST:PORT[,HOST:PORT...] DATA_DIRECTORY CORE_COUNT [PARENT_PID]");
+      System.err.println(
+          "Usage: WorkerMain HOST:PORT[,HOST:PORT...] DATA_DIRECTORY CORE_COUNT [PARENT_PID]");
       System.exit(2);
     }
     if (arguments.length == 4) {
@@ -31,11 +36,16 @@ public final class WorkerMain {
             Path.of(arguments[1]),
             Integer.parseInt(arguments[2]),
             Runtime.getRuntime().maxMemory(),
-            secret == null ? TransportSecurity.NONE : new TransportSecurity(new Secret(secret), null)));
+            secret == null
+                ? TransportSecurity.NONE
+                : new TransportSecurity(new Secret(secret), null)));
   }
 
   private static void exitWithProcess(long processId) {
-    CompletableFuture<?> exit = ProcessHandle.of(processId).map(ProcessHandle::onExit).orElseGet(() -> CompletableFuture.completedFuture(null));
+    CompletableFuture<?> exit =
+        ProcessHandle.of(processId)
+            .map(ProcessHandle::onExit)
+            .orElseGet(() -> CompletableFuture.completedFuture(null));
     var _ = exit.thenRun(() -> System.exit(1));
   }
 }

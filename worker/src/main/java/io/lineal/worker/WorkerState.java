@@ -1,35 +1,37 @@
 package io.lineal.worker;
 
-import java.util.function.Consumer;
-import io.lineal.core.message.CoordinatorMessage;
-import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Predicate;
-import io.lineal.shuffle.read.ReadEnvironment;
-import io.lineal.shuffle.network.ShuffleServer;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.CoordinatorMessage.CancelBatch;
+import io.lineal.core.message.CoordinatorMessage.CheckpointSegments;
+import io.lineal.core.message.CoordinatorMessage.DropStageAttempt;
+import io.lineal.core.message.CoordinatorMessage.EndJob;
+import io.lineal.core.message.CoordinatorMessage.FreeSegments;
+import io.lineal.core.message.CoordinatorMessage.Registered;
+import io.lineal.core.message.CoordinatorMessage.ReleaseStageAttempt;
+import io.lineal.core.message.CoordinatorMessage.RunBatch;
+import io.lineal.core.message.CoordinatorMessage.Shutdown;
+import io.lineal.core.message.CoordinatorMessage.StartJob;
+import io.lineal.core.message.CoordinatorMessage.UpdateSegments;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.message.CoordinatorMessage.Registered;
-import io.lineal.core.message.CoordinatorMessage.StartJob;
-import io.lineal.core.message.CoordinatorMessage.UpdateSegments;
-import io.lineal.core.message.CoordinatorMessage.RunBatch;
-import io.lineal.core.message.CoordinatorMessage.CancelBatch;
-import io.lineal.core.message.CoordinatorMessage.CheckpointSegments;
-import io.lineal.core.message.CoordinatorMessage.FreeSegments;
-import io.lineal.core.message.CoordinatorMessage.DropStageAttempt;
-import io.lineal.core.message.CoordinatorMessage.ReleaseStageAttempt;
-import io.lineal.core.message.CoordinatorMessage.EndJob;
-import io.lineal.core.message.CoordinatorMessage.Shutdown;
+import io.lineal.shuffle.network.ShuffleServer;
+import io.lineal.shuffle.read.ReadEnvironment;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Applies the leader's commands. One lock covers the jobs, the batches and the channel, so a
- * registration is an exact snapshot: each batch is in it as running, or as a segment, or has failed.
+ * registration is an exact snapshot: each batch is in it as running, or as a segment, or has
+ * failed.
  */
 final class WorkerState {
   private static final int MIN_UPLOAD_COUNT = 3;
@@ -46,21 +48,47 @@ final class WorkerState {
   private boolean draining;
   private boolean stopped;
 
-  WorkerState(WorkerConfig config, WorkerResources resources, ShuffleServer server, Runnable shutdownListener) {
+  WorkerState(
+      WorkerConfig config,
+      WorkerResources resources,
+      ShuffleServer server,
+      Runnable shutdownListener) {
     this.config = config;
     this.resources = resources;
     this.server = server;
     this.shutdownListener = shutdownListener;
-    slots = new SlotPool(config.coreCount(), resources.memory().getFetchBudget(), this::finishBatch);
-    checkpoints = new CheckpointQueue(Math.max(MIN_UPLOAD_COUNT, config.coreCount() / 2), resources.segments(), this::sendMessage);
+    slots =
+        new SlotPool(config.coreCount(), resources.memory().getFetchBudget(), this::finishBatch);
+    checkpoints =
+        new CheckpointQueue(
+            Math.max(MIN_UPLOAD_COUNT, config.coreCount() / 2),
+            resources.segments(),
+            this::sendMessage);
   }
 
-  synchronized void registerWithLeader(WorkerAddress address, long highestEpoch, Consumer<WorkerMessage> newChannel) {
+  synchronized void registerWithLeader(
+      WorkerAddress address, long highestEpoch, Consumer<WorkerMessage> newChannel) {
     channel = newChannel;
     MemoryPlan memory = resources.memory();
-    readEnvironment = new ReadEnvironment(address, resources.segments(), resources.client(), memory.getBlockPool(), memory.getFetchBudget(), this::sendMessage);
+    readEnvironment =
+        new ReadEnvironment(
+            address,
+            resources.segments(),
+            resources.client(),
+            memory.getBlockPool(),
+            memory.getFetchBudget(),
+            this::sendMessage);
     sendMessage(
-        new WorkerMessage.Register(address, ProcessHandle.current().pid(), config.coreCount(), config.memoryBytes(), highestEpoch, draining, List.copyOf(jobs.keySet()), resources.segments().listOriginals(), slots.listBatches()));
+        new WorkerMessage.Register(
+            address,
+            ProcessHandle.current().pid(),
+            config.coreCount(),
+            config.memoryBytes(),
+            highestEpoch,
+            draining,
+            List.copyOf(jobs.keySet()),
+            resources.segments().listOriginals(),
+            slots.listBatches()));
   }
 
   synchronized void disconnectFromLeader() {
@@ -76,7 +104,9 @@ final class WorkerState {
 
   synchronized long sumReservedBytes() {
     MemoryPlan memory = resources.memory();
-    return slots.sumReservedBytes() + memory.getFetchBudget().getReservedBytes() + memory.getBroadcastBudget().getReservedBytes();
+    return slots.sumReservedBytes()
+        + memory.getFetchBudget().getReservedBytes()
+        + memory.getBroadcastBudget().getReservedBytes();
   }
 
   /** Returns whether the worker has anything that is worth waiting for. */
@@ -93,19 +123,27 @@ final class WorkerState {
     switch (command) {
       case Registered _ -> {}
       case StartJob start -> startJob(start);
-      case UpdateSegments update -> getJob(update.stage()).getSegmentList(update.stage()).applyUpdate(update);
+      case UpdateSegments update ->
+          getJob(update.stage()).getSegmentList(update.stage()).applyUpdate(update);
       case RunBatch run -> addBatch(run);
       case CancelBatch cancel -> {
         slots.cancelBatches(cancel.batch()::equals);
         resources.segments().deleteSegment(cancel.batch());
       }
-      case CheckpointSegments request -> request.segments().forEach(id -> checkpoints.addRequest(id, getJob(id.stage()).getCheckpoints(), request.urgent()));
+      case CheckpointSegments request ->
+          request
+              .segments()
+              .forEach(
+                  id ->
+                      checkpoints.addRequest(
+                          id, getJob(id.stage()).getCheckpoints(), request.urgent()));
       case FreeSegments free -> free.segments().forEach(resources.segments()::deleteSegment);
       case DropStageAttempt drop -> {
         discardStages(drop.stage()::equals);
         findJob(drop.stage()).ifPresent(job -> job.dropStage(drop.stage()));
       }
-      case ReleaseStageAttempt release -> findJob(release.stage()).ifPresent(job -> job.releaseStage(release.stage()));
+      case ReleaseStageAttempt release ->
+          findJob(release.stage()).ifPresent(job -> job.releaseStage(release.stage()));
       case EndJob end -> endJob(end.jobId());
       case Shutdown _ -> shutdownListener.run();
     }
@@ -136,7 +174,12 @@ final class WorkerState {
 
   private void addBatch(RunBatch run) {
     if (!slots.hasBatch(run.batch())) {
-      slots.addBatch(new BatchExecution(run, getJob(run.batch().stage()), resources, Objects.requireNonNull(readEnvironment)));
+      slots.addBatch(
+          new BatchExecution(
+              run,
+              getJob(run.batch().stage()),
+              resources,
+              Objects.requireNonNull(readEnvironment)));
     }
   }
 
@@ -147,10 +190,13 @@ final class WorkerState {
     }
     if (batch.isCancelled() && outcome.report() instanceof WorkerMessage.BatchSucceeded success) {
       resources.segments().deleteSegment(batch.getId());
-      sendMessage(new WorkerMessage.BatchFailed(batch.getId(), ErrorCode.CANCELLED, "The batch was cancelled", success.metrics()));
+      sendMessage(
+          new WorkerMessage.BatchFailed(
+              batch.getId(), ErrorCode.CANCELLED, "The batch was cancelled", success.metrics()));
       return;
     }
-    if (outcome.report() instanceof WorkerMessage.BatchFailed failure && failure.code() == ErrorCode.DISK_FULL) {
+    if (outcome.report() instanceof WorkerMessage.BatchFailed failure
+        && failure.code() == ErrorCode.DISK_FULL) {
       checkpoints.evictCheckpointedSegments();
     }
     sendMessage(outcome.report());
@@ -181,6 +227,10 @@ final class WorkerState {
 
   /** The exception closes the connection, and the next registration resynchronizes both sides. */
   private JobState getJob(StageAttempt stage) {
-    return findJob(stage).orElseThrow(() -> new IllegalStateException("The leader sent a command for " + stage + " before StartJob"));
+    return findJob(stage)
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "The leader sent a command for " + stage + " before StartJob"));
   }
 }

@@ -1,23 +1,24 @@
 package io.lineal.shuffle.checkpoint;
 
-import java.lang.foreign.Arena;
-import io.lineal.core.message.BatchId;
-import java.nio.ByteBuffer;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.error.ErrorCode;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
 import io.lineal.core.error.LinealException;
-import java.util.List;
+import io.lineal.core.message.BatchId;
 import io.lineal.shuffle.segment.LocalSegment;
-import java.lang.foreign.MemorySegment;
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.shuffle.segment.SegmentBytes;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SegmentIndex;
 import io.lineal.shuffle.segment.SliceReader;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.List;
+
 /**
  * The copies of one job's segments in the store. A copy has the bytes of the segment's file, cut
  * into objects of bounded size that rotate over the job's directories.
@@ -47,16 +48,24 @@ public final class Checkpoints {
    * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt
    */
   public void writeCheckpoint(LocalSegment segment, Runnable cancellationCheck) {
-    try (SegmentFile file = segment.openFile(); Arena arena = Arena.ofShared()) {
+    try (SegmentFile file = segment.openFile();
+        Arena arena = Arena.ofShared()) {
       SliceReader.verifySegment(file, segment.getId());
-      MemorySegment content = file.channel().map(FileChannel.MapMode.READ_ONLY, 0, segment.getByteCount(), arena);
+      MemorySegment content =
+          file.channel().map(FileChannel.MapMode.READ_ONLY, 0, segment.getByteCount(), arena);
       for (long offset = 0; offset < content.byteSize(); offset += objectBytes) {
         cancellationCheck.run();
-        ByteBuffer part = content.asSlice(offset, Math.min(objectBytes, content.byteSize() - offset)).asByteBuffer();
+        ByteBuffer part =
+            content
+                .asSlice(offset, Math.min(objectBytes, content.byteSize() - offset))
+                .asByteBuffer();
         store.putObject(getObjectUri(segment.getId(), offset), List.of(part));
       }
     } catch (IOException | CorruptFrameException e) {
-      throw new LinealException(ErrorCode.SEGMENT_UNAVAILABLE, "Cannot checkpoint segment " + SegmentIndex.formatId(segment.getId()) + ": " + e, e);
+      throw new LinealException(
+          ErrorCode.SEGMENT_UNAVAILABLE,
+          "Cannot checkpoint segment " + SegmentIndex.formatId(segment.getId()) + ": " + e,
+          e);
     }
   }
 
@@ -81,7 +90,11 @@ public final class Checkpoints {
       long objectOffset = position % objectBytes;
       int length = (int) Math.min(target.remaining(), objectBytes - objectOffset);
       try {
-        store.readRange(getObjectUri(id, position), null, objectOffset, target.slice(target.position(), length));
+        store.readRange(
+            getObjectUri(id, position),
+            null,
+            objectOffset,
+            target.slice(target.position(), length));
       } catch (ObjectChangedException e) {
         throw new IOException(e.getMessage(), e);
       }
@@ -95,6 +108,14 @@ public final class Checkpoints {
     // Sequences of one stage can share a stride, so they are hashed.
     long hash = (id.executionId().sequence() * 0x9E3779B97F4A7C15L) >>> 33;
     String directory = directories.get((int) ((hash + part) % directories.size()));
-    return Uris.resolveUri(directory, "stage-" + id.stage().stageId() + "-execution-" + id.executionId() + "-part-" + part + ".segment");
+    return Uris.resolveUri(
+        directory,
+        "stage-"
+            + id.stage().stageId()
+            + "-execution-"
+            + id.executionId()
+            + "-part-"
+            + part
+            + ".segment");
   }
 }

@@ -1,10 +1,11 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.ArrayList;
+import io.lineal.core.codec.ByteWriter;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.ByteRange;
-import io.lineal.core.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
+
 /** The encoded bytes of one column of a run: one chunk for the run's header, then one per page. */
 public final class ChunkList {
   private final BlockArena arena;

@@ -1,10 +1,11 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.column.Column;
 import io.lineal.core.type.DataType;
+import io.lineal.shuffle.memory.ByteRange;
 import java.util.List;
+
 /**
  * Decodes one column of many runs. It keeps a cursor in the current page of each run, and decodes
  * rows straight into the output column, so the reader needs no sort and no second copy.

@@ -1,8 +1,9 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.core.column.Column;
 import io.lineal.core.type.DataType;
+import io.lineal.shuffle.memory.BlockArena;
+
 /** Buffers one column of one run in arrival order, then encodes it in partition order. */
 public sealed interface ColumnEncoder permits NumberEncoder, StringEncoder, NestedEncoder {
   static ColumnEncoder createEncoder(DataType type, BlockArena arena, SymbolEncoderCache symbols) {

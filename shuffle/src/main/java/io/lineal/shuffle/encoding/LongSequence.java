@@ -1,10 +1,11 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.ArrayList;
+import io.lineal.core.codec.LittleEndian;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.ByteRange;
+import java.util.ArrayList;
 import java.util.List;
-import io.lineal.core.codec.LittleEndian;
+
 /** An append-only sequence of longs in an arena. */
 final class LongSequence {
   private static final int MAX_RANGE_COUNT = 4096;
@@ -27,8 +28,11 @@ final class LongSequence {
   /** Replaces each value by the element of {@code mapping} at that index. */
   void mapLongs(long[] mapping) {
     for (ByteRange range : ranges) {
-      for (int offset = range.offset(); offset < range.offset() + range.length(); offset += Long.BYTES) {
-        LittleEndian.putLong(range.bytes(), offset, mapping[(int) LittleEndian.getLong(range.bytes(), offset)]);
+      for (int offset = range.offset();
+          offset < range.offset() + range.length();
+          offset += Long.BYTES) {
+        LittleEndian.putLong(
+            range.bytes(), offset, mapping[(int) LittleEndian.getLong(range.bytes(), offset)]);
       }
     }
   }

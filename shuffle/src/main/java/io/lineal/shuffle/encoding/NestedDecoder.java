@@ -1,10 +1,11 @@
 package io.lineal.shuffle.encoding;
 
 import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
-import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.type.DataType;
+
 /** Decodes the output of {@link NestedEncoder}. */
 final class NestedDecoder implements ColumnDecoder {
   private final DataType type;

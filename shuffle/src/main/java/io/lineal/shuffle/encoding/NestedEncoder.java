@@ -1,10 +1,11 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
-import io.lineal.core.codec.ColumnCodec;
-import io.lineal.core.type.DataType;
 import io.lineal.core.column.FlatColumn;
+import io.lineal.core.type.DataType;
+
 /** Encodes arrays and structs with the general {@link ColumnCodec}. */
 final class NestedEncoder implements ColumnEncoder {
   private final ColumnBuilder builder;
@@ -34,7 +35,8 @@ final class NestedEncoder implements ColumnEncoder {
     int[] pageStarts = order.pageStarts();
     for (int page = 0; page < order.getPageCount(); page++) {
       int rowCount = pageStarts[page + 1] - pageStarts[page];
-      ColumnCodec.writeColumn(column.gatherRows(sortedRows, pageStarts[page], rowCount), chunks.getOutput());
+      ColumnCodec.writeColumn(
+          column.gatherRows(sortedRows, pageStarts[page], rowCount), chunks.getOutput());
       chunks.endChunk();
     }
   }

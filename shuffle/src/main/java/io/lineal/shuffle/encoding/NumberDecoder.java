@@ -1,14 +1,15 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import java.nio.ByteBuffer;
 import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import io.lineal.core.codec.PackedLongReader;
+
 /** Decodes the output of {@link NumberEncoder}. */
 final class NumberDecoder implements ColumnDecoder {
   private static final int NO_NULL = Integer.MAX_VALUE;
@@ -39,7 +40,8 @@ final class NumberDecoder implements ColumnDecoder {
     nextNullRows[run] = NO_NULL;
     int bitmapLength = chunk.readVarInt();
     if (bitmapLength > 0) {
-      nullRows[run] = BitSet.valueOf(ByteBuffer.wrap(chunk.getBytes(), chunk.getPosition(), bitmapLength));
+      nullRows[run] =
+          BitSet.valueOf(ByteBuffer.wrap(chunk.getBytes(), chunk.getPosition(), bitmapLength));
       findNextNull(run, 0);
     }
   }

@@ -1,15 +1,19 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
-import io.lineal.core.codec.PackedLongWriter;
-/** Encodes values of one or two words. A chunk is the packed values of each word, then a null bitmap. */
+import io.lineal.shuffle.memory.BlockArena;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Encodes values of one or two words. A chunk is the packed values of each word, then a null
+ * bitmap.
+ */
 final class NumberEncoder implements ColumnEncoder {
   private final LongSequence[] words;
   private final BitSet nullRows = new BitSet();
@@ -69,7 +73,8 @@ final class NumberEncoder implements ColumnEncoder {
     }
   }
 
-  private static void writeChunk(long[][] sortedWords, int start, int end, BitSet nulls, ByteWriter output) {
+  private static void writeChunk(
+      long[][] sortedWords, int start, int end, BitSet nulls, ByteWriter output) {
     // Null rows copy a real value, because their zeros would widen the packed range.
     int nonNullPosition = Math.min(start + nulls.nextClearBit(0), end - 1);
     for (long[] values : sortedWords) {

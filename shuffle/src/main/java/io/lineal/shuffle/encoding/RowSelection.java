@@ -1,7 +1,9 @@
 package io.lineal.shuffle.encoding;
 
-
-/** The rows of one output page: the next {@code getRowCount(i)} rows of run {@code getRun(i)}, for each i. */
+/**
+ * The rows of one output page: the next {@code getRowCount(i)} rows of run {@code getRun(i)}, for
+ * each i.
+ */
 public final class RowSelection {
   private final int[] runs;
   private final int[] rowCounts;

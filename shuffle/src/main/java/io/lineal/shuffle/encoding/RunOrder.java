@@ -1,6 +1,5 @@
 package io.lineal.shuffle.encoding;
 
-
 /**
  * The sorted order of the rows of one run, and its division into pages.
  *

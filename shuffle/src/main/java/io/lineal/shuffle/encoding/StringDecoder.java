@@ -1,20 +1,21 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.ColumnCodec;
+import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
-import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.column.DictionaryColumn;
+import io.lineal.shuffle.memory.ByteRange;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.lineal.core.codec.PackedLongReader;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decodes the output of {@link StringEncoder}. The dictionaries of all runs are merged, so if every
  * run has one, all output pages are dictionary columns that share one dictionary.
@@ -41,9 +42,13 @@ final class StringDecoder implements ColumnDecoder {
     headers = new Header[headerChunks.size()];
     for (int run = 0; run < headers.length; run++) {
       ByteRange chunk = headerChunks.get(run);
-      headers[run] = distinctHeaders.computeIfAbsent(ByteBuffer.wrap(chunk.bytes(), chunk.offset(), chunk.length()), _ -> readHeader(chunk));
+      headers[run] =
+          distinctHeaders.computeIfAbsent(
+              ByteBuffer.wrap(chunk.bytes(), chunk.offset(), chunk.length()),
+              _ -> readHeader(chunk));
     }
-    hasOnlyDictionaries = distinctHeaders.values().stream().allMatch(header -> header.mergedIds() != null);
+    hasOnlyDictionaries =
+        distinctHeaders.values().stream().allMatch(header -> header.mergedIds() != null);
     numberReaders = new PackedLongReader[headers.length];
     Arrays.setAll(numberReaders, _ -> new PackedLongReader());
     byteReaders = new ByteReader[headers.length];
@@ -124,12 +129,14 @@ final class StringDecoder implements ColumnDecoder {
     return new BytesColumn(rowCount, output.toByteArray(), offsets, findNulls(rowCount));
   }
 
-  private void appendCompressed(SymbolTable symbols, ByteReader input, int start, int end, int[] offsets) {
+  private void appendCompressed(
+      SymbolTable symbols, ByteReader input, int start, int end, int[] offsets) {
     int length = sumLengths(start, end);
     if (decodedOffsets.length <= length) {
       decodedOffsets = new int[length + length / 2 + 1];
     }
-    symbols.decodeStrings(input.getBytes(), input.skipBytes(length), length, output, decodedOffsets);
+    symbols.decodeStrings(
+        input.getBytes(), input.skipBytes(length), length, output, decodedOffsets);
     int codeOffset = 0;
     for (int row = start; row < end; row++) {
       codeOffset += getLength(row);

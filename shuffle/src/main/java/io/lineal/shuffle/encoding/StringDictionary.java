@@ -1,9 +1,10 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.Arrays;
+import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
-import io.lineal.core.codec.LittleEndian;
+import java.util.Arrays;
+
 /** Assigns dense ids to distinct strings. Id 0 is NULL. */
 final class StringDictionary {
   static final int NULL_ID = 0;
@@ -61,7 +62,8 @@ final class StringDictionary {
     int slot = computeHash(bytes, start, end) & (slots.length - 1);
     while (true) {
       int id = slots[slot];
-      if (id == 0 || Arrays.equals(bytes, start, end, entries.bytes(), offsets[id], offsets[id + 1])) {
+      if (id == 0
+          || Arrays.equals(bytes, start, end, entries.bytes(), offsets[id], offsets[id + 1])) {
         return slot;
       }
       slot = (slot + 1) & (slots.length - 1);

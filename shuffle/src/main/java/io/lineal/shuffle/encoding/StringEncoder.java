@@ -1,16 +1,17 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.Arrays;
-import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.ColumnCodec;
+import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
-import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
+import io.lineal.shuffle.memory.BlockArena;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.lineal.core.codec.PackedLongWriter;
+
 /**
  * Buffers each string as one long: a dictionary id while the run has few distinct values, and a
  * {@link StringHeap} reference afterwards. The abandoned dictionary is the sample from which the
@@ -31,7 +32,9 @@ final class StringEncoder implements ColumnEncoder {
   private @Nullable StringHeap heap;
   private long[] pageValues = new long[0];
 
-  /** The dictionary of the previous input page, and the values of its entries, if they are cached. */
+  /**
+   * The dictionary of the previous input page, and the values of its entries, if they are cached.
+   */
   private @Nullable FlatColumn inputDictionary;
 
   private long @Nullable [] entryValues;
@@ -54,7 +57,9 @@ final class StringEncoder implements ColumnEncoder {
     switch (column) {
       case FlatColumn flat -> convertFlatRows((BytesColumn) flat);
       case DictionaryColumn encoded -> convertDictionaryRows(encoded);
-      case ConstantColumn constant -> convertDictionaryRows(new DictionaryColumn(rowCount, new int[rowCount], constant.value()));
+      case ConstantColumn constant ->
+          convertDictionaryRows(
+              new DictionaryColumn(rowCount, new int[rowCount], constant.value()));
     }
     values.appendLongs(pageValues, rowCount);
     if (heap == null && dictionary.getByteCount() > MAX_DICTIONARY_BYTES) {
@@ -140,7 +145,8 @@ final class StringEncoder implements ColumnEncoder {
       entryValues = null;
     }
     int entryCount = column.dictionary().rowCount();
-    if (entryValues == null && entryCount <= (isRepeated ? 32L * column.rowCount() : column.rowCount() / 2)) {
+    if (entryValues == null
+        && entryCount <= (isRepeated ? 32L * column.rowCount() : column.rowCount() / 2)) {
       entryValues = new long[entryCount];
       Arrays.fill(entryValues, UNKNOWN);
     }

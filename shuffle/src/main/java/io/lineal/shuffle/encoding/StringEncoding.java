@@ -1,6 +1,5 @@
 package io.lineal.shuffle.encoding;
 
-
 /** How one run stores a string column. The header chunk starts with the constant's tag. */
 final class StringEncoding {
   /** The header holds the entries, and a page the packed ids. */

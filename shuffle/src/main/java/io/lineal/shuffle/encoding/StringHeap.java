@@ -1,11 +1,12 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.core.codec.ByteWriter;
-import io.lineal.core.column.BytesColumn;
 import io.lineal.core.codec.LittleEndian;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.codec.PackedLongWriter;
+import io.lineal.core.column.BytesColumn;
+import io.lineal.shuffle.memory.BlockArena;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Stores strings in an arena, compressed if it has an encoder. A reference to a string holds its
  * address in the high 33 bits and its stored length plus one in the low 31; 0 is NULL.
@@ -51,7 +52,10 @@ final class StringHeap {
     }
   }
 
-  /** Writes the strings {@code references[start .. end)} as one page, using {@code lengths} as scratch. */
+  /**
+   * Writes the strings {@code references[start .. end)} as one page, using {@code lengths} as
+   * scratch.
+   */
   void writeChunk(long[] references, int start, int end, long[] lengths, ByteWriter output) {
     long byteCount = 0;
     for (int i = start; i < end; i++) {
@@ -59,7 +63,8 @@ final class StringHeap {
       byteCount += lengths[i - start];
     }
     PackedLongWriter.writeLongs(lengths, 0, end - start, output);
-    output.setSize(copyStrings(references, start, end, output.reserveBytes(byteCount), output.getSize()));
+    output.setSize(
+        copyStrings(references, start, end, output.reserveBytes(byteCount), output.getSize()));
   }
 
   private int copyStrings(long[] references, int start, int end, byte[] target, int targetOffset) {
@@ -71,7 +76,8 @@ final class StringHeap {
       int offset = BlockArena.getOffset(address);
       if (length <= BlockArena.PADDING_BYTES) {
         LittleEndian.putLong(target, position, LittleEndian.getLong(block, offset));
-        LittleEndian.putLong(target, position + Long.BYTES, LittleEndian.getLong(block, offset + Long.BYTES));
+        LittleEndian.putLong(
+            target, position + Long.BYTES, LittleEndian.getLong(block, offset + Long.BYTES));
       } else {
         System.arraycopy(block, offset, target, position, length);
       }

@@ -1,8 +1,9 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.Arrays;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.shuffle.encoding.SymbolTable.Symbol;
+import java.util.Arrays;
+
 /** Compresses strings with a {@link SymbolTable} by greedy matching. Immutable. */
 final class SymbolEncoder {
   static final int HASH_SLOT_COUNT = 1024;
@@ -62,7 +63,9 @@ final class SymbolEncoder {
     if ((word & hashedMasks[slot]) == hashedBits[slot] && match >>> Byte.SIZE <= remainingLength) {
       return match;
     }
-    return remainingLength > 1 ? twoByteMatches[(int) word & 0xFFFF] : oneByteMatches[(int) word & 0xFF];
+    return remainingLength > 1
+        ? twoByteMatches[(int) word & 0xFFFF]
+        : oneByteMatches[(int) word & 0xFF];
   }
 
   private static long loadWord(byte[] source, int position) {

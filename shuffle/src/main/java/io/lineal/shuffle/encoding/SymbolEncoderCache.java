@@ -2,9 +2,11 @@ package io.lineal.shuffle.encoding;
 
 import io.lineal.core.column.BytesColumn;
 import org.jspecify.annotations.Nullable;
+
 /**
- * The symbol table of one string column, shared by all batches of a stage on a worker. Sharing saves
- * training, and keeps the number of distinct tables in a reader's CPU cache small. Thread-safe.
+ * The symbol table of one string column, shared by all batches of a stage on a worker. Sharing
+ * saves training, and keeps the number of distinct tables in a reader's CPU cache small.
+ * Thread-safe.
  */
 public final class SymbolEncoderCache {
   /** Compression that saves less than this is not worth its CPU time. */
@@ -18,7 +20,8 @@ public final class SymbolEncoderCache {
 
   /** Returns an encoder that suits {@code sample}, or null if such strings are best left plain. */
   synchronized @Nullable SymbolEncoder findEncoder(BytesColumn sample) {
-    double ratio = encoder == null ? Double.POSITIVE_INFINITY : SymbolTrainer.measureRatio(encoder, sample);
+    double ratio =
+        encoder == null ? Double.POSITIVE_INFINITY : SymbolTrainer.measureRatio(encoder, sample);
     if (ratio > trainedRatio * MAX_RATIO_GROWTH) {
       encoder = SymbolTrainer.trainEncoder(sample);
       trainedRatio = SymbolTrainer.measureRatio(encoder, sample);

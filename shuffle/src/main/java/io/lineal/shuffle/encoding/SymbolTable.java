@@ -1,10 +1,11 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.Arrays;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
-import java.util.List;
 import io.lineal.core.codec.LittleEndian;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * A static code for short strings, after FSST (Boncz, Neumann and Leis, VLDB 2020): each of up to
  * 255 one-byte codes stands for 1 to 8 bytes, and an escape code precedes any other byte. Strings
@@ -66,7 +67,8 @@ final class SymbolTable {
    * Decodes the codes of any number of adjacent strings in one loop, which avoids a mispredicted
    * branch per string.
    *
-   * @param outputOffsets receives at index {@code i} the size of {@code output} before the code at {@code offset + i}, for i up to {@code length}
+   * @param outputOffsets receives at index {@code i} the size of {@code output} before the code at
+   *     {@code offset + i}, for i up to {@code length}
    */
   void decodeStrings(byte[] codes, int offset, int length, ByteWriter output, int[] outputOffsets) {
     byte[] target = output.reserveBytes((long) length * MAX_SYMBOL_LENGTH);

@@ -1,13 +1,14 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.column.BytesColumn;
+import io.lineal.shuffle.encoding.SymbolTable.Symbol;
 import java.util.ArrayList;
 import java.util.BitSet;
-import io.lineal.core.column.BytesColumn;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.lineal.shuffle.encoding.SymbolTable.Symbol;
+
 /**
  * Learns a symbol table from a sample. Each round encodes the sample with the previous table, then
  * keeps the symbols, and concatenations of adjacent symbols, that cover the most bytes.
@@ -46,7 +47,8 @@ final class SymbolTrainer {
   static SymbolEncoder trainEncoder(BytesColumn sample) {
     SymbolEncoder encoder = new SymbolEncoder(new SymbolTable(List.of()));
     for (int round = 1; round <= ROUND_COUNT; round++) {
-      encoder = new SymbolEncoder(new SymbolTrainer(encoder, sample).selectSymbols(round < ROUND_COUNT));
+      encoder =
+          new SymbolEncoder(new SymbolTrainer(encoder, sample).selectSymbols(round < ROUND_COUNT));
     }
     return encoder;
   }
@@ -106,13 +108,18 @@ final class SymbolTrainer {
     for (int i = 0; i < pairCount; i++) {
       int pair = adjacentPairs[i];
       if (occurrenceCounts[pair] >= MIN_OCCURRENCE_COUNT) {
-        addPairGain(gains, getSymbol(pair / TOKEN_COUNT), getSymbol(pair % TOKEN_COUNT), occurrenceCounts[pair]);
+        addPairGain(
+            gains,
+            getSymbol(pair / TOKEN_COUNT),
+            getSymbol(pair % TOKEN_COUNT),
+            occurrenceCounts[pair]);
         occurrenceCounts[pair] = 0;
       }
     }
   }
 
-  private static void addPairGain(Map<Symbol, Integer> gains, Symbol first, Symbol second, int occurrenceCount) {
+  private static void addPairGain(
+      Map<Symbol, Integer> gains, Symbol first, Symbol second, int occurrenceCount) {
     if (first.length() < SymbolTable.MAX_SYMBOL_LENGTH) {
       long bits = first.bits() | second.bits() << (Byte.SIZE * first.length());
       int length = Math.min(first.length() + second.length(), SymbolTable.MAX_SYMBOL_LENGTH);

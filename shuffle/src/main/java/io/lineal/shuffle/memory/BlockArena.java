@@ -1,6 +1,7 @@
 package io.lineal.shuffle.memory;
 
 import java.util.Arrays;
+
 /** Allocates byte ranges from pooled blocks and frees them all at once. Not thread-safe. */
 public final class BlockArena {
   /** The low bits of an address are the offset in a block; the high bits are the block's index. */
@@ -31,9 +32,13 @@ public final class BlockArena {
     return blocks[(int) (address >>> OFFSET_BITS)];
   }
 
-  /** Returns the address of {@code maxLength} free bytes, which stay free until {@link #commitBytes}. */
+  /**
+   * Returns the address of {@code maxLength} free bytes, which stay free until {@link
+   * #commitBytes}.
+   */
   public long reserveBytes(int maxLength) {
-    if (maxLength > currentBlock.length - PADDING_BYTES - position || position >= BlockPool.BLOCK_BYTES) {
+    if (maxLength > currentBlock.length - PADDING_BYTES - position
+        || position >= BlockPool.BLOCK_BYTES) {
       addBlock(Math.addExact(maxLength, PADDING_BYTES));
     }
     return (long) (blockCount - 1) << OFFSET_BITS | position;

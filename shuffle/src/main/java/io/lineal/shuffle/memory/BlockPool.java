@@ -3,6 +3,7 @@ package io.lineal.shuffle.memory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Recycles the large arrays that buffer shuffle data. They live for a whole batch, so the garbage
  * collector would otherwise copy each of them at least once. Thread-safe.

@@ -1,14 +1,15 @@
 package io.lineal.shuffle.network;
 
-import java.util.ArrayList;
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import io.lineal.core.message.StageAttempt;
-import io.lineal.core.message.WorkerAddress;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Arranges the readers of broadcast segments in a tree, in the order in which they ask, so that no
  * worker sends the same data to more than a few peers. Thread-safe.
@@ -18,7 +19,9 @@ final class RelayTree {
 
   private final Map<BatchId, List<WorkerAddress>> readers = new HashMap<>();
 
-  /** Returns the peer from which {@code reader} should copy {@code segment}, or null for the owner. */
+  /**
+   * Returns the peer from which {@code reader} should copy {@code segment}, or null for the owner.
+   */
   synchronized @Nullable WorkerAddress assignParent(BatchId segment, WorkerAddress reader) {
     List<WorkerAddress> earlierReaders = readers.computeIfAbsent(segment, _ -> new ArrayList<>());
     if (earlierReaders.contains(reader)) {

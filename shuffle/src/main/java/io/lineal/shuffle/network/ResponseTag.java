@@ -1,6 +1,5 @@
 package io.lineal.shuffle.network;
 
-
 /** The first byte of each element of a response. None is zero, so zero-filled data is invalid. */
 final class ResponseTag {
   /** Followed by the slice's row count and its header frame. */

@@ -1,29 +1,33 @@
 package io.lineal.shuffle.network;
 
-import io.lineal.core.message.BatchId;
-import java.util.concurrent.CompletableFuture;
 import io.lineal.core.codec.CorruptFrameException;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.shuffle.segment.LocalSegment;
 import io.lineal.shuffle.segment.LocalSegments;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SegmentIndex;
 import io.lineal.shuffle.segment.SliceReader;
-import io.lineal.core.message.WorkerAddress;
-/** Downloads whole segments, so that this worker can read them repeatedly and serve them to others. */
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Downloads whole segments, so that this worker can read them repeatedly and serve them to others.
+ */
 public final class SegmentCopier {
   private static final System.Logger LOG = System.getLogger(SegmentCopier.class.getName());
 
   private final ShuffleClient client;
   private final LocalSegments segments;
   private final StallPolicy policy;
-  private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> pending = new LinkedHashMap<>();
+  private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> pending =
+      new LinkedHashMap<>();
   private @Nullable WorkerAddress redirectTarget;
 
   private SegmentCopier(ShuffleClient client, LocalSegments segments, StallPolicy policy) {
@@ -33,12 +37,18 @@ public final class SegmentCopier {
   }
 
   /**
-   * Copies those of {@code ids} that this worker has not already tried to copy. A failure leaves the
-   * segment absent, and the caller reads it elsewhere.
+   * Copies those of {@code ids} that this worker has not already tried to copy. A failure leaves
+   * the segment absent, and the caller reads it elsewhere.
    *
    * @param self this worker's address if {@code owner} may redirect it to a peer, else null
    */
-  public static void copySegments(ShuffleClient client, LocalSegments segments, WorkerAddress owner, List<BatchId> ids, @Nullable WorkerAddress self, StallPolicy policy) {
+  public static void copySegments(
+      ShuffleClient client,
+      LocalSegments segments,
+      WorkerAddress owner,
+      List<BatchId> ids,
+      @Nullable WorkerAddress self,
+      StallPolicy policy) {
     SegmentCopier copier = new SegmentCopier(client, segments, policy);
     try {
       copier.beginCopies(ids);
@@ -47,7 +57,9 @@ public final class SegmentCopier {
         copier.requestFiles(copier.redirectTarget, null);
       }
     } catch (IOException | CorruptFrameException e) {
-      LOG.log(System.Logger.Level.INFO, "Cannot copy " + copier.pending.size() + " segments of worker " + owner + ": " + e);
+      LOG.log(
+          System.Logger.Level.INFO,
+          "Cannot copy " + copier.pending.size() + " segments of worker " + owner + ": " + e);
     } finally {
       copier.pending.values().forEach(copy -> copy.complete(null));
     }
@@ -65,7 +77,12 @@ public final class SegmentCopier {
 
   private void requestFiles(WorkerAddress peer, @Nullable WorkerAddress self) throws IOException {
     if (!pending.isEmpty()) {
-      client.sendRequest(peer, () -> new ShuffleRequest.CopySegments(peer.workerId(), List.copyOf(pending.keySet()), self), policy, this::receiveFiles);
+      client.sendRequest(
+          peer,
+          () ->
+              new ShuffleRequest.CopySegments(peer.workerId(), List.copyOf(pending.keySet()), self),
+          policy,
+          this::receiveFiles);
     }
   }
 

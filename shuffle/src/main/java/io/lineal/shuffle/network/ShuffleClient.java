@@ -1,22 +1,25 @@
 package io.lineal.shuffle.network;
 
-import java.util.ArrayDeque;
-import java.io.Closeable;
-import java.util.concurrent.ConcurrentHashMap;
+import io.lineal.core.Serialization;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.protocol.Connection;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.HashMap;
+import io.lineal.protocol.TransportSecurity;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.Serialization;
-import java.util.function.Supplier;
-import io.lineal.protocol.TransportSecurity;
-import io.lineal.core.message.WorkerAddress;
 import java.net.SocketTimeoutException;
-/** Sends requests to peers over pooled connections, and remembers which peers failed. Thread-safe. */
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to peers over pooled connections, and remembers which peers failed. Thread-safe.
+ */
 public final class ShuffleClient implements Closeable {
   /** Reads a whole response. */
   public interface ResponseHandler {
@@ -34,17 +37,26 @@ public final class ShuffleClient implements Closeable {
     this.security = security;
   }
 
-  /** Returns whether a request to {@code peer} failed recently, so that another copy is the better choice. */
+  /**
+   * Returns whether a request to {@code peer} failed recently, so that another copy is the better
+   * choice.
+   */
   public boolean isSuspected(WorkerAddress peer) {
     Long failureTimeNanos = failureTimesNanos.get(peer);
-    return failureTimeNanos != null && System.nanoTime() - failureTimeNanos < SUSPICION_PERIOD.toNanos();
+    return failureTimeNanos != null
+        && System.nanoTime() - failureTimeNanos < SUSPICION_PERIOD.toNanos();
   }
 
   /**
-   * Performs one exchange. If a pooled connection turns out to be broken, the exchange is repeated on a
-   * new one, with the request that {@code requests} then supplies.
+   * Performs one exchange. If a pooled connection turns out to be broken, the exchange is repeated
+   * on a new one, with the request that {@code requests} then supplies.
    */
-  public void sendRequest(WorkerAddress peer, Supplier<ShuffleRequest> requests, StallPolicy policy, ResponseHandler handler) throws IOException {
+  public void sendRequest(
+      WorkerAddress peer,
+      Supplier<ShuffleRequest> requests,
+      StallPolicy policy,
+      ResponseHandler handler)
+      throws IOException {
     try {
       Connection pooled = pollConnection(peer);
       if (pooled == null || !tryExchange(peer, pooled, requests.get(), policy, handler)) {
@@ -65,7 +77,13 @@ public final class ShuffleClient implements Closeable {
     failureTimesNanos.clear();
   }
 
-  private boolean tryExchange(WorkerAddress peer, Connection connection, ShuffleRequest request, StallPolicy policy, ResponseHandler handler) throws IOException {
+  private boolean tryExchange(
+      WorkerAddress peer,
+      Connection connection,
+      ShuffleRequest request,
+      StallPolicy policy,
+      ResponseHandler handler)
+      throws IOException {
     try {
       exchange(peer, connection, request, policy, handler);
       return true;
@@ -76,7 +94,13 @@ public final class ShuffleClient implements Closeable {
     }
   }
 
-  private void exchange(WorkerAddress peer, Connection connection, ShuffleRequest request, StallPolicy policy, ResponseHandler handler) throws IOException {
+  private void exchange(
+      WorkerAddress peer,
+      Connection connection,
+      ShuffleRequest request,
+      StallPolicy policy,
+      ResponseHandler handler)
+      throws IOException {
     boolean isReusable = false;
     try {
       connection.setReadTimeout(ShuffleResponse.POLL_INTERVAL);

@@ -1,19 +1,20 @@
 package io.lineal.shuffle.network;
 
-import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.core.Serialization;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.protocol.Connection;
-import java.time.Duration;
+import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.shuffle.segment.SegmentFile;
+import io.lineal.shuffle.segment.SliceSink;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
-import io.lineal.shuffle.segment.SegmentFile;
-import io.lineal.core.Serialization;
-import io.lineal.shuffle.segment.SliceSink;
-import io.lineal.core.message.WorkerAddress;
-import java.io.DataInputStream;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /** The response to one request, read one segment at a time. After an exception it is unusable. */
 public final class ShuffleResponse {
   static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -29,7 +30,10 @@ public final class ShuffleResponse {
     input = new DataInputStream(new PollingStream(connection.getInput(), policy));
   }
 
-  /** Passes the slices of the next segment to {@code sink}; false means that the server's copy is damaged. */
+  /**
+   * Passes the slices of the next segment to {@code sink}; false means that the server's copy is
+   * damaged.
+   */
   public boolean readSlices(SliceSink sink) throws IOException {
     while (true) {
       int tag = readTag();
@@ -42,7 +46,8 @@ public final class ShuffleResponse {
         case ResponseTag.SEGMENT_END, ResponseTag.SEGMENT_DAMAGED -> {
           return tag == ResponseTag.SEGMENT_END;
         }
-        default -> throw new ProtocolException("Unexpected tag " + tag + " in a response of slices");
+        default ->
+            throw new ProtocolException("Unexpected tag " + tag + " in a response of slices");
       }
     }
   }
@@ -55,7 +60,8 @@ public final class ShuffleResponse {
       return null;
     }
     ByteRange address = readRange(Math.min(input.readInt(), MAX_ADDRESS_BYTES));
-    return Serialization.BINARY.readValue(address.bytes(), 0, address.length(), WorkerAddress.class);
+    return Serialization.BINARY.readValue(
+        address.bytes(), 0, address.length(), WorkerAddress.class);
   }
 
   /** Writes the next segment to {@code target} and returns its size. */
@@ -91,7 +97,10 @@ public final class ShuffleResponse {
     return new ByteRange(bytes, 0, length);
   }
 
-  /** Counts poll intervals instead of reading a clock, so a pause of this process is not blamed on the peer. */
+  /**
+   * Counts poll intervals instead of reading a clock, so a pause of this process is not blamed on
+   * the peer.
+   */
   private static final class PollingStream extends InputStream {
     private final InputStream source;
     private final StallPolicy policy;

@@ -1,28 +1,29 @@
 package io.lineal.shuffle.network;
 
-import io.lineal.core.message.BatchId;
-import io.lineal.shuffle.memory.ByteRange;
-import java.io.Closeable;
-import io.lineal.protocol.Connection;
+import io.lineal.core.Serialization;
 import io.lineal.core.codec.CorruptFrameException;
-import java.time.Duration;
-import java.io.IOException;
-import java.net.InetSocketAddress;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.protocol.Connection;
 import io.lineal.protocol.Listener;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.LocalSegment;
 import io.lineal.shuffle.segment.LocalSegments;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
 import io.lineal.shuffle.segment.SegmentBytes;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SegmentIndex;
-import io.lineal.core.Serialization;
 import io.lineal.shuffle.segment.SliceReader;
 import io.lineal.shuffle.segment.SliceSink;
-import io.lineal.core.message.StageAttempt;
-import io.lineal.protocol.TransportSecurity;
-import io.lineal.core.message.WorkerAddress;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Serves this worker's segments to its peers. */
 public final class ShuffleServer implements Closeable {
   private static final System.Logger LOG = System.getLogger(ShuffleServer.class.getName());
@@ -41,7 +42,11 @@ public final class ShuffleServer implements Closeable {
   private final RelayTree relayTree = new RelayTree();
   private final Listener listener;
 
-  public ShuffleServer(String workerId, InetSocketAddress bindAddress, TransportSecurity security, LocalSegments segments) {
+  public ShuffleServer(
+      String workerId,
+      InetSocketAddress bindAddress,
+      TransportSecurity security,
+      LocalSegments segments) {
     this.workerId = workerId;
     this.segments = segments;
     listener = Listener.startListening(bindAddress, security, this::serveConnection);
@@ -62,7 +67,9 @@ public final class ShuffleServer implements Closeable {
 
   private void serveConnection(Connection connection) throws IOException, InterruptedException {
     while (true) {
-      ShuffleRequest request = Serialization.BINARY.readValue(connection.receiveFrame(MAX_REQUEST_BYTES), ShuffleRequest.class);
+      ShuffleRequest request =
+          Serialization.BINARY.readValue(
+              connection.receiveFrame(MAX_REQUEST_BYTES), ShuffleRequest.class);
       if (!request.workerId().equals(workerId)) {
         return;
       }
@@ -74,17 +81,21 @@ public final class ShuffleServer implements Closeable {
     }
   }
 
-  private void sendSlices(ShuffleRequest.ReadSlices request, Connection connection) throws IOException {
+  private void sendSlices(ShuffleRequest.ReadSlices request, Connection connection)
+      throws IOException {
     SliceReader reader = new SliceReader(request.selection());
     SliceSender sender = new SliceSender(connection);
     for (BatchId id : request.segments()) {
       LocalSegment segment = segments.findSegment(id);
       boolean isComplete = segment != null && sendSegment(segment, reader, sender);
-      connection.getOutput().writeByte(isComplete ? ResponseTag.SEGMENT_END : ResponseTag.SEGMENT_DAMAGED);
+      connection
+          .getOutput()
+          .writeByte(isComplete ? ResponseTag.SEGMENT_END : ResponseTag.SEGMENT_DAMAGED);
     }
   }
 
-  private static boolean sendSegment(LocalSegment segment, SliceReader reader, SliceSender sender) throws IOException {
+  private static boolean sendSegment(LocalSegment segment, SliceReader reader, SliceSender sender)
+      throws IOException {
     try {
       segment.readSlices(reader, sender);
       return true;
@@ -92,12 +103,15 @@ public final class ShuffleServer implements Closeable {
       if (sender.isInsideElement) {
         throw e;
       }
-      LOG.log(System.Logger.Level.WARNING, "Cannot serve segment " + SegmentIndex.formatId(segment.getId()) + ": " + e);
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "Cannot serve segment " + SegmentIndex.formatId(segment.getId()) + ": " + e);
       return false;
     }
   }
 
-  private void sendFiles(ShuffleRequest.CopySegments request, Connection connection) throws IOException, InterruptedException {
+  private void sendFiles(ShuffleRequest.CopySegments request, Connection connection)
+      throws IOException, InterruptedException {
     WorkerAddress parent = findParent(request);
     if (parent != null) {
       connection.getOutput().writeByte(ResponseTag.REDIRECT);
@@ -115,13 +129,19 @@ public final class ShuffleServer implements Closeable {
   }
 
   private @Nullable WorkerAddress findParent(ShuffleRequest.CopySegments request) {
-    long byteCount = request.segments().stream().map(segments::findSegment).filter(Objects::nonNull).mapToLong(LocalSegment::getByteCount).sum();
+    long byteCount =
+        request.segments().stream()
+            .map(segments::findSegment)
+            .filter(Objects::nonNull)
+            .mapToLong(LocalSegment::getByteCount)
+            .sum();
     return request.requester() == null || byteCount < MIN_RELAY_BYTES
         ? null
         : relayTree.assignParent(request.segments().getFirst(), request.requester());
   }
 
-  private static void sendFile(@Nullable LocalSegment segment, Connection connection) throws IOException {
+  private static void sendFile(@Nullable LocalSegment segment, Connection connection)
+      throws IOException {
     if (segment == null) {
       connection.getOutput().writeByte(ResponseTag.SEGMENT_DAMAGED);
       return;

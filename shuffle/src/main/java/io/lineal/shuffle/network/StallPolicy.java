@@ -1,6 +1,7 @@
 package io.lineal.shuffle.network;
 
 import java.time.Duration;
+
 /** Decides how long a reader waits for a silent peer. The answer may change while it waits. */
 public interface StallPolicy {
   /**

@@ -1,12 +1,13 @@
 package io.lineal.shuffle.read;
 
-import java.nio.ByteBuffer;
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.Frames;
-import java.io.IOException;
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.SegmentFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+
 /** Adjacent verified pages that a reader has fetched. */
 sealed interface Extent {
   int length();
@@ -27,7 +28,9 @@ sealed interface Extent {
     }
   }
 
-  /** Pages are loaded one at a time, so a reader holds one page per run whatever the input's size. */
+  /**
+   * Pages are loaded one at a time, so a reader holds one page per run whatever the input's size.
+   */
   record OnDisk(SegmentFile file, long offset, int length) implements Extent {
     @Override
     public ByteRange loadFrame(int position) {
@@ -39,7 +42,8 @@ sealed interface Extent {
         Frames.verifyFrame(frame, 0, frame.length);
         return new ByteRange(frame, 0, frame.length);
       } catch (IOException e) {
-        throw new UncheckedIOException("Cannot read fetched shuffle pages from the worker's disk", e);
+        throw new UncheckedIOException(
+            "Cannot read fetched shuffle pages from the worker's disk", e);
       }
     }
   }

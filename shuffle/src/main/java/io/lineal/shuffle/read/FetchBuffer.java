@@ -1,17 +1,20 @@
 package io.lineal.shuffle.read;
 
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.BlockPool;
 import io.lineal.shuffle.memory.ByteRange;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.lineal.shuffle.segment.LocalSegments;
-import io.lineal.core.task.MemoryBudget;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.lineal.shuffle.segment.SegmentFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-/** Holds the fetched pages of one input: in memory within a budget, the rest in a file. Thread-safe. */
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the fetched pages of one input: in memory within a budget, the rest in a file. Thread-safe.
+ */
 final class FetchBuffer implements AutoCloseable {
   private final BlockArena arena;
   private final MemoryBudget budget;
@@ -32,7 +35,8 @@ final class FetchBuffer implements AutoCloseable {
     if (target == null) {
       return spillPages(pages);
     }
-    System.arraycopy(pages.bytes(), pages.offset(), target.bytes(), target.offset(), pages.length());
+    System.arraycopy(
+        pages.bytes(), pages.offset(), target.bytes(), target.offset(), pages.length());
     return new Extent.InMemory(target);
   }
 

@@ -1,10 +1,11 @@
 package io.lineal.shuffle.read;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the steps of one fetch on virtual threads, a bounded number at a time. Steps may add steps.
  * The first exception of any step fails the group (F26). Threads are never interrupted, because an

@@ -1,12 +1,13 @@
 package io.lineal.shuffle.read;
 
-import io.lineal.shuffle.memory.BlockPool;
-import java.util.function.Consumer;
-import io.lineal.shuffle.segment.LocalSegments;
-import io.lineal.core.task.MemoryBudget;
-import io.lineal.shuffle.network.ShuffleClient;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.shuffle.memory.BlockPool;
+import io.lineal.shuffle.network.ShuffleClient;
+import io.lineal.shuffle.segment.LocalSegments;
+import java.util.function.Consumer;
+
 /**
  * The resources that all reads of one worker share.
  *

@@ -1,14 +1,15 @@
 package io.lineal.shuffle.read;
 
 import io.lineal.core.message.BatchId;
-import io.lineal.shuffle.checkpoint.Checkpoints;
-import io.lineal.core.type.DataType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.lineal.shuffle.segment.Selection;
 import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.DataType;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import io.lineal.shuffle.segment.Selection;
+import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One input of one batch.
  *
@@ -29,6 +30,8 @@ public record ReadRequest(
   }
 
   Selection createSelection() {
-    return new Selection(Objects.requireNonNullElse(partitions, Selection.ALL_PARTITIONS), List.copyOf(new TreeSet<>(columns)));
+    return new Selection(
+        Objects.requireNonNullElse(partitions, Selection.ALL_PARTITIONS),
+        List.copyOf(new TreeSet<>(columns)));
   }
 }

@@ -1,12 +1,15 @@
 package io.lineal.shuffle.read;
 
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.ByteReader;
-import io.lineal.shuffle.encoding.ColumnDecoder;
-import java.util.List;
 import io.lineal.core.codec.PackedLongReader;
+import io.lineal.shuffle.encoding.ColumnDecoder;
+import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.PageFrames;
-/** A position in one slice: a page, an entry of its partition directory, and a row of that entry. */
+import java.util.List;
+
+/**
+ * A position in one slice: a page, an entry of its partition directory, and a row of that entry.
+ */
 final class RunCursor {
   static final int END = Integer.MAX_VALUE;
 
@@ -98,7 +101,8 @@ final class RunCursor {
     rowCounts.openValues(directory, remainingEntryCount);
     bytesPerRow = frame.length() / rowCount + 1;
     for (int column = 0; column < decoders.length; column++) {
-      decoders[column].openPage(run, new ByteReader(frame.bytes(), chunks[column + 1].offset()), rowCount);
+      decoders[column].openPage(
+          run, new ByteReader(frame.bytes(), chunks[column + 1].offset()), rowCount);
     }
   }
 }

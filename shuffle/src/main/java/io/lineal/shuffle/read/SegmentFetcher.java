@@ -1,45 +1,46 @@
 package io.lineal.shuffle.read;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import io.lineal.core.message.BatchId;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
 import io.lineal.core.codec.CorruptFrameException;
-import java.util.Deque;
-import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
-import java.util.HashMap;
-import java.io.IOException;
 import io.lineal.core.error.LinealException;
-import java.util.List;
-import io.lineal.shuffle.segment.LocalSegment;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import io.lineal.shuffle.segment.SegmentBytes;
-import io.lineal.shuffle.network.SegmentCopier;
-import io.lineal.shuffle.segment.SegmentIndex;
-import io.lineal.shuffle.segment.Selection;
-import io.lineal.shuffle.network.ShuffleRequest;
-import io.lineal.shuffle.network.ShuffleResponse;
-import io.lineal.shuffle.segment.SliceReader;
-import io.lineal.shuffle.network.StallPolicy;
-import io.lineal.core.task.TaskRange;
-import java.util.concurrent.ThreadLocalRandom;
+import io.lineal.core.message.BatchId;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.message.WorkerMessage.FetchError;
+import io.lineal.core.task.TaskRange;
+import io.lineal.shuffle.network.SegmentCopier;
+import io.lineal.shuffle.network.ShuffleRequest;
+import io.lineal.shuffle.network.ShuffleResponse;
+import io.lineal.shuffle.network.StallPolicy;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.SegmentBytes;
+import io.lineal.shuffle.segment.SegmentIndex;
+import io.lineal.shuffle.segment.Selection;
+import io.lineal.shuffle.segment.SliceReader;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Fetches the selected slices of each producer task exactly once. It tries the copies of a segment in
- * the order local file, worker, checkpoint, and consults the current segment list again after each
- * failure. Complete segments are kept, whatever happens to the others.
+ * Fetches the selected slices of each producer task exactly once. It tries the copies of a segment
+ * in the order local file, worker, checkpoint, and consults the current segment list again after
+ * each failure. Complete segments are kept, whatever happens to the others.
  */
 final class SegmentFetcher {
   private static final System.Logger LOG = System.getLogger(SegmentFetcher.class.getName());
@@ -47,7 +48,10 @@ final class SegmentFetcher {
   /** The silence after which a reader switches to a checkpoint; a wrong switch costs little. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The silence after which a reader without another copy fails; it outlasts a full garbage collection. */
+  /**
+   * The silence after which a reader without another copy fails; it outlasts a full garbage
+   * collection.
+   */
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(6);
 
   /** One copy of a segment; {@code worker} is null for the checkpoint. */
@@ -64,7 +68,8 @@ final class SegmentFetcher {
   private final Queue<FetchedSegment> fetched = new ConcurrentLinkedQueue<>();
   private final AtomicLong checkpointReadCount = new AtomicLong();
 
-  SegmentFetcher(ReadEnvironment environment, ReadRequest request, FetchBuffer buffer, FetchGroup group) {
+  SegmentFetcher(
+      ReadEnvironment environment, ReadRequest request, FetchBuffer buffer, FetchGroup group) {
     this.environment = environment;
     this.request = request;
     this.buffer = buffer;
@@ -73,14 +78,16 @@ final class SegmentFetcher {
   }
 
   void startFetching() {
-    group.addStep(() -> scheduleFetches(request.segmentList().listSegments(request.producerTasks())));
+    group.addStep(
+        () -> scheduleFetches(request.segmentList().listSegments(request.producerTasks())));
   }
 
   /** Returns the slices in the order of their producer tasks, once the group has succeeded. */
   List<Slice> collectSlices() {
     List<FetchedSegment> segments = new ArrayList<>(fetched);
     segments.sort(Comparator.comparingInt(segment -> segment.tasks().start()));
-    SegmentList.checkCoverage(segments.stream().map(FetchedSegment::tasks).toList(), request.producerTasks());
+    SegmentList.checkCoverage(
+        segments.stream().map(FetchedSegment::tasks).toList(), request.producerTasks());
     return segments.stream().flatMap(segment -> segment.slices().stream()).toList();
   }
 
@@ -108,14 +115,17 @@ final class SegmentFetcher {
   }
 
   private @Nullable WorkerAddress chooseWorker(SegmentLocation location) {
-    if (environment.segments().findSegment(location.id()) != null && isUsable(location.id(), environment.self())) {
+    if (environment.segments().findSegment(location.id()) != null
+        && isUsable(location.id(), environment.self())) {
       return environment.self();
     }
     WorkerAddress worker = location.worker();
     if (worker == null || !isUsable(location.id(), worker)) {
       return null;
     }
-    return environment.client().isSuspected(worker) && hasUsableCheckpoint(location) ? null : worker;
+    return environment.client().isSuspected(worker) && hasUsableCheckpoint(location)
+        ? null
+        : worker;
   }
 
   private boolean isUsable(BatchId id, @Nullable WorkerAddress worker) {
@@ -135,11 +145,18 @@ final class SegmentFetcher {
     Deque<BatchId> remaining = new ArrayDeque<>(ids);
     StallPolicy policy = () -> getStallTimeout(worker, remaining);
     if (request.isBroadcast()) {
-      SegmentCopier.copySegments(environment.client(), environment.segments(), worker, ids, environment.self(), policy);
-      ids.stream().filter(id -> environment.segments().findSegment(id) != null && isUsable(id, environment.self())).forEach(id -> {
-        remaining.remove(id);
-        readLocalFile(id, reader);
-      });
+      SegmentCopier.copySegments(
+          environment.client(), environment.segments(), worker, ids, environment.self(), policy);
+      ids.stream()
+          .filter(
+              id ->
+                  environment.segments().findSegment(id) != null
+                      && isUsable(id, environment.self()))
+          .forEach(
+              id -> {
+                remaining.remove(id);
+                readLocalFile(id, reader);
+              });
     }
     if (!remaining.isEmpty()) {
       readRemoteFiles(worker, remaining, policy);
@@ -162,11 +179,15 @@ final class SegmentFetcher {
 
   private void readRemoteFiles(WorkerAddress worker, Deque<BatchId> remaining, StallPolicy policy) {
     try {
-      environment.client().sendRequest(
-          worker,
-          () -> new ShuffleRequest.ReadSlices(worker.workerId(), List.copyOf(remaining), selection),
-          policy,
-          response -> receiveSegments(worker, remaining, response));
+      environment
+          .client()
+          .sendRequest(
+              worker,
+              () ->
+                  new ShuffleRequest.ReadSlices(
+                      worker.workerId(), List.copyOf(remaining), selection),
+              policy,
+              response -> receiveSegments(worker, remaining, response));
     } catch (CorruptFrameException e) {
       handleFailure(List.of(remaining.remove()), worker, FetchError.SEGMENT_DAMAGED, e.toString());
       scheduleFetches(findCurrentLocations(remaining));
@@ -175,13 +196,18 @@ final class SegmentFetcher {
     }
   }
 
-  private void receiveSegments(WorkerAddress worker, Deque<BatchId> remaining, ShuffleResponse response) throws IOException {
+  private void receiveSegments(
+      WorkerAddress worker, Deque<BatchId> remaining, ShuffleResponse response) throws IOException {
     while (!remaining.isEmpty()) {
       SliceCollector collector = createCollector();
       if (response.readSlices(collector)) {
         addSegment(remaining.element(), collector);
       } else {
-        handleFailure(List.of(remaining.element()), worker, FetchError.SEGMENT_DAMAGED, "the file is missing or corrupt");
+        handleFailure(
+            List.of(remaining.element()),
+            worker,
+            FetchError.SEGMENT_DAMAGED,
+            "the file is missing or corrupt");
       }
       remaining.remove();
     }
@@ -207,7 +233,10 @@ final class SegmentFetcher {
 
   private Duration getStallTimeout(WorkerAddress worker, Collection<BatchId> remaining) {
     group.checkFailure();
-    List<SegmentLocation> listed = findCurrentLocations(remaining).stream().filter(location -> worker.equals(location.worker())).toList();
+    List<SegmentLocation> listed =
+        findCurrentLocations(remaining).stream()
+            .filter(location -> worker.equals(location.worker()))
+            .toList();
     if (listed.isEmpty()) {
       return Duration.ZERO;
     }
@@ -223,16 +252,33 @@ final class SegmentFetcher {
   }
 
   /** Reports the failed copies, then fetches the same producer tasks from wherever they now are. */
-  private void handleFailure(List<BatchId> ids, @Nullable WorkerAddress worker, FetchError error, String reason) {
+  private void handleFailure(
+      List<BatchId> ids, @Nullable WorkerAddress worker, FetchError error, String reason) {
     group.checkFailure();
-    LOG.log(System.Logger.Level.INFO, "Cannot read " + SegmentIndex.formatId(ids.getFirst()) + " from " + describeCopy(worker) + ": " + reason);
+    LOG.log(
+        System.Logger.Level.INFO,
+        "Cannot read "
+            + SegmentIndex.formatId(ids.getFirst())
+            + " from "
+            + describeCopy(worker)
+            + ": "
+            + reason);
     ids.forEach(id -> failureReasons.put(new Copy(id, worker), reason));
-    environment.failureListener().accept(new WorkerMessage.FetchFailed(request.reader(), ids.getFirst(), worker == null ? null : worker.workerId(), error));
+    environment
+        .failureListener()
+        .accept(
+            new WorkerMessage.FetchFailed(
+                request.reader(),
+                ids.getFirst(),
+                worker == null ? null : worker.workerId(),
+                error));
     scheduleFetches(findCurrentLocations(ids));
   }
 
   private List<SegmentLocation> findCurrentLocations(Collection<BatchId> ids) {
-    return ids.stream().flatMap(id -> request.segmentList().listSegments(id.tasks()).stream()).toList();
+    return ids.stream()
+        .flatMap(id -> request.segmentList().listSegments(id.tasks()).stream())
+        .toList();
   }
 
   private LinealException createUnavailableFailure(SegmentLocation location) {
@@ -245,7 +291,13 @@ final class SegmentFetcher {
     return new LinealException(
         ErrorCode.SEGMENT_UNAVAILABLE,
         "No readable copy of stage %d attempt %d, tasks %d to %d, execution %s (%s)"
-            .formatted(id.stage().stageId(), id.stage().attempt(), id.tasks().start(), id.tasks().end() - 1, id.executionId(), reasons.isEmpty() ? "listed as lost" : reasons));
+            .formatted(
+                id.stage().stageId(),
+                id.stage().attempt(),
+                id.tasks().start(),
+                id.tasks().end() - 1,
+                id.executionId(),
+                reasons.isEmpty() ? "listed as lost" : reasons));
   }
 
   private static String describeCopy(@Nullable WorkerAddress worker) {

@@ -1,17 +1,18 @@
 package io.lineal.shuffle.read;
 
-import io.lineal.core.message.BatchId;
-import java.util.concurrent.ConcurrentHashMap;
-import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.task.TaskRange;
+import io.lineal.shuffle.segment.SegmentIndex;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.lineal.shuffle.segment.SegmentIndex;
-import io.lineal.core.message.SegmentSource;
-import io.lineal.core.task.TaskRange;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** A worker's view of the accepted segments of one stage attempt. Thread-safe. */
 public final class SegmentList {
   private final NavigableMap<Integer, SegmentLocation> byFirstTask = new TreeMap<>();
@@ -32,7 +33,8 @@ public final class SegmentList {
         }
         byFirstTask.subMap(tasks.start(), tasks.end()).clear();
         BatchId id = new BatchId(update.stage(), segment.executionId(), tasks);
-        byFirstTask.put(tasks.start(), new SegmentLocation(id, source.worker(), segment.checkpointed()));
+        byFirstTask.put(
+            tasks.start(), new SegmentLocation(id, source.worker(), segment.checkpointed()));
       }
     }
   }
@@ -41,9 +43,13 @@ public final class SegmentList {
     return new TaskRange(0, taskCount);
   }
 
-  /** Returns the current segments of {@code tasks}, which cover each task exactly once (invariant 3). */
+  /**
+   * Returns the current segments of {@code tasks}, which cover each task exactly once (invariant
+   * 3).
+   */
   synchronized List<SegmentLocation> listSegments(TaskRange tasks) {
-    List<SegmentLocation> locations = List.copyOf(byFirstTask.subMap(tasks.start(), tasks.end()).values());
+    List<SegmentLocation> locations =
+        List.copyOf(byFirstTask.subMap(tasks.start(), tasks.end()).values());
     checkCoverage(locations.stream().map(location -> location.id().tasks()).toList(), tasks);
     return locations;
   }
@@ -61,7 +67,13 @@ public final class SegmentList {
       nextTask = range.end();
     }
     if (!isContiguous || nextTask != expected.end()) {
-      throw new LinealException(ErrorCode.INTERNAL, "The " + sortedRanges.size() + " listed segments do not cover each producer task of " + expected + " exactly once");
+      throw new LinealException(
+          ErrorCode.INTERNAL,
+          "The "
+              + sortedRanges.size()
+              + " listed segments do not cover each producer task of "
+              + expected
+              + " exactly once");
     }
   }
 }

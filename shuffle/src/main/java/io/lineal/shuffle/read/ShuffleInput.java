@@ -1,13 +1,15 @@
 package io.lineal.shuffle.read;
 
+import io.lineal.core.column.Page;
+import io.lineal.core.task.TaskInput;
 import io.lineal.core.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.lineal.core.column.Page;
-import io.lineal.core.task.TaskInput;
+
 /**
- * The rows of one input of a batch. Fetching starts in the background when the input is created, and
- * the first read waits until every producer task is covered, so operators never see a partial input.
+ * The rows of one input of a batch. Fetching starts in the background when the input is created,
+ * and the first read waits until every producer task is covered, so operators never see a partial
+ * input.
  */
 public final class ShuffleInput implements TaskInput {
   private final ReadRequest request;
@@ -23,7 +25,8 @@ public final class ShuffleInput implements TaskInput {
   private @Nullable SliceMerger merger;
   private boolean closed;
 
-  public ShuffleInput(ReadEnvironment environment, ReadRequest request, Runnable cancellationCheck) {
+  public ShuffleInput(
+      ReadEnvironment environment, ReadRequest request, Runnable cancellationCheck) {
     this.request = request;
     this.cancellationCheck = cancellationCheck;
     fetchedColumns = request.createSelection().columns();
@@ -38,7 +41,10 @@ public final class ShuffleInput implements TaskInput {
     if (merger == null) {
       merger = awaitSlices();
     }
-    Page page = request.isBroadcast() ? merger.readPage(0, RunCursor.END) : merger.readPage(taskIndex, taskIndex + 1);
+    Page page =
+        request.isBroadcast()
+            ? merger.readPage(0, RunCursor.END)
+            : merger.readPage(taskIndex, taskIndex + 1);
     return page == null ? null : page.selectColumns(outputColumns);
   }
 
@@ -68,7 +74,10 @@ public final class ShuffleInput implements TaskInput {
       throw new IllegalStateException("The shuffle input is closed");
     }
     group.awaitSteps(cancellationCheck);
-    List<DataType> types = fetchedColumns.stream().map(column -> request.types().get(request.columns().indexOf(column))).toList();
+    List<DataType> types =
+        fetchedColumns.stream()
+            .map(column -> request.types().get(request.columns().indexOf(column)))
+            .toList();
     return new SliceMerger(fetcher.collectSlices(), types);
   }
 }

@@ -1,14 +1,17 @@
 package io.lineal.shuffle.read;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.Frames;
-import java.util.List;
+import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.PageFrames;
 import io.lineal.shuffle.segment.SliceSink;
-/** Verifies and stores the slices of one copy of one segment. They count only once all have arrived. */
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Verifies and stores the slices of one copy of one segment. They count only once all have arrived.
+ */
 final class SliceCollector implements SliceSink {
   private final FetchBuffer buffer;
   private final Runnable cancellationCheck;
@@ -23,7 +26,8 @@ final class SliceCollector implements SliceSink {
   @Override
   public void beginSlice(ByteRange header, long rowCount) {
     checkRowCount();
-    byte[] frame = Arrays.copyOfRange(header.bytes(), header.offset(), header.offset() + header.length());
+    byte[] frame =
+        Arrays.copyOfRange(header.bytes(), header.offset(), header.offset() + header.length());
     Frames.verifyFrame(frame, 0, frame.length);
     slices.add(new Slice(PageFrames.readChunks(frame, 0), new ArrayList<>()));
     missingRowCount = rowCount;
@@ -43,7 +47,8 @@ final class SliceCollector implements SliceSink {
 
   private void checkRowCount() {
     if (missingRowCount != 0) {
-      throw new CorruptFrameException("The pages of a slice differ from its stated row count by " + missingRowCount);
+      throw new CorruptFrameException(
+          "The pages of a slice differ from its stated row count by " + missingRowCount);
     }
   }
 }

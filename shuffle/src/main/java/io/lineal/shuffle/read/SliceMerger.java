@@ -1,13 +1,14 @@
 package io.lineal.shuffle.read;
 
-import java.util.Arrays;
 import io.lineal.core.column.Column;
-import io.lineal.shuffle.encoding.ColumnDecoder;
+import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
+import io.lineal.shuffle.encoding.ColumnDecoder;
+import io.lineal.shuffle.encoding.RowSelection;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.lineal.core.column.Page;
-import io.lineal.shuffle.encoding.RowSelection;
+
 /** Assembles pages of one partition from the rows that each slice has of it. */
 final class SliceMerger {
   /** Bounds output pages of wide rows, in encoded bytes. */
@@ -24,7 +25,12 @@ final class SliceMerger {
 
   SliceMerger(List<Slice> slices, List<DataType> types) {
     decoders = new ColumnDecoder[types.size()];
-    Arrays.setAll(decoders, column -> ColumnDecoder.createDecoder(types.get(column), slices.stream().map(slice -> slice.headerChunks()[column + 1]).toList()));
+    Arrays.setAll(
+        decoders,
+        column ->
+            ColumnDecoder.createDecoder(
+                types.get(column),
+                slices.stream().map(slice -> slice.headerChunks()[column + 1]).toList()));
     cursors = new RunCursor[slices.size()];
     Arrays.setAll(cursors, run -> new RunCursor(run, slices.get(run), decoders));
     nextPartitions = new int[cursors.length];
@@ -32,7 +38,10 @@ final class SliceMerger {
     selection = new RowSelection(cursors.length);
   }
 
-  /** Returns more rows of the partitions {@code start .. end)}, or null. Earlier partitions are discarded. */
+  /**
+   * Returns more rows of the partitions {@code start .. end)}, or null. Earlier partitions are
+   * discarded.
+   */
   @Nullable Page readPage(int start, int end) {
     selectRows(start, end);
     if (selection.getSize() == 0) {
@@ -61,7 +70,10 @@ final class SliceMerger {
         nextPartitions[run] = cursors[run].getPartition();
       }
       if (nextPartitions[run] < end) {
-        int rowCount = Math.min(cursors[run].getAvailableRowCount(), Page.TARGET_ROW_COUNT - selection.getTotalRowCount());
+        int rowCount =
+            Math.min(
+                cursors[run].getAvailableRowCount(),
+                Page.TARGET_ROW_COUNT - selection.getTotalRowCount());
         selection.addRows(run, rowCount);
         byteCount += (long) rowCount * cursors[run].getBytesPerRow();
         if (selection.getTotalRowCount() == Page.TARGET_ROW_COUNT || byteCount >= MAX_PAGE_BYTES) {

@@ -3,8 +3,9 @@ package io.lineal.shuffle.segment;
 import io.lineal.core.message.BatchId;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.lang.ref.SoftReference;
+import java.nio.file.Path;
+
 /** A complete segment file on this worker. Thread-safe. */
 public final class LocalSegment {
   private final BatchId id;
@@ -39,7 +40,8 @@ public final class LocalSegment {
     long actualByteCount = source.channel().size();
     if (actualByteCount != byteCount) {
       source.close();
-      throw new EOFException("File " + file + " has " + actualByteCount + " bytes, expected " + byteCount);
+      throw new EOFException(
+          "File " + file + " has " + actualByteCount + " bytes, expected " + byteCount);
     }
     return source;
   }

@@ -1,31 +1,38 @@
 package io.lineal.shuffle.segment;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import io.lineal.core.message.BatchId;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.nio.file.Files;
+import io.lineal.core.message.StageAttempt;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import io.lineal.core.message.StageAttempt;
 import java.util.stream.Stream;
-/** The segments on this worker's disk: those that it wrote, and copies of other workers'. Thread-safe. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments on this worker's disk: those that it wrote, and copies of other workers'.
+ * Thread-safe.
+ */
 public final class LocalSegments {
   private static final System.Logger LOG = System.getLogger(LocalSegments.class.getName());
-  private static final Executor DELETER = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("segment-deleter").daemon().factory());
+  private static final Executor DELETER =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("segment-deleter").daemon().factory());
 
   private final Path directory;
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final Map<BatchId, LocalSegment> originals = new ConcurrentHashMap<>();
 
   /** A copy completes with null if its download fails. */
-  private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> copies = new ConcurrentHashMap<>();
+  private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> copies =
+      new ConcurrentHashMap<>();
 
   public LocalSegments(Path directory) {
     this.directory = directory;
@@ -56,7 +63,10 @@ public final class LocalSegments {
     originals.put(segment.getId(), segment);
   }
 
-  /** Returns the future that the caller must complete, or null if a copy exists or is being downloaded. */
+  /**
+   * Returns the future that the caller must complete, or null if a copy exists or is being
+   * downloaded.
+   */
   public @Nullable CompletableFuture<@Nullable LocalSegment> beginCopy(BatchId id) {
     CompletableFuture<@Nullable LocalSegment> copy = new CompletableFuture<>();
     return !originals.containsKey(id) && copies.putIfAbsent(id, copy) == null ? copy : null;
@@ -104,11 +114,12 @@ public final class LocalSegments {
         .forEach(this::deleteSegment);
   }
 
-  /** Freeing the page cache of a large file takes long enough to delay the leader's next command. */
+  /**
+   * Freeing the page cache of a large file takes long enough to delay the leader's next command.
+   */
   private static void deleteInBackground(@Nullable LocalSegment segment) {
     if (segment != null) {
       DELETER.execute(() -> deleteFile(segment.getFile()));
     }
   }
-
 }

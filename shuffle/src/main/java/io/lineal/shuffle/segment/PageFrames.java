@@ -1,12 +1,13 @@
 package io.lineal.shuffle.segment;
 
-import java.util.ArrayList;
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.Frames;
-import java.util.List;
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.shuffle.memory.ByteRange;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The frames of a run: one header, then pages. Each is a list of length-prefixed chunks: the
  * partition directory (empty in the header), then one chunk per column.
@@ -39,7 +40,9 @@ public final class PageFrames {
   public static long verifyFrames(ByteRange frames) {
     long rowCount = 0;
     int end = frames.offset() + frames.length();
-    for (int offset = frames.offset(); offset < end; offset += LittleEndian.getInt(frames.bytes(), offset)) {
+    for (int offset = frames.offset();
+        offset < end;
+        offset += LittleEndian.getInt(frames.bytes(), offset)) {
       ByteReader input = Frames.verifyFrame(frames.bytes(), offset, end - offset);
       input.readVarInt();
       boolean hasDirectory = input.readVarInt() > 0;
@@ -48,12 +51,16 @@ public final class PageFrames {
     return rowCount;
   }
 
-  /** Verifies adjacent frames, and returns them with only {@code columns}, stored in {@code output}. */
+  /**
+   * Verifies adjacent frames, and returns them with only {@code columns}, stored in {@code output}.
+   */
   static ByteRange projectFrames(ByteRange frames, List<Integer> columns, ByteWriter output) {
     output.setSize(0);
     List<ByteRange> selected = new ArrayList<>();
     int end = frames.offset() + frames.length();
-    for (int offset = frames.offset(); offset < end; offset += LittleEndian.getInt(frames.bytes(), offset)) {
+    for (int offset = frames.offset();
+        offset < end;
+        offset += LittleEndian.getInt(frames.bytes(), offset)) {
       Frames.verifyFrame(frames.bytes(), offset, end - offset);
       ByteRange[] chunks = readChunks(frames.bytes(), offset);
       selected.clear();

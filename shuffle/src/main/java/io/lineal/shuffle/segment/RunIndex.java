@@ -2,9 +2,10 @@ package io.lineal.shuffle.segment;
 
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
-import java.util.List;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.PackedLongWriter;
+import java.util.List;
+
 /**
  * Locates the pages of one run, whose rows are sorted by partition.
  *
@@ -12,7 +13,12 @@ import io.lineal.core.codec.PackedLongWriter;
  * @param offsets the file offset of each page, followed by the end of the last
  * @param rowStarts the number of rows before each page, followed by the run's row count
  */
-public record RunIndex(byte[] header, long[] firstPartitions, long[] lastPartitions, long[] offsets, long[] rowStarts) {
+public record RunIndex(
+    byte[] header,
+    long[] firstPartitions,
+    long[] lastPartitions,
+    long[] offsets,
+    long[] rowStarts) {
   static RunIndex readIndex(ByteReader input) {
     byte[] header = input.readBytes(input.readVarInt());
     int pageCount = input.readVarInt();
@@ -43,9 +49,12 @@ public record RunIndex(byte[] header, long[] firstPartitions, long[] lastPartiti
     return countSmaller(firstPartitions, partition);
   }
 
-  /** Returns the end of the pages from {@code startPage} that fit in {@code maxBytes}: at least one. */
+  /**
+   * Returns the end of the pages from {@code startPage} that fit in {@code maxBytes}: at least one.
+   */
   int findExtentEnd(int startPage, int endPage, int maxBytes) {
-    return Math.clamp(countSmaller(offsets, offsets[startPage] + maxBytes + 1) - 1L, startPage + 1, endPage);
+    return Math.clamp(
+        countSmaller(offsets, offsets[startPage] + maxBytes + 1) - 1L, startPage + 1, endPage);
   }
 
   private static int countSmaller(long[] sorted, long bound) {

@@ -1,7 +1,8 @@
 package io.lineal.shuffle.segment;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+
 /** Random access to one copy of a segment: a local file or a checkpoint. */
 public interface SegmentBytes {
   /**

@@ -1,14 +1,15 @@
 package io.lineal.shuffle.segment;
 
-import java.nio.ByteBuffer;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import java.io.Closeable;
 import java.io.EOFException;
-import io.lineal.core.error.ErrorCode;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
-import io.lineal.core.error.LinealException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+
 /** An open file of shuffle frames on this worker's disk. */
 public record SegmentFile(FileChannel channel) implements SegmentBytes, Closeable {
   /** Small enough that the bytes are still in the CPU cache when they are verified and copied. */
@@ -19,12 +20,24 @@ public record SegmentFile(FileChannel channel) implements SegmentBytes, Closeabl
   }
 
   public static SegmentFile createFile(Path file) throws IOException {
-    return new SegmentFile(FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE));
+    return new SegmentFile(
+        FileChannel.open(
+            file,
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE));
   }
 
-  /** Returns the failure of a batch that cannot write to its worker's disk; another worker retries it. */
+  /**
+   * Returns the failure of a batch that cannot write to its worker's disk; another worker retries
+   * it.
+   */
   public static LinealException createWriteFailure(Path file, IOException cause) {
-    return new LinealException(ErrorCode.DISK_FULL, "Cannot write %s: %s. Check the free space of the worker's data directory".formatted(file, cause), cause);
+    return new LinealException(
+        ErrorCode.DISK_FULL,
+        "Cannot write %s: %s. Check the free space of the worker's data directory"
+            .formatted(file, cause),
+        cause);
   }
 
   @Override
@@ -41,7 +54,8 @@ public record SegmentFile(FileChannel channel) implements SegmentBytes, Closeabl
     int written = 0;
     while (written < length) {
       // The JDK keeps a direct buffer of the largest write per thread, so writes are bounded.
-      ByteBuffer buffer = ByteBuffer.wrap(bytes, start + written, Math.min(length - written, 2 * EXTENT_BYTES));
+      ByteBuffer buffer =
+          ByteBuffer.wrap(bytes, start + written, Math.min(length - written, 2 * EXTENT_BYTES));
       written += channel.write(buffer, offset + written);
     }
   }

@@ -1,22 +1,24 @@
 package io.lineal.shuffle.segment;
 
-import java.util.Arrays;
-import io.lineal.core.message.BatchId;
-import java.nio.ByteBuffer;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.Frames;
-import java.io.IOException;
-import java.util.List;
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.message.BatchId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The index of a segment. The file is a sequence of frames: a fixed-size locator of the index, the
  * pages of each run, and the index, which also names the batch that wrote it.
  */
 public record SegmentIndex(int columnCount, List<RunIndex> runs) {
-  public static final int LOCATOR_BYTES = Frames.HEADER_BYTES + Long.BYTES + Integer.BYTES + Frames.TRAILER_BYTES;
+  public static final int LOCATOR_BYTES =
+      Frames.HEADER_BYTES + Long.BYTES + Integer.BYTES + Frames.TRAILER_BYTES;
 
   /**
    * Reads the index with two reads.
@@ -29,7 +31,8 @@ public record SegmentIndex(int columnCount, List<RunIndex> runs) {
     ByteReader input = readFrame(source, indexOffset, locator.readInt());
     String actualId = new String(input.readBytes(input.readVarInt()), StandardCharsets.UTF_8);
     if (!actualId.equals(formatId(expectedId))) {
-      throw new CorruptFrameException("File holds segment " + actualId + ", expected " + formatId(expectedId));
+      throw new CorruptFrameException(
+          "File holds segment " + actualId + ", expected " + formatId(expectedId));
     }
     int columnCount = input.readVarInt();
     RunIndex[] runs = new RunIndex[input.readVarInt()];
@@ -39,7 +42,13 @@ public record SegmentIndex(int columnCount, List<RunIndex> runs) {
 
   /** Returns a name that is unique to the segment, for files and error messages. */
   public static String formatId(BatchId id) {
-    return String.join("-", id.stage().jobId(), "stage", Integer.toString(id.stage().stageId()), "execution", id.executionId().toString());
+    return String.join(
+        "-",
+        id.stage().jobId(),
+        "stage",
+        Integer.toString(id.stage().stageId()),
+        "execution",
+        id.executionId().toString());
   }
 
   public static byte[] encodeLocator(long indexOffset, int indexLength) {
@@ -65,7 +74,8 @@ public record SegmentIndex(int columnCount, List<RunIndex> runs) {
     return output.toByteArray();
   }
 
-  private static ByteReader readFrame(SegmentBytes source, long offset, int length) throws IOException {
+  private static ByteReader readFrame(SegmentBytes source, long offset, int length)
+      throws IOException {
     byte[] frame = new byte[length];
     source.readBytes(offset, ByteBuffer.wrap(frame));
     return Frames.verifyFrame(frame, 0, length);

@@ -1,7 +1,8 @@
 package io.lineal.shuffle.segment;
 
-import java.util.List;
 import io.lineal.core.task.TaskRange;
+import java.util.List;
+
 /**
  * What a batch reads of every segment of one input.
  *

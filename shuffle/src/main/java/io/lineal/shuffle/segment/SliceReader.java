@@ -1,13 +1,17 @@
 package io.lineal.shuffle.segment;
 
-import io.lineal.core.message.BatchId;
-import java.nio.ByteBuffer;
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.message.BatchId;
+import io.lineal.shuffle.memory.ByteRange;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
 import java.util.List;
-/** Extracts the selected pages and columns from copies of segments. Reuses its buffers; not thread-safe. */
+import java.util.stream.IntStream;
+
+/**
+ * Extracts the selected pages and columns from copies of segments. Reuses its buffers; not
+ * thread-safe.
+ */
 public final class SliceReader {
   private final Selection selection;
   private final ByteWriter stored = new ByteWriter();
@@ -31,17 +35,21 @@ public final class SliceReader {
             PageFrames.verifyFrames(pages);
           }
         };
-    new SliceReader(new Selection(Selection.ALL_PARTITIONS, columns)).readSlices(index, source, verifier);
+    new SliceReader(new Selection(Selection.ALL_PARTITIONS, columns))
+        .readSlices(index, source, verifier);
   }
 
-  public void readSlices(SegmentIndex index, SegmentBytes source, SliceSink sink) throws IOException {
+  public void readSlices(SegmentIndex index, SegmentBytes source, SliceSink sink)
+      throws IOException {
     boolean hasAllColumns = selection.columns().size() == index.columnCount();
     for (RunIndex run : index.runs()) {
       int page = run.findStartPage(selection.partitions().start());
       int endPage = run.findEndPage(selection.partitions().end());
       if (page < endPage) {
         ByteRange header = new ByteRange(run.header(), 0, run.header().length);
-        sink.beginSlice(hasAllColumns ? header : projectFrames(header), run.rowStarts()[endPage] - run.rowStarts()[page]);
+        sink.beginSlice(
+            hasAllColumns ? header : projectFrames(header),
+            run.rowStarts()[endPage] - run.rowStarts()[page]);
       }
       while (page < endPage) {
         int nextPage = run.findExtentEnd(page, endPage, source.getPreferredReadBytes());

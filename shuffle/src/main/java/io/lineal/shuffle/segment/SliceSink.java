@@ -2,6 +2,7 @@ package io.lineal.shuffle.segment;
 
 import io.lineal.shuffle.memory.ByteRange;
 import java.io.IOException;
+
 /**
  * Receives the slices of one segment. A slice is the pages of one run that overlap the selected
  * partitions, so its first and last page may hold other partitions too. The ranges are valid only
@@ -13,7 +14,9 @@ public interface SliceSink {
   /** Takes the next whole pages of the current slice. */
   void addPages(ByteRange pages) throws IOException;
 
-  /** Returns whether the sink took the next pages directly from the segment's file, without a read. */
+  /**
+   * Returns whether the sink took the next pages directly from the segment's file, without a read.
+   */
   default boolean transferPages(SegmentBytes source, long offset, int length) throws IOException {
     return false;
   }

@@ -1,14 +1,15 @@
 package io.lineal.shuffle.write;
 
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.ByteWriter;
-import java.io.Closeable;
-import java.io.IOException;
-import java.util.List;
+import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.PageFrames;
-import java.nio.file.Path;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SegmentIndex;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
 /** Buffered, sequential output of a segment file. */
 final class FrameOutput implements Closeable {
   private final SegmentFile file;

@@ -1,20 +1,23 @@
 package io.lineal.shuffle.write;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.lineal.shuffle.memory.BlockArena;
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.column.Page;
 import io.lineal.shuffle.encoding.ChunkList;
 import io.lineal.shuffle.encoding.ColumnEncoder;
-import java.io.IOException;
-import java.util.List;
-import io.lineal.core.column.Page;
+import io.lineal.shuffle.memory.BlockArena;
+import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.PageFrames;
 import io.lineal.shuffle.segment.RunIndex;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** The rows of one run in arrival order, and their conversion to sorted pages. */
 final class RunBuffer {
-  /** Sorting needs a position and a scratch word per row, and the position array grows by doubling. */
+  /**
+   * Sorting needs a position and a scratch word per row, and the position array grows by doubling.
+   */
   private static final int SORT_BYTES_PER_ROW = 16;
 
   private final ShuffleOutput shuffle;
@@ -45,19 +48,34 @@ final class RunBuffer {
     return rowCount;
   }
 
-  /** Returns a bound of the memory that {@link #writeRun} needs: it holds the run both plain and encoded. */
+  /**
+   * Returns a bound of the memory that {@link #writeRun} needs: it holds the run both plain and
+   * encoded.
+   */
   long estimatePeakBytes() {
     return 2 * getBufferedBytes() + (long) SORT_BYTES_PER_ROW * rowCount;
   }
 
   /** Appends the pages to {@code output}, and adds their sizes to {@code partitionBytes}. */
-  RunIndex writeRun(RunGeometry geometry, FrameOutput output, long[] partitionBytes) throws IOException {
-    RunLayout layout = new RunLayout(partitions, rowCount, shuffle.getPartitionCount(), geometry.getTargetPageRows(rowCount, getBufferedBytes()));
+  RunIndex writeRun(RunGeometry geometry, FrameOutput output, long[] partitionBytes)
+      throws IOException {
+    RunLayout layout =
+        new RunLayout(
+            partitions,
+            rowCount,
+            shuffle.getPartitionCount(),
+            geometry.getTargetPageRows(rowCount, getBufferedBytes()));
     List<ChunkList> columns = encodeColumns(layout, geometry.getMaxHeaderBytes(rowCount));
     ByteWriter header = new ByteWriter();
     PageFrames.writeFrame(getChunks(columns, 0), header);
     int pageCount = layout.getOrder().getPageCount();
-    RunIndex index = new RunIndex(header.toByteArray(), new long[pageCount], new long[pageCount], new long[pageCount + 1], new long[pageCount + 1]);
+    RunIndex index =
+        new RunIndex(
+            header.toByteArray(),
+            new long[pageCount],
+            new long[pageCount],
+            new long[pageCount + 1],
+            new long[pageCount + 1]);
     index.offsets()[0] = output.getOffset();
     for (int page = 0; page < pageCount; page++) {
       RunLayout.Directory directory = layout.getDirectory(page);
@@ -105,10 +123,12 @@ final class RunBuffer {
     return chunks;
   }
 
-  private static void addPartitionBytes(RunLayout.Directory directory, long pageBytes, long[] partitionBytes) {
+  private static void addPartitionBytes(
+      RunLayout.Directory directory, long pageBytes, long[] partitionBytes) {
     double bytesPerRow = (double) pageBytes / directory.rowCount();
     for (int i = 0; i < directory.partitions().length; i++) {
-      partitionBytes[(int) directory.partitions()[i]] += (long) Math.ceil(bytesPerRow * directory.rowCounts()[i]);
+      partitionBytes[(int) directory.partitions()[i]] +=
+          (long) Math.ceil(bytesPerRow * directory.rowCounts()[i]);
     }
   }
 }

@@ -1,10 +1,11 @@
 package io.lineal.shuffle.write;
 
 import io.lineal.core.column.Page;
+
 /**
  * Sizes runs and pages for the number of batches that will read them. Each reader fetches the
- * header and up to two partly needed pages of every run, so more readers call for smaller pages
- * and longer runs. See journal/shuffle-layout.md.
+ * header and up to two partly needed pages of every run, so more readers call for smaller pages and
+ * longer runs. See journal/shuffle-layout.md.
  */
 record RunGeometry(int readerCount) {
   static final int MIN_READER_COUNT = 64;
@@ -22,7 +23,9 @@ record RunGeometry(int readerCount) {
   }
 
   int getTargetPageRows(int runRowCount, long runByteCount) {
-    int rowCount = Math.clamp(runRowCount / readerCount / PAGES_PER_READER, MIN_PAGE_ROWS, Page.TARGET_ROW_COUNT / 2);
+    int rowCount =
+        Math.clamp(
+            runRowCount / readerCount / PAGES_PER_READER, MIN_PAGE_ROWS, Page.TARGET_ROW_COUNT / 2);
     return Math.clamp((long) MAX_PAGE_BYTES * runRowCount / Math.max(1, runByteCount), 1, rowCount);
   }
 

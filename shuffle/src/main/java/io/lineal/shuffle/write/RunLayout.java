@@ -1,11 +1,12 @@
 package io.lineal.shuffle.write;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.lineal.core.codec.ByteWriter;
-import java.util.List;
 import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.shuffle.encoding.RunOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** Counting sort of one run's rows by partition, and the division of the result into pages. */
 final class RunLayout {
   /**
@@ -94,7 +95,11 @@ final class RunLayout {
 
   private void endPage() {
     if (pageRowCount > 0) {
-      pages.add(new Directory(pageRowCount, Arrays.copyOf(pagePartitions, pageEntryCount), Arrays.copyOf(pageRowCounts, pageEntryCount)));
+      pages.add(
+          new Directory(
+              pageRowCount,
+              Arrays.copyOf(pagePartitions, pageEntryCount),
+              Arrays.copyOf(pageRowCounts, pageEntryCount)));
       pageEntryCount = 0;
       pageRowCount = 0;
     }

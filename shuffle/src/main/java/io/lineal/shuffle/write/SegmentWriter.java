@@ -1,23 +1,26 @@
 package io.lineal.shuffle.write;
 
-import java.util.ArrayList;
+import io.lineal.core.column.Page;
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.task.PageSink;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.BlockPool;
-import java.io.IOException;
-import java.util.List;
 import io.lineal.shuffle.segment.LocalSegment;
 import io.lineal.shuffle.segment.LocalSegments;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.lineal.core.column.Page;
-import io.lineal.core.task.PageSink;
-import io.lineal.core.message.PartitionSizes;
-import java.nio.file.Path;
 import io.lineal.shuffle.segment.RunIndex;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SegmentIndex;
-/** Writes the output of one batch as one segment, with a new sorted run whenever its buffer is full. */
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the output of one batch as one segment, with a new sorted run whenever its buffer is full.
+ */
 public final class SegmentWriter implements PageSink, AutoCloseable {
   /** A finished segment, whose file the caller now owns. */
   public record Result(LocalSegment segment, PartitionSizes partitionSizes) {}
@@ -34,7 +37,12 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   private RunBuffer buffer;
   private boolean finished;
 
-  public SegmentWriter(BatchId id, ShuffleOutput shuffle, LocalSegments segments, BlockPool pool, long memoryLimitBytes) {
+  public SegmentWriter(
+      BatchId id,
+      ShuffleOutput shuffle,
+      LocalSegments segments,
+      BlockPool pool,
+      long memoryLimitBytes) {
     this.id = id;
     this.shuffle = shuffle;
     this.memoryLimitBytes = memoryLimitBytes;
@@ -53,7 +61,8 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   @Override
   public void addPage(Page page, int @Nullable [] partitions) {
     buffer.appendPage(page, Objects.requireNonNull(partitions, "partitions"));
-    if (buffer.getRowCount() >= geometry.getMaxRunRows() || buffer.estimatePeakBytes() > memoryLimitBytes) {
+    if (buffer.getRowCount() >= geometry.getMaxRunRows()
+        || buffer.estimatePeakBytes() > memoryLimitBytes) {
       flushRun();
     }
   }
@@ -66,7 +75,10 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     } catch (IOException e) {
       throw SegmentFile.createWriteFailure(path, e);
     }
-    Result result = new Result(new LocalSegment(id, path, output.getOffset(), index), PartitionSizes.summarize(partitionBytes));
+    Result result =
+        new Result(
+            new LocalSegment(id, path, output.getOffset(), index),
+            PartitionSizes.summarize(partitionBytes));
     finished = true;
     return result;
   }

@@ -1,13 +1,14 @@
 package io.lineal.shuffle.write;
 
-import java.util.Arrays;
-import io.lineal.shuffle.memory.BlockArena;
-import io.lineal.shuffle.encoding.ColumnEncoder;
+import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
+import io.lineal.shuffle.encoding.ColumnEncoder;
+import io.lineal.shuffle.encoding.SymbolEncoderCache;
+import io.lineal.shuffle.memory.BlockArena;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import io.lineal.shuffle.encoding.SymbolEncoderCache;
-import io.lineal.core.task.TaskRange;
+
 /** What all batches of one stage share when they write segments on one worker. Thread-safe. */
 public final class ShuffleOutput {
   private final List<DataType> types;
@@ -30,14 +31,21 @@ public final class ShuffleOutput {
     return types.size();
   }
 
-  /** The scheduler divides every stage into a similar number of batches, so this stage's predicts its readers'. */
+  /**
+   * The scheduler divides every stage into a similar number of batches, so this stage's predicts
+   * its readers'.
+   */
   int estimateReaderCount(TaskRange batchTasks) {
-    return Math.min(partitionCount, Math.max(taskCount / batchTasks.getTaskCount(), RunGeometry.MIN_READER_COUNT));
+    return Math.min(
+        partitionCount,
+        Math.max(taskCount / batchTasks.getTaskCount(), RunGeometry.MIN_READER_COUNT));
   }
 
   ColumnEncoder[] createEncoders(BlockArena arena) {
     ColumnEncoder[] encoders = new ColumnEncoder[types.size()];
-    Arrays.setAll(encoders, column -> ColumnEncoder.createEncoder(types.get(column), arena, symbols.get(column)));
+    Arrays.setAll(
+        encoders,
+        column -> ColumnEncoder.createEncoder(types.get(column), arena, symbols.get(column)));
     return encoders;
   }
 }
