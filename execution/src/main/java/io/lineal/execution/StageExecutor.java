@@ -1,32 +1,91 @@
 package io.lineal.execution;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskResults;
+import io.lineal.execution.join.BroadcastTables;
+import io.lineal.execution.output.HashPartitioner;
+import io.lineal.execution.output.Partitioner;
+import io.lineal.execution.output.RangeBounds;
+import io.lineal.execution.output.RangePartitioner;
+import io.lineal.execution.output.RoundRobinPartitioner;
+import io.lineal.execution.output.TaskPartitioner;
+import io.lineal.execution.partial.BypassPolicy;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.SharedValue;
 import io.lineal.functions.Functions;
 
 /** Runs the batches of one stage attempt on one worker. Thread-safe. */
 public final class StageExecutor implements AutoCloseable {
+  private final JobPlan job;
   private final StagePlan stage;
+  private final Functions functions;
+  private final BroadcastTables broadcastTables;
+  private final BypassPolicy bypassPolicy = new BypassPolicy();
+  private final SharedValue<RangeBounds> rangeBounds = new SharedValue<>();
 
   /**
    * @param broadcastBudget bounds the broadcast hash tables, which outlive a batch
    */
   public StageExecutor(
       JobPlan job, int stageId, Functions functions, MemoryBudget broadcastBudget) {
-    this.stage = job.getStage(stageId);
+    this.job = job;
+    this.functions = functions;
+    stage = job.getStage(stageId);
+    broadcastTables = new BroadcastTables(broadcastBudget);
   }
 
-  /** Runs the batch's tasks on the calling thread, and closes every input that it opened. */
+  /**
+   * Runs the batch's tasks on the calling thread. However it ends, it closes its inputs, deletes
+   * its spill files and releases its memory. After an exception the sink's contents are incomplete.
+   */
   public TaskResults executeBatch(BatchContext context) {
-    throw new LinealException(ErrorCode.SQL_UNSUPPORTED, "No operator for stage " + stage.id());
+    Functions.Environment environment =
+        new Functions.Environment(
+            job.settings().getValue(Settings.TIME_ZONE),
+            job.submitTimeMicros(),
+            context.getStageAttemptId());
+    try (BatchResources resources = new BatchResources(context, functions, environment)) {
+      Partitioning partitioning =
+          stage.output() instanceof StageOutput.Shuffle shuffle ? shuffle.partitioning() : null;
+      BatchRunner runner =
+          new BatchRunner(
+              context,
+              resources,
+              new OperatorFactory(resources, stage.taskCount(), broadcastTables, bypassPolicy),
+              partitioning == null ? null : createPartitioner(partitioning, resources));
+      // Round-robin partitions do not follow from a partial root's input, so its output counts.
+      if (!OperatorFactory.isPartial(stage.root())
+          || partitioning instanceof Partitioning.RoundRobin) {
+        return runner.runTasks(stage.root());
+      }
+      boolean mergeTasks =
+          partitioning instanceof Partitioning.Hash
+              || partitioning instanceof Partitioning.KeyRange;
+      return runner.runPartialTasks(stage.root(), mergeTasks);
+    }
   }
 
   /** Releases the broadcast hash tables. */
   @Override
-  public void close() {}
+  public void close() {
+    broadcastTables.close();
+  }
+
+  private Partitioner createPartitioner(Partitioning partitioning, BatchResources resources) {
+    return switch (partitioning) {
+      case Partitioning.Hash hash -> new HashPartitioner(stage.root().outputTypes(), hash);
+      case Partitioning.ByTask byTask -> new TaskPartitioner(byTask.partitionCount());
+      case Partitioning.RoundRobin roundRobin ->
+          new RoundRobinPartitioner(roundRobin.partitionCount());
+      case Partitioning.KeyRange range ->
+          new RangePartitioner(
+              range, rangeBounds.getValue(() -> RangeBounds.compute(resources, range)));
+    };
+  }
 }

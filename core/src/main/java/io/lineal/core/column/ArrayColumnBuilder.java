@@ -26,6 +26,12 @@ public final class ArrayColumnBuilder extends ColumnBuilder {
   }
 
   @Override
+  public void clear() {
+    super.clear();
+    elementBuilder.clear();
+  }
+
+  @Override
   void resizeValues(int newCapacity) {
     offsets = Arrays.copyOf(offsets, newCapacity + 1);
   }

@@ -77,6 +77,17 @@ public abstract sealed class ColumnBuilder
   /** Returns the rows so far without copying them; later appends do not change the result. */
   public abstract FlatColumn build();
 
+  /**
+   * Removes all rows and keeps the arrays. Later appends overwrite the columns that {@link #build}
+   * returned, so call it only if none of them is still referenced.
+   */
+  public void clear() {
+    if (nulls != null) {
+      Arrays.fill(nulls, 0, rowCount, false);
+    }
+    rowCount = 0;
+  }
+
   /** Makes room for {@code count} more rows. */
   public final void reserveRows(int count) {
     int required = Math.addExact(rowCount, count);

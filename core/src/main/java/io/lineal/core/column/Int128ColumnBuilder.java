@@ -25,7 +25,10 @@ public final class Int128ColumnBuilder extends ColumnBuilder {
   }
 
   @Override
-  void writeEmptyValue() {}
+  void writeEmptyValue() {
+    high[rowCount] = 0;
+    low[rowCount] = 0;
+  }
 
   @Override
   void writeRange(FlatColumn source, int start, int count) {

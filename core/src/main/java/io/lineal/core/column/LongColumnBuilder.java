@@ -22,7 +22,9 @@ public final class LongColumnBuilder extends ColumnBuilder {
   }
 
   @Override
-  void writeEmptyValue() {}
+  void writeEmptyValue() {
+    values[rowCount] = 0;
+  }
 
   @Override
   void writeRange(FlatColumn source, int start, int count) {

@@ -1,5 +1,6 @@
 package io.lineal.core.column;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** An immutable batch of rows. It may have no columns, as the input of {@code COUNT(*)} does. */
@@ -17,6 +18,31 @@ public record Page(int rowCount, Column[] columns) {
       result[i] = columns[i].gatherRows(rows, offset, count);
     }
     return new Page(count, result);
+  }
+
+  /** Returns a copy of the rows {@code start .. start + count)}. */
+  public Page copyRange(int start, int count) {
+    int[] rows = new int[count];
+    for (int i = 0; i < count; i++) {
+      rows[i] = start + i;
+    }
+    return gatherRows(rows, 0, count);
+  }
+
+  /** Returns the same rows with only flat columns. */
+  public Page flatten() {
+    Column[] result = new Column[columns.length];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = columns[i].flatten();
+    }
+    return new Page(rowCount, result);
+  }
+
+  /** Returns this page's columns followed by {@code others}. */
+  public Page appendColumns(Column... others) {
+    Column[] result = Arrays.copyOf(columns, columns.length + others.length);
+    System.arraycopy(others, 0, result, columns.length, others.length);
+    return new Page(rowCount, result);
   }
 
   public Page selectColumns(List<Integer> indexes) {

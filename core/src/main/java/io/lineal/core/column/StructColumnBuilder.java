@@ -26,6 +26,12 @@ public final class StructColumnBuilder extends ColumnBuilder {
   }
 
   @Override
+  public void clear() {
+    super.clear();
+    fieldBuilders.forEach(ColumnBuilder::clear);
+  }
+
+  @Override
   void resizeValues(int newCapacity) {}
 
   @Override

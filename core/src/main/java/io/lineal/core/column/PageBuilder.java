@@ -1,0 +1,66 @@
+package io.lineal.core.column;
+
+import io.lineal.core.type.DataType;
+import java.util.List;
+
+/** Appends rows and builds a page of flat columns. Not thread-safe. */
+public final class PageBuilder {
+  private final ColumnBuilder[] builders;
+  private int rowCount;
+
+  public PageBuilder(List<DataType> types) {
+    builders = types.stream().map(ColumnBuilder::create).toArray(ColumnBuilder[]::new);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public void appendPage(Page page) {
+    appendRange(page, 0, page.rowCount());
+  }
+
+  /** Appends the rows {@code start .. start + count)} of {@code page}. */
+  public void appendRange(Page page, int start, int count) {
+    for (int i = 0; i < builders.length; i++) {
+      builders[i].appendRange(page.getColumn(i), start, count);
+    }
+    rowCount = Math.addExact(rowCount, count);
+  }
+
+  /** Appends the rows {@code rows[offset .. offset + count)} of {@code page}. */
+  public void appendRows(Page page, int[] rows, int offset, int count) {
+    for (int i = 0; i < builders.length; i++) {
+      builders[i].appendRows(page.getColumn(i), rows, offset, count);
+    }
+    rowCount = Math.addExact(rowCount, count);
+  }
+
+  public void appendNullRow() {
+    for (ColumnBuilder builder : builders) {
+      builder.appendNull();
+    }
+    rowCount++;
+  }
+
+  /** Returns the rows so far without copying them; later appends do not change the result. */
+  public Page build() {
+    Column[] columns = new Column[builders.length];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = builders[i].build();
+    }
+    return new Page(rowCount, columns);
+  }
+
+  /** Removes all rows, on the terms of {@link ColumnBuilder#clear}. */
+  public void clear() {
+    for (ColumnBuilder builder : builders) {
+      builder.clear();
+    }
+    rowCount = 0;
+  }
+
+  public long getRetainedBytes() {
+    return build().getRetainedBytes();
+  }
+}

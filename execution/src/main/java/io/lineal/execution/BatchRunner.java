@@ -1,0 +1,104 @@
+package io.lineal.execution;
+
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.PageSink;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.execution.output.Partitioner;
+import io.lineal.execution.output.TaskFingerprints;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.Operator;
+import io.lineal.execution.runtime.PageSource;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the tasks of one batch, fingerprints their rows and passes them to the sink. */
+final class BatchRunner {
+  private final BatchResources resources;
+  private final OperatorFactory factory;
+  private final TaskRange tasks;
+  private final PageSink sink;
+  private final @Nullable Partitioner partitioner;
+  private int[] partitions = new int[0];
+
+  BatchRunner(
+      BatchContext context,
+      BatchResources resources,
+      OperatorFactory factory,
+      @Nullable Partitioner partitioner) {
+    this.resources = resources;
+    this.factory = factory;
+    this.partitioner = partitioner;
+    tasks = context.getTasks();
+    sink = context.getSink();
+  }
+
+  /** Fingerprints the rows that reach the sink. */
+  TaskResults runTasks(PlanNode root) {
+    Operator operator = factory.createOperator(root);
+    TaskFingerprints fingerprints = new TaskFingerprints(root.outputTypes(), tasks, 0);
+    for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
+      PageSource pages = openTask(operator, taskIndex);
+      for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
+        int[] pagePartitions = assignPartitions(taskIndex, page);
+        fingerprints.addPage(taskIndex, page, pagePartitions);
+        sink.addPage(page, pagePartitions);
+      }
+    }
+    return fingerprints.getResults();
+  }
+
+  /**
+   * Fingerprints the input of a partial root, whose own output depends on when it flushes. The
+   * partition of a group follows from its values, its task and the partitioner's configuration.
+   *
+   * @param mergeTasks whether the root reduces all tasks together, which a segment allows because
+   *     it is accepted, read and replaced as a whole
+   */
+  TaskResults runPartialTasks(PlanNode root, boolean mergeTasks) {
+    long seed = partitioner == null ? 0 : partitioner.getConfigurationHash();
+    TaskFingerprints fingerprints =
+        new TaskFingerprints(root.getInputs().getFirst().outputTypes(), tasks, seed);
+    Operator input = factory.createInput(root);
+    IntFunction<PageSource> openFingerprinted =
+        taskIndex ->
+            openTask(input, taskIndex)
+                .transformPages(
+                    page -> {
+                      fingerprints.addPage(taskIndex, page, null);
+                      return page;
+                    });
+    int tasksPerRun = mergeTasks ? tasks.getTaskCount() : 1;
+    Operator partial =
+        factory.createPartial(
+            root,
+            firstTask ->
+                PageSource.concatenate(tasksPerRun, i -> openFingerprinted.apply(firstTask + i)));
+    for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex += tasksPerRun) {
+      PageSource pages = partial.openTask(taskIndex);
+      for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
+        sink.addPage(page, assignPartitions(taskIndex, page));
+      }
+    }
+    return fingerprints.getResults();
+  }
+
+  private PageSource openTask(Operator operator, int taskIndex) {
+    resources.checkCancelled();
+    resources.deleteSpillFiles();
+    return operator.openTask(taskIndex);
+  }
+
+  private int @Nullable [] assignPartitions(int taskIndex, Page page) {
+    resources.checkCancelled();
+    if (partitioner == null) {
+      return null;
+    }
+    partitions = Columns.ensureLength(partitions, page.rowCount());
+    partitioner.assignPartitions(taskIndex, page, partitions);
+    return partitions;
+  }
+}

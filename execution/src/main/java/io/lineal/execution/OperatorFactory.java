@@ -1,0 +1,131 @@
+package io.lineal.execution;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.execution.aggregate.AggregateOperator;
+import io.lineal.execution.aggregate.AggregateTable;
+import io.lineal.execution.aggregate.DistinctOperator;
+import io.lineal.execution.join.BroadcastTables;
+import io.lineal.execution.join.JoinOperator;
+import io.lineal.execution.partial.BypassPolicy;
+import io.lineal.execution.partial.PartialOperator;
+import io.lineal.execution.partial.Reducer;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.Operator;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.PrunedExpressions;
+import io.lineal.execution.sort.ExternalSorter;
+import io.lineal.execution.streaming.ExpandOperator;
+import io.lineal.execution.streaming.ExplodeOperator;
+import io.lineal.execution.streaming.FilterOperator;
+import io.lineal.execution.streaming.LimitOperator;
+import io.lineal.execution.streaming.Projection;
+import io.lineal.execution.streaming.RangeOperator;
+import io.lineal.execution.streaming.ValuesOperator;
+import io.lineal.execution.topn.TopNOperator;
+import io.lineal.execution.topn.TopNTable;
+import io.lineal.execution.window.WindowOperator;
+import java.util.List;
+
+/** Builds the operator tree of one batch. */
+final class OperatorFactory {
+  private final BatchResources resources;
+  private final int taskCount;
+  private final BroadcastTables broadcastTables;
+  private final BypassPolicy bypassPolicy;
+
+  OperatorFactory(
+      BatchResources resources,
+      int taskCount,
+      BroadcastTables broadcastTables,
+      BypassPolicy bypassPolicy) {
+    this.resources = resources;
+    this.taskCount = taskCount;
+    this.broadcastTables = broadcastTables;
+    this.bypassPolicy = bypassPolicy;
+  }
+
+  static boolean isPartial(PlanNode node) {
+    return (node instanceof PlanNode.Aggregate aggregate
+            && aggregate.mode() == PlanNode.Mode.PARTIAL)
+        || (node instanceof PlanNode.TopN topN && topN.mode() == PlanNode.Mode.PARTIAL);
+  }
+
+  Operator createOperator(PlanNode plan) {
+    if (isPartial(plan)) {
+      return createPartial(plan, createInput(plan));
+    }
+    return switch (plan) {
+      case PlanNode.Scan node -> resources.createLeaf(context -> context.openScan(node.scan()));
+      case PlanNode.ShuffleRead node -> resources.createLeaf(context -> context.openShuffle(node));
+      case PlanNode.BroadcastRead node -> _ -> resources.readBroadcast(node);
+      case PlanNode.Values node -> new ValuesOperator(resources, node);
+      case PlanNode.Range node -> new RangeOperator(resources, node, taskCount);
+      case PlanNode.Filter node ->
+          createFilter(node, Columns.createIndexes(0, node.outputTypes().size()));
+      case PlanNode.Project node -> createProject(node);
+      case PlanNode.Aggregate node when node.calls().isEmpty() && !node.groupColumns().isEmpty() ->
+          new DistinctOperator(resources, createInput(node), node);
+      case PlanNode.Aggregate node -> new AggregateOperator(resources, createInput(node), node);
+      case PlanNode.Join node ->
+          new JoinOperator(
+              resources,
+              createOperator(node.probe()),
+              createOperator(node.build()),
+              node,
+              broadcastTables);
+      case PlanNode.Window node -> new WindowOperator(resources, createInput(node), node);
+      case PlanNode.TopN node when node.limit() == 0 -> _ -> PageSource.EMPTY;
+      case PlanNode.TopN node -> new TopNOperator(resources, createInput(node), node);
+      case PlanNode.Sort node -> createSort(node);
+      case PlanNode.Limit node -> new LimitOperator(createInput(node), node);
+      case PlanNode.Union node -> createUnion(node);
+      case PlanNode.Expand node -> new ExpandOperator(resources, createInput(node), node);
+      case PlanNode.Explode node -> new ExplodeOperator(createInput(node), node);
+    };
+  }
+
+  Operator createInput(PlanNode node) {
+    return createOperator(node.getInputs().getFirst());
+  }
+
+  Operator createPartial(PlanNode node, Operator input) {
+    Reducer reducer =
+        node instanceof PlanNode.Aggregate aggregate
+            ? new AggregateTable(resources, aggregate)
+            : new TopNTable((PlanNode.TopN) node);
+    return new PartialOperator(resources, input, reducer, bypassPolicy);
+  }
+
+  private Operator createFilter(PlanNode.Filter node, List<Integer> outputColumns) {
+    return new FilterOperator(
+        createInput(node), resources.compilePredicate(node.predicate()), outputColumns);
+  }
+
+  /** A filter below a projection copies only the columns that the projection reads. */
+  private Operator createProject(PlanNode.Project node) {
+    if (node.input() instanceof PlanNode.Filter filter) {
+      PrunedExpressions pruned = PrunedExpressions.prune(node.expressions());
+      return createProject(createFilter(filter, pruned.columns()), pruned.expressions());
+    }
+    return createProject(createInput(node), node.expressions());
+  }
+
+  private Operator createProject(Operator input, List<Expression> expressions) {
+    Projection projection = new Projection(resources, expressions);
+    return taskIndex -> input.openTask(taskIndex).transformPages(projection::projectPage);
+  }
+
+  private Operator createSort(PlanNode.Sort node) {
+    Operator input = createInput(node);
+    ExternalSorter sorter = new ExternalSorter(resources, node.outputTypes(), node.keys());
+    return taskIndex -> sorter.sortPages(input.openTask(taskIndex));
+  }
+
+  private Operator createUnion(PlanNode.Union node) {
+    List<Operator> inputs = node.inputs().stream().map(this::createOperator).toList();
+    return taskIndex ->
+        PageSource.concatenate(inputs.size(), i -> inputs.get(i).openTask(taskIndex));
+  }
+}

@@ -1,0 +1,157 @@
+package io.lineal.execution.aggregate;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.Page;
+import io.lineal.core.column.PageBuilder;
+import io.lineal.core.plan.AggregateCall;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.key.KeyLookup;
+import io.lineal.execution.key.KeyTable;
+import io.lineal.execution.partial.Reducer;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.functions.Accumulator;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The groups of an aggregation and their states, in memory. A state row has the group columns
+ * followed by each call's state columns.
+ */
+public final class AggregateTable implements Reducer {
+  private final BatchResources resources;
+  private final PlanNode.Aggregate node;
+  private final List<DataType> keyTypes;
+  private final KeyLookup lookup;
+  private final List<DataType> stateRowTypes;
+  private final List<List<Integer>> stateColumns = new ArrayList<>();
+  private KeyTable groups;
+  private List<CallAccumulator> calls;
+  private int[] groupIds = new int[0];
+
+  public AggregateTable(BatchResources resources, PlanNode.Aggregate node) {
+    this.resources = resources;
+    this.node = node;
+    keyTypes = Columns.selectTypes(node.input().outputTypes(), node.groupColumns());
+    lookup = new KeyLookup(keyTypes);
+    stateRowTypes = new ArrayList<>(keyTypes);
+    for (AggregateCall call : node.calls()) {
+      int firstColumn = stateRowTypes.size();
+      stateRowTypes.addAll(resources.getStateTypes(call.function(), call.argumentTypes()));
+      stateColumns.add(Columns.createIndexes(firstColumn, stateRowTypes.size()));
+    }
+    groups = new KeyTable(keyTypes);
+    calls = createCalls();
+  }
+
+  List<DataType> getStateRowTypes() {
+    return stateRowTypes;
+  }
+
+  List<Integer> getStateKeyColumns() {
+    return Columns.createIndexes(0, keyTypes.size());
+  }
+
+  @Override
+  public int getGroupCount() {
+    return keyTypes.isEmpty() ? 1 : groups.getGroupCount();
+  }
+
+  @Override
+  public void addPage(Page page) {
+    assignGroups(page.selectColumns(node.groupColumns()));
+    for (int i = 0; i < calls.size(); i++) {
+      if (node.mode() == PlanNode.Mode.FINAL) {
+        addStates(i, page.selectColumns(node.calls().get(i).arguments()));
+      } else {
+        calls.get(i).addInput(getGroupCount(), groupIds, page);
+      }
+    }
+  }
+
+  void addStateRows(Page page) {
+    assignGroups(page.selectColumns(getStateKeyColumns()));
+    for (int i = 0; i < calls.size(); i++) {
+      addStates(i, page.selectColumns(stateColumns.get(i)));
+    }
+  }
+
+  /** Creates the single group of an aggregation without group columns, which may get no row. */
+  void createGlobalGroup() {
+    addStateRows(new PageBuilder(stateRowTypes).build());
+  }
+
+  /** Returns the state rows. */
+  @Override
+  public PageSource readRows() {
+    return readGroups((accumulator, start, count) -> accumulator.getStates(start, count).columns());
+  }
+
+  PageSource readResults() {
+    return readGroups(
+        (accumulator, start, count) -> new Column[] {accumulator.getResults(start, count)});
+  }
+
+  @Override
+  public Page convertPage(Page page) {
+    Page result = page.selectColumns(node.groupColumns());
+    for (CallAccumulator call : calls) {
+      result = result.appendColumns(call.convertToStates(page).columns());
+    }
+    return result;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    long byteCount = groups.getRetainedBytes();
+    for (CallAccumulator call : calls) {
+      byteCount += call.getAccumulator().getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  @Override
+  public void clear(boolean keepBuffers) {
+    if (keepBuffers) {
+      groups.clear();
+      calls.forEach(call -> call.getAccumulator().clear());
+    } else {
+      groups = new KeyTable(keyTypes);
+      calls = createCalls();
+    }
+  }
+
+  private List<CallAccumulator> createCalls() {
+    return node.calls().stream().map(call -> new CallAccumulator(resources, call)).toList();
+  }
+
+  private void assignGroups(Page keys) {
+    groupIds = Columns.ensureLength(groupIds, keys.rowCount());
+    if (!keyTypes.isEmpty()) {
+      lookup.addGroups(groups, keys, groupIds);
+    }
+  }
+
+  private void addStates(int callIndex, Page states) {
+    calls.get(callIndex).getAccumulator().addStates(getGroupCount(), groupIds, states);
+  }
+
+  private PageSource readGroups(GroupReader reader) {
+    return PageSource.slice(
+        getGroupCount(),
+        Page.TARGET_ROW_COUNT,
+        (start, count) -> {
+          Page page = groups.getKeys().copyRange(start, count);
+          for (CallAccumulator call : calls) {
+            page = page.appendColumns(reader.readColumns(call.getAccumulator(), start, count));
+          }
+          return page;
+        });
+  }
+
+  private interface GroupReader {
+    Column[] readColumns(Accumulator accumulator, int start, int count);
+  }
+}

@@ -1,0 +1,81 @@
+package io.lineal.execution.join;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.JoinType;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.PrunedExpressions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the join operators derive from a plan node. Immutable. */
+final class JoinLayout {
+  final JoinType type;
+  final List<DataType> probeTypes;
+  final List<DataType> buildTypes;
+  final List<DataType> keyTypes;
+  final List<Integer> probeKeyColumns;
+  final List<Integer> buildKeyColumns;
+
+  /** The indexes of the keys whose NULL matches nothing. */
+  final int[] strictKeys;
+
+  /**
+   * The number of leading keys in which any two rows that affect each other agree. It excludes the
+   * IN comparison of a null-aware join.
+   */
+  final int partitionKeyCount;
+
+  final @Nullable PrunedExpressions residual;
+  final List<Integer> outputColumns;
+
+  JoinLayout(PlanNode.Join node) {
+    type = node.type();
+    probeTypes = node.probe().outputTypes();
+    buildTypes = node.build().outputTypes();
+    probeKeyColumns = node.keys().stream().map(PlanNode.JoinKey::probeColumn).toList();
+    buildKeyColumns = node.keys().stream().map(PlanNode.JoinKey::buildColumn).toList();
+    keyTypes = Columns.selectTypes(buildTypes, buildKeyColumns);
+    partitionKeyCount = keyTypes.size() - (type == JoinType.NULL_AWARE_MARK ? 1 : 0);
+    strictKeys =
+        IntStream.range(0, partitionKeyCount).filter(i -> !node.keys().get(i).nullSafe()).toArray();
+    Expression predicate = node.residual();
+    residual = predicate == null ? null : PrunedExpressions.prune(List.of(predicate));
+    outputColumns = node.outputColumns();
+  }
+
+  /** Returns whether the output has a row per matching pair, not just per matching row. */
+  boolean emitsPairs() {
+    return switch (type) {
+      case INNER, PROBE_OUTER, BUILD_OUTER, FULL_OUTER, SINGLE -> true;
+      default -> false;
+    };
+  }
+
+  boolean emitsNullBuildColumns() {
+    return type == JoinType.PROBE_OUTER || type == JoinType.FULL_OUTER || type == JoinType.SINGLE;
+  }
+
+  boolean tracksProbeMatches() {
+    return switch (type) {
+      case INNER, BUILD_OUTER, BUILD_SEMI, BUILD_ANTI -> false;
+      default -> true;
+    };
+  }
+
+  boolean tracksBuildMatches() {
+    return emitsUnmatchedBuildRows() || type == JoinType.BUILD_SEMI;
+  }
+
+  boolean emitsUnmatchedProbeRows() {
+    return tracksProbeMatches() && type != JoinType.PROBE_SEMI;
+  }
+
+  boolean emitsUnmatchedBuildRows() {
+    return type == JoinType.BUILD_OUTER
+        || type == JoinType.FULL_OUTER
+        || type == JoinType.BUILD_ANTI;
+  }
+}

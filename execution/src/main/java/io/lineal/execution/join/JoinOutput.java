@@ -1,0 +1,70 @@
+package io.lineal.execution.join;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.Page;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.Columns;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles the output pages of a join from row indexes. */
+final class JoinOutput {
+  private final JoinLayout layout;
+
+  JoinOutput(JoinLayout layout) {
+    this.layout = layout;
+  }
+
+  /**
+   * Returns some columns of {@code count} pairs.
+   *
+   * @param columns indexes of probe columns, followed by build columns
+   * @param probeRows null to pass all rows of {@code probePage} through without copying
+   */
+  static Page gatherColumns(
+      List<Integer> columns,
+      Page probePage,
+      int @Nullable [] probeRows,
+      Page buildPage,
+      int[] buildRows,
+      int count) {
+    int probeColumnCount = probePage.columns().length;
+    Column[] result = new Column[columns.size()];
+    for (int i = 0; i < result.length; i++) {
+      int index = columns.get(i);
+      if (index >= probeColumnCount) {
+        result[i] =
+            Columns.createView(buildPage.getColumn(index - probeColumnCount), buildRows, count);
+      } else {
+        Column column = probePage.getColumn(index);
+        result[i] = probeRows == null ? column : Columns.selectRows(column, probeRows, count);
+      }
+    }
+    return new Page(count, result);
+  }
+
+  Page createPairs(
+      Page probePage, int @Nullable [] probeRows, Page buildPage, int[] buildRows, int count) {
+    return gatherColumns(layout.outputColumns, probePage, probeRows, buildPage, buildRows, count);
+  }
+
+  /** Returns probe rows with NULL build columns, followed by {@code mark} if the join has one. */
+  Page createProbeRows(Page probeRows, Column... mark) {
+    return probeRows
+        .appendColumns(createNulls(layout.buildTypes, probeRows.rowCount()).columns())
+        .appendColumns(mark)
+        .selectColumns(layout.outputColumns);
+  }
+
+  /** Returns build rows with NULL probe columns. */
+  Page createBuildRows(Page buildPage, int[] rows, int count) {
+    return createPairs(createNulls(layout.probeTypes, count), null, buildPage, rows, count);
+  }
+
+  private static Page createNulls(List<DataType> types, int rowCount) {
+    Column[] columns = new Column[types.size()];
+    Arrays.setAll(columns, i -> Columns.createNulls(types.get(i), rowCount));
+    return new Page(rowCount, columns);
+  }
+}

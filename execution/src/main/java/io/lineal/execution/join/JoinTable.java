@@ -1,0 +1,105 @@
+package io.lineal.execution.join;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.Page;
+import io.lineal.core.column.PageBuilder;
+import io.lineal.core.plan.JoinType;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.MemoryReservation;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.PeekingSource;
+
+/** Build rows and their indexes. Several threads may read a table once it is indexed. */
+final class JoinTable {
+  private static final Page NO_ROWS = new Page(0, new Column[0]);
+
+  private final JoinLayout layout;
+  private final JoinIndex index;
+  private final JoinIndex candidateIndex;
+  private Page rows = NO_ROWS;
+  private Page keys = NO_ROWS;
+
+  private boolean isIndexed;
+
+  JoinTable(JoinLayout layout) {
+    this.layout = layout;
+    index = new JoinIndex(layout.keyTypes);
+    candidateIndex = new JoinIndex(layout.keyTypes.subList(0, layout.partitionKeyCount));
+  }
+
+  /**
+   * Replaces the rows by the next pages that fit in {@code reservation}, and at least one page.
+   *
+   * @return whether the table took all pages
+   */
+  boolean loadRows(PeekingSource pages, MemoryReservation reservation) {
+    // Output pages keep views of the rows, so their arrays cannot be reused.
+    PageBuilder builder = new PageBuilder(layout.buildTypes);
+    boolean hasRoom = true;
+    while (hasRoom && pages.hasNextPage()) {
+      builder.appendPage(pages.takePage());
+      long byteCount = estimateBytes(builder.build());
+      hasRoom = reservation.tryResize(byteCount);
+      reservation.forceResize(byteCount);
+    }
+    keys = builder.build().selectColumns(layout.buildKeyColumns);
+    if (layout.emitsNullBuildColumns()) {
+      builder.appendNullRow();
+    }
+    rows = builder.build();
+    isIndexed = false;
+    return !pages.hasNextPage();
+  }
+
+  /** Does nothing after the first call for the current rows. */
+  void indexRows() {
+    if (!isIndexed) {
+      index.indexRows(keys);
+      if (layout.type == JoinType.NULL_AWARE_MARK) {
+        candidateIndex.indexRows(
+            keys.selectColumns(Columns.createIndexes(0, layout.partitionKeyCount)));
+      }
+      isIndexed = true;
+    }
+  }
+
+  void releaseRows() {
+    rows = NO_ROWS;
+    keys = NO_ROWS;
+  }
+
+  int getRowCount() {
+    return keys.rowCount();
+  }
+
+  /** For an outer join, row {@link #getRowCount} exists too, and is NULL in every column. */
+  Page getRows() {
+    return rows;
+  }
+
+  PageSource readRows() {
+    return PageSource.slice(getRowCount(), Page.TARGET_ROW_COUNT, rows::copyRange);
+  }
+
+  /** Returns the index on all keys. */
+  JoinIndex getIndex() {
+    return index;
+  }
+
+  /** Returns a null-aware join's index on the keys other than the IN comparison. */
+  JoinIndex getCandidateIndex() {
+    return candidateIndex;
+  }
+
+  long getIndexBytes() {
+    return index.getRetainedBytes() + candidateIndex.getRetainedBytes();
+  }
+
+  private long estimateBytes(Page buildRows) {
+    long indexBytes =
+        buildRows.selectColumns(layout.buildKeyColumns).getRetainedBytes()
+            + (long) JoinIndex.BYTES_PER_ROW * buildRows.rowCount();
+    int indexCount = layout.type == JoinType.NULL_AWARE_MARK ? 2 : 1;
+    return buildRows.getRetainedBytes() + Math.max(getIndexBytes(), indexCount * indexBytes);
+  }
+}

@@ -1,0 +1,147 @@
+package io.lineal.execution.key;
+
+import io.lineal.core.column.ArrayColumn;
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.Int128Column;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.StructColumn;
+import io.lineal.core.type.DataType;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes the values of one column, with the same result in every encoding. Not thread-safe. */
+final class ColumnHasher {
+  private final ColumnHasher[] childHashers;
+  private long[] hashes = new long[0];
+  private @Nullable FlatColumn dictionary;
+  private long dictionaryUseCount;
+  private long @Nullable [] dictionaryHashes;
+
+  ColumnHasher(DataType type) {
+    childHashers =
+        type.children().stream()
+            .map(child -> new ColumnHasher(child.type()))
+            .toArray(ColumnHasher[]::new);
+  }
+
+  /** Returns one hash per row, in an array that is read-only and valid until the next call. */
+  long[] hashValues(Column column) {
+    if (hashes.length < column.rowCount()) {
+      hashes = new long[column.rowCount()];
+    }
+    return switch (column) {
+      case FlatColumn flat -> hashFlat(flat);
+      case DictionaryColumn encoded -> hashEncoded(encoded);
+      case ConstantColumn constant -> {
+        long hash = hashValues(constant.value())[0];
+        Arrays.fill(hashes, 0, column.rowCount(), hash);
+        yield hashes;
+      }
+    };
+  }
+
+  private long[] hashFlat(FlatColumn column) {
+    boolean[] nulls = column.nulls();
+    switch (column) {
+      case LongColumn longs -> {
+        if (nulls == null) {
+          return longs.values();
+        }
+        System.arraycopy(longs.values(), 0, hashes, 0, column.rowCount());
+      }
+      case BytesColumn strings -> hashStrings(strings, hashes);
+      case Int128Column decimals -> hashDecimals(decimals);
+      case ArrayColumn arrays -> hashArrays(arrays);
+      case StructColumn structs -> hashStructs(structs);
+    }
+    if (nulls != null) {
+      replaceNulls(nulls, hashes, column.rowCount());
+    }
+    return hashes;
+  }
+
+  /** Hashes all entries only once the rows that used the dictionary outnumber its entries. */
+  private long[] hashEncoded(DictionaryColumn column) {
+    FlatColumn entries = column.dictionary();
+    if (!Identity.isSame(entries, dictionary)) {
+      dictionary = entries;
+      dictionaryUseCount = 0;
+      dictionaryHashes = null;
+    }
+    dictionaryUseCount += column.rowCount();
+    if (dictionaryHashes == null && dictionaryUseCount > entries.rowCount()) {
+      dictionaryHashes = Arrays.copyOf(hashValues(entries), entries.rowCount());
+    }
+    if (dictionaryHashes != null) {
+      gatherHashes(dictionaryHashes, column.ids(), hashes, column.rowCount());
+    } else if (entries instanceof BytesColumn strings) {
+      hashSelectedStrings(strings, column.ids(), hashes, column.rowCount());
+    } else {
+      return hashFlat(column.flatten());
+    }
+    return hashes;
+  }
+
+  private static void gatherHashes(long[] entryHashes, int[] ids, long[] target, int count) {
+    for (int i = 0; i < count; i++) {
+      target[i] = entryHashes[ids[i]];
+    }
+  }
+
+  private static void replaceNulls(boolean[] nulls, long[] target, int count) {
+    for (int i = 0; i < count; i++) {
+      long nullMask = nulls[i] ? -1L : 0L;
+      target[i] ^= (target[i] ^ Hashes.NULL_HASH) & nullMask;
+    }
+  }
+
+  private static void hashStrings(BytesColumn column, long[] target) {
+    byte[] bytes = column.bytes();
+    int[] offsets = column.offsets();
+    for (int i = 0; i < column.rowCount(); i++) {
+      target[i] = Hashes.hashBytes(bytes, offsets[i], offsets[i + 1]);
+    }
+  }
+
+  private static void hashSelectedStrings(
+      BytesColumn column, int[] rows, long[] target, int count) {
+    byte[] bytes = column.bytes();
+    int[] offsets = column.offsets();
+    boolean[] nulls = column.nulls();
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      long hash = Hashes.hashBytes(bytes, offsets[row], offsets[row + 1]);
+      target[i] = nulls != null && nulls[row] ? Hashes.NULL_HASH : hash;
+    }
+  }
+
+  private void hashDecimals(Int128Column column) {
+    for (int i = 0; i < column.rowCount(); i++) {
+      hashes[i] = Hashes.combine(Hashes.mix(column.high()[i]), column.low()[i]);
+    }
+  }
+
+  private void hashArrays(ArrayColumn column) {
+    long[] elementHashes = childHashers[0].hashValues(column.elements());
+    int[] offsets = column.offsets();
+    for (int i = 0; i < column.rowCount(); i++) {
+      long hash = Hashes.mix(Hashes.ROW_SEED + offsets[i + 1] - offsets[i]);
+      for (int j = offsets[i]; j < offsets[i + 1]; j++) {
+        hash = Hashes.combine(hash, elementHashes[j]);
+      }
+      hashes[i] = hash;
+    }
+  }
+
+  private void hashStructs(StructColumn column) {
+    Arrays.fill(hashes, 0, column.rowCount(), Hashes.mix(Hashes.ROW_SEED));
+    for (int i = 0; i < childHashers.length; i++) {
+      long[] fieldHashes = childHashers[i].hashValues(column.fields().get(i));
+      RowHasher.combineHashes(hashes, fieldHashes, column.rowCount());
+    }
+  }
+}

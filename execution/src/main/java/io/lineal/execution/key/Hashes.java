@@ -1,0 +1,86 @@
+package io.lineal.execution.key;
+
+import io.lineal.core.codec.LittleEndian;
+
+/**
+ * The hash functions. Partitions and fingerprints depend on them, so all workers of a job must
+ * agree on every constant.
+ *
+ * <p>A row has one 64-bit hash. Each use derives its own bits from it with a different finalizer,
+ * because the keys of one shuffle partition would otherwise cluster in a few slots of a hash table
+ * or in one spill partition.
+ */
+public final class Hashes {
+  static final long ROW_SEED = 0x243F6A8885A308D3L;
+  static final long NULL_HASH = 0x13198A2E03707344L;
+
+  private static final long COMBINE_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long TABLE_MULTIPLIER = 0xD6E8FEB86659FD93L;
+  private static final long PARTITION_SEED = 0xA4093822299F31D0L;
+  private static final long SPILL_SEED = 0x082EFA98EC4E6C89L;
+  private static final long BYTES_SEED = 0xC52821E638D01377L;
+  private static final long BYTES_MASK = 0xBE5466CF34E90C6CL;
+
+  private Hashes() {}
+
+  /** Is a bijection in each argument, so changing one value of a row always changes its hash. */
+  public static long combine(long hash, long value) {
+    long product = (hash ^ value) * COMBINE_MULTIPLIER;
+    return product ^ (product >>> 32);
+  }
+
+  /** Is a bijection in which every input bit affects every output bit (SplitMix64's finalizer). */
+  public static long mix(long hash) {
+    long mixed = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
+
+  public static int getPartition(long rowHash, int partitionCount) {
+    return reduceToRange(mix(rowHash + PARTITION_SEED), partitionCount);
+  }
+
+  /** Each recursion {@code level} divides the rows independently of all other levels. */
+  public static int getSpillPartition(long rowHash, int level, int partitionCount) {
+    return reduceToRange(mix(rowHash + SPILL_SEED * (level + 1)), partitionCount);
+  }
+
+  static int getTableHash(long rowHash) {
+    return (int) ((rowHash * TABLE_MULTIPLIER) >>> 32);
+  }
+
+  /** Consumes 16 bytes per multiplication; the last block overlaps the one before it. */
+  static long hashBytes(byte[] bytes, int start, int end) {
+    int length = end - start;
+    long state = BYTES_SEED + length * COMBINE_MULTIPLIER;
+    if (length < Long.BYTES) {
+      return combine(state, readShortValue(bytes, start, length));
+    }
+    for (int offset = start; offset < end - 16; offset += 16) {
+      state = absorbBlock(state, bytes, offset, offset + 8);
+    }
+    return absorbBlock(state, bytes, Math.max(start, end - 16), end - 8);
+  }
+
+  /** Returns fewer than 8 bytes as a little-endian integer. */
+  public static long readShortValue(byte[] bytes, int start, int length) {
+    if (start <= bytes.length - Long.BYTES) {
+      return LittleEndian.getLong(bytes, start) & ((1L << (length << 3)) - 1);
+    }
+    long value = 0;
+    for (int i = length - 1; i >= 0; i--) {
+      value = value << 8 | (bytes[start + i] & 0xFF);
+    }
+    return value;
+  }
+
+  private static long absorbBlock(long state, byte[] bytes, int firstOffset, int secondOffset) {
+    long first = LittleEndian.getLong(bytes, firstOffset) ^ BYTES_MASK;
+    long second = LittleEndian.getLong(bytes, secondOffset) ^ state;
+    return (first * second) ^ Math.multiplyHigh(first, second);
+  }
+
+  private static int reduceToRange(long hash, int bound) {
+    return (int) (((hash >>> 32) * bound) >>> 32);
+  }
+}

@@ -1,0 +1,122 @@
+package io.lineal.execution.key;
+
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+
+/** Compares rows with the stored keys of their candidate groups, a column at a time. */
+final class KeyMatcher {
+  private final List<DataType> keyTypes;
+  private int[] mismatches = new int[16];
+  private int mismatchCount;
+
+  KeyMatcher(List<DataType> keyTypes) {
+    this.keyTypes = keyTypes;
+  }
+
+  /**
+   * Compares each of {@code rows[0 .. count)} with the stored key {@code groupIds[row]}.
+   *
+   * @return the number of {@link #getMismatch mismatches}; a row counts once per differing column
+   */
+  int findMismatches(Page keys, Page storedKeys, int[] rows, int count, int[] groupIds) {
+    mismatchCount = 0;
+    for (int i = 0; i < keyTypes.size() && count > 0; i++) {
+      Column column = keys.getColumn(i);
+      FlatColumn stored = (FlatColumn) storedKeys.getColumn(i);
+      if (stored instanceof LongColumn storedLongs) {
+        matchLongs((LongColumn) column.flatten(), storedLongs, rows, count, groupIds);
+      } else if (stored instanceof BytesColumn storedStrings
+          && !(column instanceof ConstantColumn)) {
+        matchStrings(column, storedStrings, rows, count, groupIds);
+      } else {
+        matchValues(keyTypes.get(i), column, stored, rows, count, groupIds);
+      }
+    }
+    return mismatchCount;
+  }
+
+  int getMismatch(int index) {
+    return mismatches[index];
+  }
+
+  boolean isEqual(Page keys, int row, Page storedKeys, int groupId) {
+    for (int i = 0; i < keyTypes.size(); i++) {
+      if (ValueOrder.compareValues(
+              keyTypes.get(i), keys.getColumn(i), row, storedKeys.getColumn(i), groupId)
+          != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void matchLongs(
+      LongColumn column, LongColumn stored, int[] rows, int count, int[] groupIds) {
+    long[] values = column.values();
+    long[] storedValues = stored.values();
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      if (values[row] != storedValues[groupIds[row]] && !column.isNull(row)) {
+        addMismatch(row);
+      }
+    }
+    if (column.mayHaveNulls() || stored.mayHaveNulls()) {
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        if (column.isNull(row) != stored.isNull(groupIds[row])) {
+          addMismatch(row);
+        }
+      }
+    }
+  }
+
+  private void matchStrings(
+      Column column, BytesColumn stored, int[] rows, int count, int[] groupIds) {
+    BytesColumn strings = (BytesColumn) ValueOrder.getStorage(column);
+    int[] ids = column instanceof DictionaryColumn encoded ? encoded.ids() : null;
+    int[] offsets = strings.offsets();
+    int[] storedOffsets = stored.offsets();
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int index = ids == null ? row : ids[row];
+      int groupId = groupIds[row];
+      boolean isNull = strings.isNull(index);
+      boolean hasEqualBytes =
+          Arrays.equals(
+              strings.bytes(),
+              offsets[index],
+              offsets[index + 1],
+              stored.bytes(),
+              storedOffsets[groupId],
+              storedOffsets[groupId + 1]);
+      if (isNull != stored.isNull(groupId) || (!hasEqualBytes && !isNull)) {
+        addMismatch(row);
+      }
+    }
+  }
+
+  private void matchValues(
+      DataType type, Column column, FlatColumn stored, int[] rows, int count, int[] groupIds) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      if (ValueOrder.compareValues(type, column, row, stored, groupIds[row]) != 0) {
+        addMismatch(row);
+      }
+    }
+  }
+
+  private void addMismatch(int row) {
+    if (mismatchCount == mismatches.length) {
+      mismatches = Arrays.copyOf(mismatches, 2 * mismatchCount);
+    }
+    mismatches[mismatchCount++] = row;
+  }
+}

@@ -1,0 +1,66 @@
+package io.lineal.execution.output;
+
+import io.lineal.core.column.Page;
+import io.lineal.core.column.PageBuilder;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.key.Hashes;
+import io.lineal.execution.key.RowHasher;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.sort.ExternalSorter;
+import io.lineal.execution.sort.SortKeys;
+import io.lineal.execution.sort.SortPrefixes;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The sorted keys that separate range partitions. They depend only on the multiset of sampled keys,
+ * so every worker derives the same ones.
+ *
+ * @param keys row {@code i} is the smallest key of partition {@code i + 1}; none for an empty
+ *     sample
+ * @param prefixes the first sort prefix of each row
+ */
+public record RangeBounds(Page keys, long[] prefixes, long hash) {
+  public static RangeBounds compute(BatchResources resources, Partitioning.KeyRange partitioning) {
+    List<DataType> types = partitioning.sample().outputTypes();
+    List<SortKey> sortKeys = SortKeys.renumberColumns(partitioning.keys());
+    ExternalSorter sorter = new ExternalSorter(resources, types, sortKeys);
+    PageSource sample = resources.readBroadcast(partitioning.sample());
+    long sampleSize = 0;
+    for (Page page = sample.nextPage(); page != null; page = sample.nextPage()) {
+      sorter.addPage(page);
+      sampleSize += page.rowCount();
+    }
+    Page keys = selectQuantiles(types, sorter.finish(), sampleSize, partitioning.partitionCount());
+    long[] prefixes = new long[keys.rowCount()];
+    SortPrefixes.encodeFirstPrefixes(
+        sortKeys.getFirst(),
+        types.getFirst(),
+        keys.getColumn(0).flatten(),
+        Columns.createSequence(keys.rowCount()),
+        prefixes);
+    long hash = Arrays.stream(new RowHasher(types).hashRows(keys)).reduce(0, Hashes::combine);
+    return new RangeBounds(keys, prefixes, hash);
+  }
+
+  private static Page selectQuantiles(
+      List<DataType> types, PageSource sorted, long sampleSize, int partitionCount) {
+    PageBuilder quantiles = new PageBuilder(types);
+    long pageStart = 0;
+    for (Page page = sorted.nextPage(); page != null; page = sorted.nextPage()) {
+      while (quantiles.getRowCount() < partitionCount - 1) {
+        long row = (quantiles.getRowCount() + 1) * sampleSize / partitionCount - pageStart;
+        if (row >= page.rowCount()) {
+          break;
+        }
+        quantiles.appendRange(page, (int) row, 1);
+      }
+      pageStart += page.rowCount();
+    }
+    return quantiles.build();
+  }
+}

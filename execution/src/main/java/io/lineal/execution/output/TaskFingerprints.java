@@ -1,0 +1,57 @@
+package io.lineal.execution.output;
+
+import io.lineal.core.column.Page;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.key.Hashes;
+import io.lineal.execution.key.RowHasher;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row count and fingerprint of each task of a batch. A fingerprint is the sum of a 64-bit hash
+ * of every (partition, row) pair, so it ignores row order, page boundaries and encodings. A sum,
+ * unlike XOR, also counts duplicates.
+ */
+public final class TaskFingerprints {
+  private final RowHasher hasher;
+  private final int firstTask;
+  private final long seed;
+  private final long[] rowCounts;
+  private final long[] fingerprints;
+
+  /**
+   * @param seed is part of every row's hash
+   */
+  public TaskFingerprints(List<DataType> types, TaskRange tasks, long seed) {
+    hasher = new RowHasher(types);
+    firstTask = tasks.start();
+    this.seed = Hashes.mix(seed);
+    rowCounts = new long[tasks.getTaskCount()];
+    fingerprints = new long[tasks.getTaskCount()];
+  }
+
+  /**
+   * @param partitions null if the rows have none, or if their values and the seed determine it
+   */
+  public void addPage(int taskIndex, Page page, int @Nullable [] partitions) {
+    long[] hashes = hasher.hashRows(page);
+    int rowCount = page.rowCount();
+    if (partitions != null) {
+      for (int i = 0; i < rowCount; i++) {
+        hashes[i] = Hashes.combine(hashes[i], partitions[i]);
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < rowCount; i++) {
+      sum += Hashes.mix(hashes[i] ^ seed);
+    }
+    fingerprints[taskIndex - firstTask] += sum;
+    rowCounts[taskIndex - firstTask] += rowCount;
+  }
+
+  public TaskResults getResults() {
+    return new TaskResults(rowCounts, fingerprints);
+  }
+}

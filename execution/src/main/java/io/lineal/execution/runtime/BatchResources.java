@@ -1,0 +1,132 @@
+package io.lineal.execution.runtime;
+
+import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.Accumulator;
+import io.lineal.functions.Functions;
+import io.lineal.functions.RowSelector;
+import io.lineal.functions.ScalarEvaluator;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the resources of one batch's operators, and releases them however the batch ends. */
+public final class BatchResources implements AutoCloseable {
+  private final BatchContext context;
+  private final Functions functions;
+  private final Functions.Environment environment;
+  private final List<MemoryReservation> reservations = new ArrayList<>();
+  private final Set<TaskInput> inputs = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<SpillFile> spillFiles = new HashSet<>();
+  private final ByteWriter spillBuffer = new ByteWriter();
+  private long spillFileCount;
+
+  public BatchResources(
+      BatchContext context, Functions functions, Functions.Environment environment) {
+    this.context = context;
+    this.functions = functions;
+    this.environment = environment;
+  }
+
+  public ScalarEvaluator compileExpression(Expression expression) {
+    return functions.compileExpression(expression, environment);
+  }
+
+  public RowSelector compilePredicate(Expression predicate) {
+    return functions.compilePredicate(predicate, environment);
+  }
+
+  public Accumulator createAccumulator(String name, List<DataType> argumentTypes) {
+    return functions.createAccumulator(name, argumentTypes);
+  }
+
+  public List<DataType> getStateTypes(String aggregateName, List<DataType> argumentTypes) {
+    List<Expression> arguments =
+        argumentTypes.stream()
+            .<Expression>map(type -> new Expression.ColumnReference(0, type))
+            .toList();
+    return functions.resolveFunction(aggregateName, arguments).stateTypes();
+  }
+
+  /** The batch's reservations are guaranteed equal parts of a quarter of the budget. */
+  public MemoryReservation createReservation() {
+    MemoryBudget budget = context.getMemoryBudget();
+    MemoryReservation reservation =
+        new MemoryReservation(budget, () -> budget.getLimitBytes() / (4L * reservations.size()));
+    reservations.add(reservation);
+    return reservation;
+  }
+
+  public SpillFile createSpillFile() {
+    Path path = context.getSpillDirectory().resolve("spill-" + spillFileCount++);
+    SpillFile file = new SpillFile(path, spillBuffer, context::checkCancelled, spillFiles::remove);
+    spillFiles.add(file);
+    return file;
+  }
+
+  /** Returns an operator that reads {@code openInput}, which it calls for its first task. */
+  public Operator createLeaf(Function<BatchContext, TaskInput> openInput) {
+    return new Operator() {
+      private @Nullable TaskInput input;
+
+      @Override
+      public PageSource openTask(int taskIndex) {
+        if (input == null) {
+          input = openInput.apply(context);
+        }
+        return readTask(input, taskIndex);
+      }
+    };
+  }
+
+  /** Returns all rows of a broadcast, from the beginning. */
+  public PageSource readBroadcast(PlanNode.BroadcastRead read) {
+    TaskInput input = context.openBroadcast(read);
+    return readTask(input, 0)
+        .runAtEnd(
+            () -> {
+              inputs.remove(input);
+              input.close();
+            });
+  }
+
+  public void checkCancelled() {
+    context.checkCancelled();
+  }
+
+  /** Deletes the spill files that a task left, for example because a limit ended it early. */
+  public void deleteSpillFiles() {
+    if (!spillFiles.isEmpty()) {
+      List.copyOf(spillFiles).forEach(SpillFile::delete);
+    }
+  }
+
+  @Override
+  public void close() {
+    reservations.forEach(MemoryReservation::release);
+    try {
+      inputs.forEach(TaskInput::close);
+    } finally {
+      deleteSpillFiles();
+    }
+  }
+
+  private PageSource readTask(TaskInput input, int taskIndex) {
+    inputs.add(input);
+    return () -> {
+      context.checkCancelled();
+      return input.readPage(taskIndex);
+    };
+  }
+}

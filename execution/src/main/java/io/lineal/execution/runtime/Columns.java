@@ -1,0 +1,87 @@
+package io.lineal.execution.runtime;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.Int128Column;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Small operations on columns, column lists and row index buffers. */
+public final class Columns {
+  /** A view keeps its whole source alive, so it must select at least this fraction of it. */
+  private static final int MAX_SOURCE_ROWS_PER_VIEW_ROW = 4;
+
+  private Columns() {}
+
+  public static List<DataType> selectTypes(List<DataType> types, List<Integer> indexes) {
+    return indexes.stream().map(types::get).toList();
+  }
+
+  public static List<Integer> createIndexes(int start, int end) {
+    return IntStream.range(start, end).boxed().toList();
+  }
+
+  /** Returns {@code buffer}, or a longer array with the same contents if it is too short. */
+  public static int[] ensureLength(int[] buffer, int length) {
+    return buffer.length >= length
+        ? buffer
+        : Arrays.copyOf(buffer, Math.max(length, 2 * buffer.length));
+  }
+
+  /** Returns the rows {@code 0 .. count)}. */
+  public static int[] createSequence(int count) {
+    int[] rows = new int[count];
+    for (int i = 0; i < count; i++) {
+      rows[i] = i;
+    }
+    return rows;
+  }
+
+  public static Column createNulls(DataType type, int rowCount) {
+    ColumnBuilder builder = ColumnBuilder.create(type);
+    builder.appendNull();
+    return new ConstantColumn(rowCount, builder.build());
+  }
+
+  /**
+   * Returns the rows {@code rows[0 .. count)}. Strings and nested values become views, so that they
+   * are copied once, by the operator that finally stores them.
+   */
+  public static Column selectRows(Column column, int[] rows, int count) {
+    return (long) count * MAX_SOURCE_ROWS_PER_VIEW_ROW < column.rowCount()
+        ? column.gatherRows(rows, 0, count)
+        : createView(column, rows, count);
+  }
+
+  public static Page selectRows(Page page, int[] rows, int count) {
+    Column[] result = new Column[page.columns().length];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = selectRows(page.getColumn(i), rows, count);
+    }
+    return new Page(count, result);
+  }
+
+  /** Like {@link #selectRows} for a column that stays alive anyway, so that a view always pays. */
+  public static Column createView(Column column, int[] rows, int count) {
+    boolean isFixedWidth = column instanceof LongColumn || column instanceof Int128Column;
+    return column instanceof FlatColumn flat && !isFixedWidth
+        ? new DictionaryColumn(count, Arrays.copyOf(rows, count), flat)
+        : column.gatherRows(rows, 0, count);
+  }
+
+  /** Like {@link #selectRows} for distinct rows in any order. Returns null for no row. */
+  public static @Nullable Page filterRows(Page page, int[] rows, int count) {
+    if (count == 0) {
+      return null;
+    }
+    return count == page.rowCount() ? page : selectRows(page, rows, count);
+  }
+}

@@ -1,0 +1,143 @@
+package io.lineal.execution.runtime;
+
+import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.PageCodec;
+import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A temporary file of checksummed pages, created on the first append. Not thread-safe. */
+public final class SpillFile {
+  private final Path path;
+  private final ByteWriter buffer;
+  private final Runnable checkCancelled;
+  private final Consumer<SpillFile> onDelete;
+  private @Nullable FileChannel channel;
+  private long[] pageOffsets = new long[8];
+  private int pageCount;
+  private long rowCount;
+
+  SpillFile(Path path, ByteWriter buffer, Runnable checkCancelled, Consumer<SpillFile> onDelete) {
+    this.path = path;
+    this.buffer = buffer;
+    this.checkCancelled = checkCancelled;
+    this.onDelete = onDelete;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public int getPageCount() {
+    return pageCount;
+  }
+
+  public void appendPage(Page page) {
+    checkCancelled.run();
+    buffer.setSize(0);
+    PageCodec.writePage(page, buffer);
+    long offset = pageOffsets[pageCount];
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(buffer.getBytes(), 0, buffer.getSize());
+      while (bytes.hasRemaining()) {
+        openChannel().write(bytes, offset + bytes.position());
+      }
+    } catch (IOException e) {
+      throw createFailure(
+          ErrorCode.DISK_FULL,
+          "write",
+          e,
+          "Free disk space on the worker, or raise shuffle.partitions.");
+    }
+    if (++pageCount == pageOffsets.length) {
+      pageOffsets = Arrays.copyOf(pageOffsets, 2 * pageCount);
+    }
+    pageOffsets[pageCount] = offset + buffer.getSize();
+    rowCount += page.rowCount();
+  }
+
+  public Page readPage(int pageIndex) {
+    checkCancelled.run();
+    long offset = pageOffsets[pageIndex];
+    int length = (int) (pageOffsets[pageIndex + 1] - offset);
+    buffer.setSize(0);
+    ByteBuffer bytes = ByteBuffer.wrap(buffer.reserveBytes(length), 0, length);
+    try {
+      while (bytes.hasRemaining()) {
+        if (openChannel().read(bytes, offset + bytes.position()) < 0) {
+          throw new EOFException("the file ends before byte " + (offset + length));
+        }
+      }
+    } catch (IOException e) {
+      throw createFailure(ErrorCode.INTERNAL, "read", e, "Check the worker's disk.");
+    }
+    return PageCodec.decodePage(buffer.getBytes(), 0, length);
+  }
+
+  /** Returns the pages from the beginning. */
+  public PageSource readPages() {
+    return PageSource.slice(pageCount, 1, (pageIndex, _) -> readPage(pageIndex));
+  }
+
+  /** Returns the pages from the beginning, and deletes the file after the last one. */
+  public PageSource consumePages() {
+    return readPages().runAtEnd(this::delete);
+  }
+
+  /** Releases the file descriptor until the next read, because many files wait to be read. */
+  public void finishWriting() {
+    try {
+      closeChannel();
+    } catch (IOException e) {
+      throw createFailure(ErrorCode.DISK_FULL, "close", e, "Free disk space on the worker.");
+    }
+  }
+
+  public void delete() {
+    onDelete.accept(this);
+    try {
+      if (channel != null || pageCount > 0) {
+        closeChannel();
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException e) {
+      throw createFailure(ErrorCode.INTERNAL, "delete", e, "Check the worker's disk.");
+    }
+  }
+
+  private FileChannel openChannel() throws IOException {
+    if (channel == null) {
+      Files.createDirectories(path.getParent());
+      channel =
+          FileChannel.open(
+              path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+    return channel;
+  }
+
+  private void closeChannel() throws IOException {
+    FileChannel openChannel = channel;
+    channel = null;
+    if (openChannel != null) {
+      openChannel.close();
+    }
+  }
+
+  /** Cancellation can interrupt the thread, which fails the I/O; it is then reported as such. */
+  private LinealException createFailure(
+      ErrorCode code, String verb, IOException cause, String remedy) {
+    checkCancelled.run();
+    return new LinealException(
+        code, "Cannot %s spill file %s: %s. %s".formatted(verb, path, cause, remedy), cause);
+  }
+}

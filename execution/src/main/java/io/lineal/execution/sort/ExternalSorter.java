@@ -1,0 +1,102 @@
+package io.lineal.execution.sort;
+
+import io.lineal.core.column.Page;
+import io.lineal.core.column.PageBuilder;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.MemoryReservation;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.SpillFile;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Sorts rows in memory, or by merging sorted runs from spill files. It is reusable. */
+public final class ExternalSorter {
+  private static final int MAX_MERGED_RUNS = 32;
+
+  /** Bounds the memory of a merge, which holds one page per run. */
+  private static final long TARGET_PAGE_BYTES = 512 << 10;
+
+  private final BatchResources resources;
+  private final List<DataType> types;
+  private final List<SortKey> keys;
+  private final RowSorter sorter;
+  private final MemoryReservation reservation;
+  private final Deque<SpillFile> runs = new ArrayDeque<>();
+  private PageBuilder buffer;
+
+  public ExternalSorter(BatchResources resources, List<DataType> types, List<SortKey> keys) {
+    this.resources = resources;
+    this.types = types;
+    this.keys = keys;
+    sorter = new RowSorter(types, keys);
+    reservation = resources.createReservation();
+    buffer = new PageBuilder(types);
+  }
+
+  /** Returns all rows of {@code input} in order, as flat pages. */
+  public PageSource sortPages(PageSource input) {
+    clear();
+    input.forEachPage(this::addPage);
+    return finish();
+  }
+
+  public void addPage(Page page) {
+    buffer.appendPage(page);
+    if (!reservation.tryResize(
+        buffer.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount())) {
+      spillBuffer();
+    }
+  }
+
+  /** Returns the rows added since the last {@link #clear} in order, as flat pages. */
+  public PageSource finish() {
+    if (runs.isEmpty()) {
+      return sortPage(buffer.build()).runAtEnd(this::clear);
+    }
+    spillBuffer();
+    while (runs.size() > MAX_MERGED_RUNS) {
+      writeRun(mergeRuns(Math.min(MAX_MERGED_RUNS, runs.size() - MAX_MERGED_RUNS + 1)));
+    }
+    return mergeRuns(runs.size());
+  }
+
+  public void clear() {
+    runs.clear();
+    if (reservation.tryRetain(buffer.getRetainedBytes())) {
+      buffer.clear();
+    } else {
+      buffer = new PageBuilder(types);
+    }
+  }
+
+  private PageSource sortPage(Page page) {
+    int[] rows = sorter.sortRows(page);
+    long pageRowCount = TARGET_PAGE_BYTES * page.rowCount() / (page.getRetainedBytes() + 1);
+    return PageSource.slice(
+        rows.length,
+        Math.clamp(pageRowCount, 64, Page.TARGET_ROW_COUNT),
+        (start, count) -> page.gatherRows(rows, start, count));
+  }
+
+  private void spillBuffer() {
+    writeRun(sortPage(buffer.build()));
+    buffer = new PageBuilder(types);
+    reservation.release();
+  }
+
+  private void writeRun(PageSource pages) {
+    SpillFile run = resources.createSpillFile();
+    pages.forEachPage(run::appendPage);
+    run.finishWriting();
+    runs.addLast(run);
+  }
+
+  private PageSource mergeRuns(int runCount) {
+    List<SpillFile> merged = Stream.generate(runs::removeFirst).limit(runCount).toList();
+    return new RunMerger(types, keys, merged).expandPages(this::sortPage);
+  }
+}

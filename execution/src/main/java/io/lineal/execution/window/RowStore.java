@@ -1,0 +1,109 @@
+package io.lineal.execution.window;
+
+import io.lineal.core.column.Page;
+import io.lineal.core.column.PageBuilder;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.SpillFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Flat pages with access by row index. The pages that exceed its reservation go to a spill file.
+ */
+final class RowStore {
+  /** Readers move a few cursors forward, so a few cached pages avoid repeated reads. */
+  private static final int CACHED_PAGE_COUNT = 8;
+
+  private final WindowMemory memory;
+  private final List<DataType> types;
+  private final List<Page> residentPages = new ArrayList<>();
+  private final LinkedHashMap<Integer, Page> cachedPages = new LinkedHashMap<>();
+  private @Nullable SpillFile file;
+  private int[] pageStarts = new int[8];
+  private int pageCount;
+
+  RowStore(WindowMemory memory, List<DataType> types) {
+    this.memory = memory;
+    this.types = types;
+  }
+
+  void appendPage(Page page) {
+    if (page.rowCount() >= Integer.MAX_VALUE - getRowCount()) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "A window task has more than 2^31 rows. Add PARTITION BY columns, or raise shuffle.partitions.");
+    }
+    pageStarts = Columns.ensureLength(pageStarts, pageCount + 2);
+    pageStarts[pageCount + 1] = getRowCount() + page.rowCount();
+    pageCount++;
+    if (file == null && memory.tryReserve(page.getRetainedBytes())) {
+      residentPages.add(page);
+      return;
+    }
+    if (file == null) {
+      file = memory.createSpillFile();
+    }
+    file.appendPage(page);
+  }
+
+  int getRowCount() {
+    return pageStarts[pageCount];
+  }
+
+  int getPageCount() {
+    return pageCount;
+  }
+
+  /** Returns the page's first row, or the row count for {@link #getPageCount}. */
+  int getPageStart(int pageIndex) {
+    return pageStarts[pageIndex];
+  }
+
+  int findPage(int row) {
+    int index = Arrays.binarySearch(pageStarts, 0, pageCount, row);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  Page getPage(int pageIndex) {
+    if (pageIndex < residentPages.size()) {
+      return residentPages.get(pageIndex);
+    }
+    Page page = cachedPages.get(pageIndex);
+    if (page == null) {
+      page = Objects.requireNonNull(file).readPage(pageIndex - residentPages.size()).flatten();
+    }
+    cachedPages.putLast(pageIndex, page);
+    if (cachedPages.size() > CACHED_PAGE_COUNT) {
+      cachedPages.pollFirstEntry();
+    }
+    return page;
+  }
+
+  /**
+   * Returns some columns of {@code rows[0 .. count)}, which should mostly rise; overwrites them.
+   */
+  Page gatherRows(List<Integer> columns, int[] rows, int count) {
+    PageBuilder builder = new PageBuilder(Columns.selectTypes(types, columns));
+    int runStart = 0;
+    while (runStart < count) {
+      int pageIndex = findPage(rows[runStart]);
+      int pageStart = pageStarts[pageIndex];
+      int pageEnd = pageStarts[pageIndex + 1];
+      int runEnd = runStart;
+      while (runEnd < count && rows[runEnd] >= pageStart && rows[runEnd] < pageEnd) {
+        rows[runEnd++] -= pageStart;
+      }
+      builder.appendRows(
+          getPage(pageIndex).selectColumns(columns), rows, runStart, runEnd - runStart);
+      runStart = runEnd;
+    }
+    return builder.build();
+  }
+}

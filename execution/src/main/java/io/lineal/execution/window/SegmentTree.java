@@ -1,0 +1,106 @@
+package io.lineal.execution.window;
+
+import io.lineal.core.column.Page;
+import io.lineal.functions.Accumulator;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Aggregates ranges of a task's rows in logarithmic time, many ranges at once.
+ *
+ * <p>Level 0 is the rows. A node of a higher level is the aggregate state of {@link #FAN_OUT} nodes
+ * of the level below. Levels are built on first use, and spill like the rows.
+ */
+final class SegmentTree {
+  private static final int FAN_OUT = 4;
+
+  /** Ranges that cover this few nodes in total are not worth another level. */
+  private static final int MAX_DIRECT_NODE_COUNT = 8 * Page.TARGET_ROW_COUNT;
+
+  private final WindowAggregate aggregate;
+  private final WindowMemory memory;
+  private final List<RowStore> levels = new ArrayList<>();
+
+  SegmentTree(WindowAggregate aggregate, RowStore rows, WindowMemory memory) {
+    this.aggregate = aggregate;
+    this.memory = memory;
+    levels.add(rows);
+  }
+
+  /** Adds the rows {@code starts[g] .. ends[g])} to group {@code g}, in row order. */
+  void addRanges(Accumulator target, int[] starts, int[] ends, int groupCount) {
+    addRanges(target, 0, starts, ends, groupCount);
+  }
+
+  private void addRanges(Accumulator target, int level, int[] starts, int[] ends, int groupCount) {
+    long nodeCount = 0;
+    for (int i = 0; i < groupCount; i++) {
+      nodeCount += Math.max(0, ends[i] - starts[i]);
+    }
+    if (nodeCount <= MAX_DIRECT_NODE_COUNT) {
+      addNodes(target, level, starts, ends, groupCount);
+      return;
+    }
+    RowRanges parents = RowRanges.allocate(groupCount);
+    RowRanges covered = RowRanges.allocate(groupCount);
+    for (int i = 0; i < groupCount; i++) {
+      parents.starts()[i] = Math.ceilDiv(starts[i], FAN_OUT);
+      parents.ends()[i] = ends[i] / FAN_OUT;
+      boolean hasParent = parents.starts()[i] < parents.ends()[i];
+      covered.starts()[i] = hasParent ? parents.starts()[i] * FAN_OUT : ends[i];
+      covered.ends()[i] = hasParent ? parents.ends()[i] * FAN_OUT : ends[i];
+    }
+    addNodes(target, level, starts, covered.starts(), groupCount);
+    if (levels.size() == level + 1) {
+      levels.add(buildParentLevel(level));
+    }
+    addRanges(target, level + 1, parents.starts(), parents.ends(), groupCount);
+    addNodes(target, level, covered.ends(), ends, groupCount);
+  }
+
+  private void addNodes(Accumulator target, int level, int[] starts, int[] ends, int groupCount) {
+    int[] nodes = aggregate.getNodeBuffer();
+    int[] groupIds = aggregate.getGroupBuffer();
+    int count = 0;
+    for (int group = 0; group < groupCount; group++) {
+      for (int node = starts[group]; node < ends[group]; node++) {
+        nodes[count] = node;
+        groupIds[count++] = group;
+        if (count == nodes.length) {
+          flushNodes(target, level, count, groupCount);
+          count = 0;
+        }
+      }
+    }
+    flushNodes(target, level, count, groupCount);
+  }
+
+  private void flushNodes(Accumulator target, int level, int count, int groupCount) {
+    List<Integer> columns =
+        level == 0 ? aggregate.getArgumentColumns() : aggregate.getStateColumns();
+    Page values = levels.get(level).gatherRows(columns, aggregate.getNodeBuffer(), count);
+    if (level == 0) {
+      target.addInput(groupCount, aggregate.getGroupBuffer(), values);
+    } else {
+      target.addStates(groupCount, aggregate.getGroupBuffer(), values);
+    }
+  }
+
+  private RowStore buildParentLevel(int level) {
+    RowStore parents = new RowStore(memory, aggregate.getStateTypes());
+    Accumulator accumulator = aggregate.getNodeAccumulator();
+    int parentCount = levels.get(level).getRowCount() / FAN_OUT;
+    for (int first = 0; first < parentCount; first += Page.TARGET_ROW_COUNT) {
+      int count = Math.min(Page.TARGET_ROW_COUNT, parentCount - first);
+      RowRanges children = RowRanges.allocate(count);
+      for (int i = 0; i < count; i++) {
+        children.starts()[i] = (first + i) * FAN_OUT;
+        children.ends()[i] = (first + i + 1) * FAN_OUT;
+      }
+      accumulator.clear();
+      addNodes(accumulator, level, children.starts(), children.ends(), count);
+      parents.appendPage(accumulator.getStates(0, count).flatten());
+    }
+    return parents;
+  }
+}

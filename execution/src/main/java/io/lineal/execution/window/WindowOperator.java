@@ -1,0 +1,120 @@
+package io.lineal.execution.window;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.WindowCall;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Operator;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.sort.ChangeDetector;
+import io.lineal.execution.sort.ExternalSorter;
+import io.lineal.execution.sort.SortKeys;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Sorts a task's rows into a {@link RowStore}, then evaluates the calls a page at a time. No step
+ * needs a whole partition in memory, other than as two bits per row.
+ */
+public final class WindowOperator implements Operator {
+  private final BatchResources resources;
+  private final Operator input;
+  private final PlanNode.Window node;
+  private final List<DataType> inputTypes;
+  private final ExternalSorter sorter;
+  private final WindowMemory memory;
+  private final List<Function<RowStore, WindowFunction>> functionFactories;
+
+  public WindowOperator(BatchResources resources, Operator input, PlanNode.Window node) {
+    this.resources = resources;
+    this.input = input;
+    this.node = node;
+    inputTypes = node.input().outputTypes();
+    sorter =
+        new ExternalSorter(
+            resources,
+            inputTypes,
+            SortKeys.prependPartitionColumns(node.partitionColumns(), node.orderKeys()));
+    memory = new WindowMemory(resources);
+    functionFactories = node.calls().stream().map(this::createFactory).toList();
+  }
+
+  @Override
+  public PageSource openTask(int taskIndex) {
+    memory.release();
+    RowStore rows = new RowStore(memory, inputTypes);
+    Boundaries partitions = new Boundaries();
+    Boundaries peers = new Boundaries();
+    loadRows(sorter.sortPages(input.openTask(taskIndex)), rows, partitions, peers);
+    List<WindowFunction> functions =
+        functionFactories.stream().map(factory -> factory.apply(rows)).toList();
+    PageSource.Slicer evaluatePage =
+        (pageIndex, _) -> {
+          resources.checkCancelled();
+          Page page = rows.getPage(pageIndex);
+          int firstRow = rows.getPageStart(pageIndex);
+          WindowPage windowPage =
+              new WindowPage(
+                  page,
+                  firstRow,
+                  partitions.getRanges(firstRow, page.rowCount()),
+                  peers.getRanges(firstRow, page.rowCount()));
+          return page.appendColumns(
+              functions.stream()
+                  .map(function -> function.evaluate(windowPage))
+                  .toArray(Column[]::new));
+        };
+    return PageSource.slice(rows.getPageCount(), 1, evaluatePage).runAtEnd(memory::release);
+  }
+
+  private void loadRows(PageSource sorted, RowStore rows, Boundaries partitions, Boundaries peers) {
+    ChangeDetector partitionChanges = new ChangeDetector(inputTypes, node.partitionColumns());
+    ChangeDetector orderChanges =
+        new ChangeDetector(inputTypes, SortKeys.getColumns(node.orderKeys()));
+    for (Page page = sorted.nextPage(); page != null; page = sorted.nextPage()) {
+      rows.appendPage(page);
+      boolean[] isFirstRow = new boolean[page.rowCount()];
+      partitionChanges.markChanges(page, isFirstRow);
+      partitions.appendRows(isFirstRow);
+      orderChanges.markChanges(page, isFirstRow);
+      peers.appendRows(isFirstRow);
+    }
+    memory.forceReserve(rows.getRowCount() / 4);
+  }
+
+  private Function<RowStore, WindowFunction> createFactory(WindowCall call) {
+    return switch (call.function()) {
+      case "row_number" -> _ -> RankingFunctions::computeRowNumbers;
+      case "rank" -> _ -> RankingFunctions::computeRanks;
+      case "dense_rank" -> _ -> RankingFunctions.createDenseRank();
+      case "percent_rank" -> _ -> RankingFunctions::computePercentRanks;
+      case "cume_dist" -> _ -> RankingFunctions::computeCumulativeDistribution;
+      case "ntile" -> _ -> page -> RankingFunctions.computeBuckets(page, call);
+      case "lag", "lead", "first_value", "last_value", "nth_value" ->
+          rows -> createValueFunction(call, rows);
+      default -> createAggregateFactory(call);
+    };
+  }
+
+  private WindowFunction createValueFunction(WindowCall call, RowStore rows) {
+    ValueFunctions values = new ValueFunctions(call, rows, memory);
+    FrameCursor frames = new FrameCursor(node, rows, call.frame());
+    return switch (call.function()) {
+      case "lag" -> page -> values.computeOffsetValues(page, -1);
+      case "lead" -> page -> values.computeOffsetValues(page, 1);
+      case "last_value" -> page -> values.computeLastValues(frames.computeFrames(page));
+      default -> page -> values.computeNthValues(page, frames.computeFrames(page));
+    };
+  }
+
+  private Function<RowStore, WindowFunction> createAggregateFactory(WindowCall call) {
+    WindowAggregate aggregate = new WindowAggregate(resources, inputTypes, call);
+    return rows -> {
+      SegmentTree tree = new SegmentTree(aggregate, rows, memory);
+      FrameCursor frames = new FrameCursor(node, rows, call.frame());
+      return page -> aggregate.aggregateFrames(tree, frames.computeFrames(page));
+    };
+  }
+}
