@@ -1,19 +1,68 @@
 package io.lineal.format;
 
 import io.lineal.core.column.Page;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.type.Field;
+import io.lineal.format.output.PageSlicer;
+import io.lineal.format.output.PartitionSplitter;
+import io.lineal.format.parquet.write.FileContent;
+import io.lineal.format.parquet.write.FileSchema;
+import io.lineal.format.parquet.write.PageCompressor;
+import io.lineal.format.parquet.write.ParquetWriter;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of one batch to Parquet files. */
+/**
+ * Writes the rows of one batch to Parquet files. A file is built in memory and stored with one PUT,
+ * so a killed writer leaves no partial upload.
+ */
 public final class DataFileWriter implements PageSink, AutoCloseable {
-  private DataFileWriter() {}
+  private static final long TARGET_FILE_BYTES = 128 << 20;
+
+  /** The open files use at most a quarter of the batch's budget, within these limits. */
+  private static final long MIN_BUFFER_BYTES = 16 << 20;
+
+  private static final long MAX_BUFFER_BYTES = 512 << 20;
+
+  private final Store store;
+  private final FileSchema schema;
+  private final PartitionSplitter splitter;
+  private final String uriPrefix;
+  private final MemoryBudget budget;
+  private final long bufferLimitBytes;
+  private final PageCompressor compressor = new PageCompressor();
+  private final Map<List<Expression.Literal>, ParquetWriter> openFiles = new LinkedHashMap<>();
+  private final List<DataFile> storedFiles = new ArrayList<>();
+  private long reservedBytes;
+
+  private DataFileWriter(
+      Store store,
+      FileSchema schema,
+      PartitionSplitter splitter,
+      String directoryUri,
+      ExecutionId execution,
+      MemoryBudget budget) {
+    this.store = store;
+    this.schema = schema;
+    this.splitter = splitter;
+    this.uriPrefix = Uris.resolveUri(directoryUri, execution.toString());
+    this.budget = budget;
+    this.bufferLimitBytes =
+        Math.clamp(budget.getLimitBytes() / 4, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+  }
 
   /** Creates a writer of files named {@code directoryUri/EXECUTION-SEQUENCE.parquet}. */
   public static DataFileWriter createForTable(
@@ -22,7 +71,13 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget) {
-    return new DataFileWriter();
+    return new DataFileWriter(
+        store,
+        new FileSchema(target.schema(), target.fieldIds()),
+        new PartitionSplitter(target.schema(), target.partitionColumns()),
+        directoryUri,
+        execution,
+        budget);
   }
 
   /** Creates a writer of files that {@link ResultFiles} reads. */
@@ -32,20 +87,80 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget) {
-    return new DataFileWriter();
+    return new DataFileWriter(
+        store,
+        new FileSchema(ResultFiles.renameByPosition(fields), Map.of()),
+        new PartitionSplitter(fields, List.of()),
+        directoryUri,
+        execution,
+        budget);
   }
 
   @Override
   public void addPage(Page page, int @Nullable [] partitions) {
-    throw new UnsupportedOperationException("Writing is not implemented yet");
+    PageSlicer.slicePage(page, slice -> splitter.splitPage(slice, this::writeRows));
   }
 
-  /** Stores the buffered rows and returns all files in row order; none if there were no rows. */
+  /**
+   * Stores the buffered rows and returns all files, those of one partition in row order. No file is
+   * empty.
+   */
   public List<DataFile> finish() {
-    return List.of();
+    List.copyOf(openFiles.keySet()).forEach(this::storeFile);
+    close();
+    return List.copyOf(storedFiles);
   }
 
   /** Releases memory. Stored files are left to the job's cleanup. */
   @Override
-  public void close() {}
+  public void close() {
+    openFiles.clear();
+    adjustReservation(-reservedBytes);
+    compressor.close();
+  }
+
+  private void writeRows(List<Expression.Literal> partition, Page page) {
+    long previousBytes =
+        openFiles.containsKey(partition) ? openFiles.get(partition).getRetainedBytes() : 0;
+    ParquetWriter writer =
+        openFiles.computeIfAbsent(partition, _ -> new ParquetWriter(schema, compressor));
+    writer.addPage(page);
+    adjustReservation(writer.getRetainedBytes() - previousBytes);
+    if (writer.getFileBytes() >= TARGET_FILE_BYTES) {
+      storeFile(partition);
+    }
+    while (reservedBytes > bufferLimitBytes) {
+      storeFile(
+          Collections.max(
+                  openFiles.entrySet(),
+                  Comparator.comparingLong(entry -> entry.getValue().getRetainedBytes()))
+              .getKey());
+    }
+  }
+
+  private void storeFile(List<Expression.Literal> partition) {
+    ParquetWriter writer = Objects.requireNonNull(openFiles.remove(partition));
+    long retainedBytes = writer.getRetainedBytes();
+    FileContent content = writer.finishFile();
+    String uri = uriPrefix + "-" + storedFiles.size() + ".parquet";
+    store.putObject(uri, content.getBuffers());
+    storedFiles.add(
+        new DataFile(
+            uri,
+            content.getSize(),
+            writer.getRowCount(),
+            content.getChecksum(),
+            partition,
+            writer.getMetrics()));
+    adjustReservation(-retainedBytes);
+  }
+
+  private void adjustReservation(long byteCount) {
+    reservedBytes += byteCount;
+    if (byteCount >= 0) {
+      budget.forceReserve(byteCount);
+    } else {
+      budget.release(-byteCount);
+    }
+  }
 }

@@ -4,8 +4,14 @@ import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.type.Field;
+import io.lineal.format.parquet.read.ParquetSampler;
+import io.lineal.format.schema.FieldNames;
+import io.lineal.format.schema.FileSummary;
+import io.lineal.format.schema.StatisticsMerger;
+import io.lineal.format.schema.TypeWidening;
 import io.lineal.storage.Store;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,7 +40,17 @@ public record FileSample(
       Map<String, String> options,
       List<InputFile> files,
       ZoneId timeZone) {
-    throw new UnsupportedOperationException("Sampling is not implemented yet");
+    List<FileSummary> summaries =
+        files.stream()
+            .limit(32)
+            .parallel()
+            .map(file -> ParquetSampler.summarizeFile(store, file))
+            .toList();
+    List<Field> schema = new ArrayList<>();
+    summaries.forEach(
+        summary -> summary.fields().forEach(field -> TypeWidening.mergeField(schema, field)));
+    return extrapolateSummaries(
+        schema, options, summaries, files.stream().mapToLong(InputFile::size).sum());
   }
 
   /** Returns the format that a file name's extension denotes, or null if it denotes none. */
@@ -46,5 +62,31 @@ public record FileSample(
       case "json", "jsonl", "ndjson" -> FileFormat.JSON_LINES;
       default -> null;
     };
+  }
+
+  private static FileSample extrapolateSummaries(
+      List<Field> schema,
+      Map<String, String> options,
+      List<FileSummary> summaries,
+      long totalBytes) {
+    double scale =
+        (double) totalBytes
+            / Math.max(summaries.stream().mapToLong(FileSummary::byteCount).sum(), 1);
+    List<Catalog.ColumnStatistics> statistics = new ArrayList<>();
+    for (Field field : schema) {
+      List<Catalog.ColumnStatistics> parts = new ArrayList<>();
+      for (FileSummary summary : summaries) {
+        int index = FieldNames.findField(summary.fields(), field.name());
+        if (index >= 0) {
+          parts.add(summary.statistics().get(index));
+        }
+      }
+      statistics.add(StatisticsMerger.mergeStatistics(parts, field.type(), scale));
+    }
+    return new FileSample(
+        schema,
+        options,
+        Math.round(scale * summaries.stream().mapToLong(FileSummary::rowCount).sum()),
+        statistics);
   }
 }

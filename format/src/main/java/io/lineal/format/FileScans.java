@@ -3,14 +3,19 @@ package io.lineal.format;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
+import io.lineal.format.parquet.read.ParquetReader;
+import io.lineal.format.scan.ScanInput;
 import io.lineal.storage.Store;
 
 /** Reads the files of a {@link TableScan}. */
 public final class FileScans {
   private FileScans() {}
 
-  /** Opens {@code tasks} of a scan of {@code taskCount} tasks. Any task count is valid. */
+  /**
+   * Opens {@code tasks} of a scan of {@code taskCount} tasks. Any task count is valid, and the rows
+   * of a task do not depend on the batch that reads it.
+   */
   public static TaskInput open(Store store, TableScan scan, int taskCount, TaskRange tasks) {
-    throw new UnsupportedOperationException("Scans are not implemented yet");
+    return new ScanInput(store, scan, taskCount, tasks, ParquetReader::new);
   }
 }

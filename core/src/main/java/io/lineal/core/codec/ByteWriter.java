@@ -22,6 +22,13 @@ public final class ByteWriter {
     return bytes;
   }
 
+  /** Appends {@code byteCount} bytes for the caller to fill, and returns their offset. */
+  public int allocateBytes(int byteCount) {
+    reserveBytes(byteCount);
+    size += byteCount;
+    return size - byteCount;
+  }
+
   public byte[] getBytes() {
     return bytes;
   }

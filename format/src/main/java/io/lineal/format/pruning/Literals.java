@@ -1,12 +1,16 @@
 package io.lineal.format.pruning;
 
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL order of literals. */
 public final class Literals {
@@ -34,6 +38,15 @@ public final class Literals {
           new BigDecimal(new BigInteger(leftText), left.type().scale())
               .compareTo(new BigDecimal(new BigInteger(rightText), right.type().scale()));
     };
+  }
+
+  /** Returns a non-null value as a literal, or null for a STRING that is not valid UTF-8. */
+  public static Expression.@Nullable Literal convertValue(
+      DataType type, FlatColumn column, int row) {
+    Object value = JavaValues.getValue(type, column, row);
+    // Decoding replaces malformed bytes, which would change the value's order.
+    boolean isMalformed = value instanceof String text && text.indexOf('\uFFFD') >= 0;
+    return isMalformed ? null : JavaValues.createLiteral(type, value);
   }
 
   private static double parseDouble(String bits) {

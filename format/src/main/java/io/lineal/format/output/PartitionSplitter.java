@@ -1,0 +1,120 @@
+package io.lineal.format.output;
+
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.Int128Column;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/** Groups the rows of a page by the values of a table's identity partition columns. */
+public final class PartitionSplitter {
+  /** A row of the partition columns, which equals any row with the same values. */
+  private record RowKey(FlatColumn[] columns, int row) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof RowKey key && hasSameValues(columns, row, key.row);
+    }
+
+    @Override
+    public int hashCode() {
+      int hash = 0;
+      for (FlatColumn column : columns) {
+        hash = 31 * hash + hashValue(column, row);
+      }
+      return hash;
+    }
+  }
+
+  private final List<Field> schema;
+  private final List<Integer> partitionColumns;
+
+  public PartitionSplitter(List<Field> schema, List<Integer> partitionColumns) {
+    this.schema = schema;
+    this.partitionColumns = partitionColumns;
+  }
+
+  /** Passes each partition's values and its rows, in their order, to {@code consumer}. */
+  public void splitPage(Page page, BiConsumer<List<Expression.Literal>, Page> consumer) {
+    if (partitionColumns.isEmpty()) {
+      consumer.accept(List.of(), page);
+      return;
+    }
+    FlatColumn[] keys =
+        partitionColumns.stream()
+            .map(column -> page.getColumn(column).flatten())
+            .toArray(FlatColumn[]::new);
+    Map<RowKey, IntStream.Builder> groups = new LinkedHashMap<>();
+    IntStream.Builder group = IntStream.builder();
+    for (int row = 0; row < page.rowCount(); row++) {
+      if (row == 0 || !hasSameValues(keys, row - 1, row)) {
+        group = groups.computeIfAbsent(new RowKey(keys, row), _ -> IntStream.builder());
+      }
+      group.add(row);
+    }
+    groups.forEach(
+        (key, builder) -> {
+          int[] rows = builder.build().toArray();
+          consumer.accept(
+              getValues(key),
+              rows.length == page.rowCount() ? page : page.gatherRows(rows, 0, rows.length));
+        });
+  }
+
+  private List<Expression.Literal> getValues(RowKey key) {
+    List<Expression.Literal> values = new ArrayList<>();
+    for (int i = 0; i < partitionColumns.size(); i++) {
+      DataType type = schema.get(partitionColumns.get(i)).type();
+      values.add(
+          JavaValues.createLiteral(type, JavaValues.getValue(type, key.columns()[i], key.row())));
+    }
+    return values;
+  }
+
+  private static boolean hasSameValues(FlatColumn[] columns, int left, int right) {
+    for (FlatColumn column : columns) {
+      boolean isEqual =
+          switch (column) {
+            case LongColumn longs -> longs.values()[left] == longs.values()[right];
+            case Int128Column wide ->
+                wide.high()[left] == wide.high()[right] && wide.low()[left] == wide.low()[right];
+            case BytesColumn text ->
+                Arrays.equals(
+                    text.bytes(),
+                    text.offsets()[left],
+                    text.offsets()[left + 1],
+                    text.bytes(),
+                    text.offsets()[right],
+                    text.offsets()[right + 1]);
+            default ->
+                throw new IllegalArgumentException(
+                    "A partition column cannot be a " + column.getClass());
+          };
+      if (!isEqual || column.isNull(left) != column.isNull(right)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int hashValue(FlatColumn column, int row) {
+    return switch (column) {
+      case LongColumn longs -> Long.hashCode(longs.values()[row]);
+      case Int128Column wide -> Long.hashCode(wide.low()[row]);
+      case BytesColumn text ->
+          ByteBuffer.wrap(text.bytes(), text.offsets()[row], text.getLength(row)).hashCode();
+      default -> 0;
+    };
+  }
+}

@@ -1,0 +1,177 @@
+package io.lineal.format.parquet.read;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+
+/** Reads the column chunks of row groups with few requests and bounded memory. */
+final class ChunkFetcher {
+  /** More bytes than this are read through one window per column instead of at once. */
+  private static final int MAX_FETCH_BYTES = 32 << 20;
+
+  private static final int MIN_WINDOW_BYTES = 256 << 10;
+
+  /** Unused bytes between two chunks cost less than another request up to this size. */
+  private static final int MAX_GAP_BYTES = 256 << 10;
+
+  /** Smaller chunks are read whole, because their offset index costs a request too. */
+  private static final int MIN_INDEXED_BYTES = 1 << 20;
+
+  private record Range(long start, long end) {
+    long getLength() {
+      return end - start;
+    }
+  }
+
+  /** The bytes to read of one chunk, whose first data page starts at {@code firstRow}. */
+  private record Selection(List<Range> ranges, long firstRow) {}
+
+  private final ParquetFile file;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+  ChunkFetcher(ParquetFile file) {
+    this.file = file;
+  }
+
+  /**
+   * Positions the leaves at {@code startRow} of the row group; they can then read up to {@code
+   * endRow}.
+   */
+  void startRowGroup(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves)
+      throws IOException {
+    List<ColumnChunk> chunks =
+        leaves.stream()
+            .map(leaf -> rowGroup.getColumns().get(leaf.getField().leafIndex()))
+            .toList();
+    boolean isPartial = startRow > 0 || endRow < rowGroup.getNum_rows();
+    Function<Range, ChunkInput> indexes =
+        fetchRanges(
+            chunks.stream()
+                .filter(chunk -> isPartial && isIndexed(chunk))
+                .map(ChunkFetcher::getIndexRange)
+                .toList());
+    List<Selection> selections = new ArrayList<>();
+    for (ColumnChunk chunk : chunks) {
+      Range range = getChunkRange(chunk.getMeta_data());
+      selections.add(
+          isPartial && isIndexed(chunk)
+              ? selectPages(
+                  range,
+                  Util.readOffsetIndex(indexes.apply(getIndexRange(chunk))).getPage_locations(),
+                  startRow,
+                  endRow)
+              : new Selection(List.of(range), 0));
+    }
+    Function<Range, ChunkInput> inputs =
+        fetchRanges(selections.stream().flatMap(selection -> selection.ranges().stream()).toList());
+    for (int i = 0; i < leaves.size(); i++) {
+      Selection selection = selections.get(i);
+      leaves
+          .get(i)
+          .startChunk(
+              chunks.get(i).getMeta_data().getCodec(),
+              selection.ranges().stream().map(inputs).toList());
+      leaves.get(i).skipRecords(startRow - selection.firstRow());
+    }
+  }
+
+  private static boolean isIndexed(ColumnChunk chunk) {
+    return chunk.getOffset_index_length() > 0
+        && chunk.getMeta_data().getTotal_compressed_size() >= MIN_INDEXED_BYTES;
+  }
+
+  private static Range getIndexRange(ColumnChunk chunk) {
+    return new Range(
+        chunk.getOffset_index_offset(),
+        chunk.getOffset_index_offset() + chunk.getOffset_index_length());
+  }
+
+  private static Range getChunkRange(ColumnMetaData chunk) {
+    // Some writers store a dictionary offset of zero for a chunk without a dictionary.
+    long dictionaryOffset = chunk.getDictionary_page_offset();
+    long start =
+        dictionaryOffset > 0
+            ? Math.min(dictionaryOffset, chunk.getData_page_offset())
+            : chunk.getData_page_offset();
+    return new Range(start, start + chunk.getTotal_compressed_size());
+  }
+
+  /** Selects the dictionary page and the data pages that overlap the rows. */
+  private static Selection selectPages(
+      Range chunk, List<PageLocation> pages, long startRow, long endRow) {
+    int first = 0;
+    while (first + 1 < pages.size() && pages.get(first + 1).getFirst_row_index() <= startRow) {
+      first++;
+    }
+    int end = first + 1;
+    while (end < pages.size() && pages.get(end).getFirst_row_index() < endRow) {
+      end++;
+    }
+    Range dictionary = new Range(chunk.start(), pages.getFirst().getOffset());
+    Range data =
+        new Range(
+            pages.get(first).getOffset(),
+            end < pages.size() ? pages.get(end).getOffset() : chunk.end());
+    return new Selection(
+        dictionary.getLength() == 0 ? List.of(data) : List.of(dictionary, data),
+        pages.get(first).getFirst_row_index());
+  }
+
+  /** Returns a factory of inputs for {@code ranges}, which are valid until the next call. */
+  private Function<Range, ChunkInput> fetchRanges(List<Range> ranges) {
+    ranges.forEach(range -> file.checkRange(range.start(), range.getLength()));
+    List<Range> requests = mergeRanges(ranges);
+    long totalBytes = requests.stream().mapToLong(Range::getLength).sum();
+    if (totalBytes > MAX_FETCH_BYTES) {
+      double share =
+          Math.min(1, (double) MAX_FETCH_BYTES / ranges.stream().mapToLong(Range::getLength).sum());
+      return range ->
+          new ChunkInput(
+              file,
+              range.start(),
+              range.end(),
+              (int) Math.max(range.getLength() * share, MIN_WINDOW_BYTES));
+    }
+    if (buffer.capacity() < totalBytes) {
+      buffer = ByteBuffer.allocate((int) (totalBytes + totalBytes / 8));
+    }
+    NavigableMap<Long, ByteBuffer> contents = new TreeMap<>();
+    int offset = 0;
+    for (Range request : requests) {
+      ByteBuffer content = buffer.slice(offset, (int) request.getLength());
+      file.readRange(request.start(), content.duplicate());
+      contents.put(request.start(), content);
+      offset += content.capacity();
+    }
+    return range -> {
+      Map.Entry<Long, ByteBuffer> entry = contents.floorEntry(range.start());
+      return new ChunkInput(
+          file,
+          entry.getValue().slice((int) (range.start() - entry.getKey()), (int) range.getLength()));
+    };
+  }
+
+  private static List<Range> mergeRanges(List<Range> ranges) {
+    List<Range> merged = new ArrayList<>();
+    for (Range range : ranges.stream().sorted(Comparator.comparingLong(Range::start)).toList()) {
+      if (merged.isEmpty() || range.start() - merged.getLast().end() > MAX_GAP_BYTES) {
+        merged.add(range);
+      } else {
+        Range last = merged.removeLast();
+        merged.add(new Range(last.start(), Math.max(last.end(), range.end())));
+      }
+    }
+    return merged;
+  }
+}

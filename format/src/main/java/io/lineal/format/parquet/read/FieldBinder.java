@@ -1,0 +1,121 @@
+package io.lineal.format.parquet.read;
+
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the fields of a table's schema in a file, by field id or by name, and creates their
+ * readers.
+ */
+final class FieldBinder {
+  private final ParquetFile file;
+  private final Map<String, Integer> fieldIds;
+  private final Decompressor decompressor;
+  private final List<LeafReader> leaves = new ArrayList<>();
+
+  FieldBinder(ParquetFile file, Map<String, Integer> fieldIds, Decompressor decompressor) {
+    this.file = file;
+    // A file that was added to an Iceberg table from outside has no ids.
+    this.fieldIds =
+        file.getFields().stream().anyMatch(field -> field.element().isSetField_id())
+            ? fieldIds
+            : Map.of();
+    this.decompressor = decompressor;
+  }
+
+  /** Returns the leaf readers of all columns bound so far. */
+  List<LeafReader> getLeaves() {
+    return leaves;
+  }
+
+  @Nullable FileField findColumn(Field column) {
+    return findField(file.getFields(), column.name(), column.name());
+  }
+
+  /** Returns null if the file does not have the column. */
+  @Nullable FieldReader bindColumn(Field column) {
+    FileField stored = findColumn(column);
+    return stored == null ? null : bindField(stored, column.type(), column.name(), false);
+  }
+
+  private @Nullable FileField findField(List<FileField> candidates, String name, String path) {
+    Integer id = fieldIds.get(path);
+    List<FileField> matches =
+        candidates.stream()
+            .filter(
+                field ->
+                    id == null
+                        ? field.getName().equalsIgnoreCase(name)
+                        : field.element().isSetField_id() && field.element().getField_id() == id)
+            .filter(field -> field.streamLeaves().findAny().isPresent())
+            .toList();
+    if (matches.size() > 1) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "%s has %d columns that match '%s'; names must differ in more than letter case"
+              .formatted(file.getUri(), matches.size(), path));
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  private FieldReader bindField(FileField stored, DataType type, String path, boolean isNested) {
+    TypeKind storedKind = stored.type().kind();
+    if (storedKind == TypeKind.NULL) {
+      return new FieldReader.NullReader(bindLeaf(stored, stored.type(), path, isNested), type);
+    } else if (stored.isLeaf()) {
+      return bindLeaf(stored, type, path, isNested);
+    } else if (storedKind != type.kind()) {
+      throw createTypeError(stored, type, path);
+    } else if (storedKind == TypeKind.ARRAY) {
+      return new FieldReader.ListReader(
+          stored,
+          bindField(stored.children().getFirst(), type.getElementType(), path + ".element", true));
+    }
+    return bindStruct(stored, type, path);
+  }
+
+  private FieldReader bindStruct(FileField stored, DataType type, String path) {
+    List<FieldReader> readers = new ArrayList<>();
+    int[] storedIndexes = new int[type.children().size()];
+    for (int i = 0; i < storedIndexes.length; i++) {
+      Field child = type.children().get(i);
+      String childPath = path + "." + child.name();
+      FileField storedChild = findField(stored.children(), child.name(), childPath);
+      storedIndexes[i] = storedChild == null ? -1 : readers.size();
+      if (storedChild != null) {
+        readers.add(bindField(storedChild, child.type(), childPath, true));
+      }
+    }
+    if (readers.isEmpty()) {
+      FileField anyChild = stored.children().getFirst();
+      readers.add(bindField(anyChild, anyChild.type(), path + "." + anyChild.getName(), true));
+    }
+    return new FieldReader.StructReader(stored, type, readers, storedIndexes);
+  }
+
+  private LeafReader bindLeaf(FileField stored, DataType type, String path, boolean isNested) {
+    UnaryOperator<FlatColumn> conversion = ValueConversions.findConversion(stored.element(), type);
+    if (conversion == null) {
+      throw createTypeError(stored, type, path);
+    }
+    LeafReader reader = new LeafReader(stored, type, conversion, isNested, decompressor);
+    leaves.add(reader);
+    return reader;
+  }
+
+  private LinealException createTypeError(FileField stored, DataType type, String path) {
+    return new LinealException(
+        ErrorCode.CORRUPT_INPUT,
+        "Column '%s' of %s has the type %s, which does not convert to the table's type %s. Rewrite the file, or widen the table's type with the option schema or sample_files=all"
+            .formatted(path, file.getUri(), stored.type(), type));
+  }
+}

@@ -1,0 +1,255 @@
+package io.lineal.format.parquet.read;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
+import io.lineal.format.parquet.encoding.HybridDecoder;
+import io.lineal.format.parquet.encoding.MalformedDataException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the chunks of one primitive column, row group by row group. */
+final class LeafReader implements FieldReader {
+  private final FileField field;
+  private final DataType type;
+  private final UnaryOperator<FlatColumn> conversion;
+  private final boolean isNested;
+  private final PageReader pages;
+  private final Levels levels = new Levels();
+
+  private @Nullable ChunkDictionary dictionary;
+  private @Nullable DataPage page;
+  private int pageRemaining;
+  private int[] pageRepetitions = new int[0];
+
+  /** Created for the first value of a page, because a page of nulls may have no value section. */
+  private @Nullable HybridDecoder idDecoder;
+
+  private @Nullable ValueDecoder valueDecoder;
+
+  /** Creates a reader; {@code isNested} says that a struct or list needs the levels. */
+  LeafReader(
+      FileField field,
+      DataType type,
+      UnaryOperator<FlatColumn> conversion,
+      boolean isNested,
+      Decompressor decompressor) {
+    this.field = field;
+    this.type = type;
+    this.conversion = conversion;
+    this.isNested = isNested;
+    this.pages = new PageReader(decompressor);
+  }
+
+  FileField getField() {
+    return field;
+  }
+
+  void startChunk(CompressionCodec codec, List<ChunkInput> parts) {
+    pages.startChunk(codec, parts);
+    dictionary = null;
+    pageRemaining = 0;
+  }
+
+  /**
+   * Returns the most records to read at once. Strings stop at the end of their data page, which
+   * bounds their size and keeps dictionary pages apart from plain ones.
+   */
+  int getRecordLimit(long byteLimit) throws IOException {
+    if (type.getLayout() != Layout.BYTES || field.repetitionLevel() > 0) {
+      return Integer.MAX_VALUE;
+    }
+    requireEntries();
+    return dictionary == null
+        ? pageRemaining
+        : Math.clamp(byteLimit / (dictionary.getAverageValueBytes() + 1), 1, pageRemaining);
+  }
+
+  void skipRecords(long recordCount) throws IOException {
+    long remaining = recordCount;
+    while (remaining > 0) {
+      if (pageRemaining == 0 && field.repetitionLevel() == 0) {
+        remaining -= skipPages(remaining);
+      }
+      int count = (int) Math.min(remaining, Page.TARGET_ROW_COUNT);
+      if (field.repetitionLevel() == 0) {
+        count = Math.min(count, pageRemaining);
+      }
+      if (count > 0) {
+        readColumn(count);
+        remaining -= count;
+      }
+    }
+  }
+
+  @Override
+  public Column readColumn(int recordCount) throws IOException {
+    levels.count = 0;
+    List<Column> parts = new ArrayList<>(2);
+    if (field.repetitionLevel() == 0) {
+      while (levels.count < recordCount) {
+        requireEntries();
+        parts.add(readEntries(Math.min(recordCount - levels.count, pageRemaining)));
+      }
+    } else {
+      readRepeatedRecords(recordCount, parts);
+    }
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    ColumnBuilder builder = ColumnBuilder.create(type);
+    builder.reserveRows(levels.count);
+    for (Column part : parts) {
+      builder.appendRange(part, 0, part.rowCount());
+    }
+    return builder.build();
+  }
+
+  @Override
+  public Levels getLevels() {
+    return levels;
+  }
+
+  /**
+   * A record may continue on the next page, so it ends only where another starts or the chunk ends.
+   */
+  private void readRepeatedRecords(int recordCount, List<Column> parts) throws IOException {
+    int startedCount = 0;
+    while (pageRemaining > 0 || loadPage(0) >= 0) {
+      int pageEnd = Objects.requireNonNull(page).entryCount();
+      int start = pageEnd - pageRemaining;
+      int end = start;
+      while (end < pageEnd && (pageRepetitions[end] != 0 || startedCount < recordCount)) {
+        startedCount += pageRepetitions[end++] == 0 ? 1 : 0;
+      }
+      if (end > start) {
+        levels.reserveEntries(end - start);
+        System.arraycopy(pageRepetitions, start, levels.repetitions, levels.count, end - start);
+        parts.add(readEntries(end - start));
+      }
+      if (end < pageEnd) {
+        break;
+      }
+    }
+    if (startedCount < recordCount) {
+      throw createTruncationError();
+    }
+  }
+
+  /** Reads entries of the current page. */
+  private Column readEntries(int entryCount) {
+    HybridDecoder definitions = Objects.requireNonNull(page).definitions();
+    int maximumLevel = field.definitionLevel();
+    int start = levels.count;
+    levels.reserveEntries(entryCount);
+    levels.count += entryCount;
+    pageRemaining -= entryCount;
+    if (definitions == null || (!isNested && definitions.trySkipRun(maximumLevel, entryCount))) {
+      return readValues(entryCount, null, entryCount);
+    }
+    int[] definitionLevels = levels.definitions;
+    definitions.readValues(definitionLevels, start, entryCount);
+    boolean[] nulls = new boolean[entryCount];
+    int slotLevel = field.slotLevel();
+    int rowCount = 0;
+    int valueCount = 0;
+    for (int i = start; i < start + entryCount; i++) {
+      // Sign bits in place of branches, which scattered nulls would mispredict.
+      int isValue = (maximumLevel - 1 - definitionLevels[i]) >>> 31;
+      nulls[rowCount] = isValue == 0;
+      rowCount += (slotLevel - 1 - definitionLevels[i]) >>> 31;
+      valueCount += isValue;
+    }
+    return readValues(valueCount, valueCount == rowCount ? null : nulls, rowCount);
+  }
+
+  private Column readValues(int valueCount, boolean @Nullable [] nulls, int rowCount) {
+    if (valueCount == 0) {
+      return FieldReader.createNulls(type, rowCount);
+    }
+    DataPage current = Objects.requireNonNull(page);
+    if (current.isDictionaryEncoded()) {
+      if (dictionary == null) {
+        throw new MalformedDataException("column '" + field.getName() + "' has no dictionary page");
+      }
+      if (idDecoder == null) {
+        idDecoder = new HybridDecoder(current.values(), current.values().readUnsignedByte());
+      }
+      return dictionary.readColumn(idDecoder, valueCount, nulls, rowCount);
+    }
+    if (valueDecoder == null) {
+      valueDecoder =
+          ValueDecoders.createDecoder(field.element(), current.encoding(), current.values());
+    }
+    FlatColumn values = conversion.apply(valueDecoder.readValues(valueCount));
+    return nulls == null ? values : NullExpansion.insertNulls(values, nulls, rowCount);
+  }
+
+  private void requireEntries() throws IOException {
+    if (pageRemaining == 0) {
+      skipPages(0);
+    }
+  }
+
+  private long skipPages(long maxEntryCount) throws IOException {
+    long skippedCount = loadPage(maxEntryCount);
+    if (skippedCount < 0) {
+      throw createTruncationError();
+    }
+    return skippedCount;
+  }
+
+  /**
+   * Skips whole pages of up to {@code maxSkipCount} entries in all, without decompressing them, and
+   * loads the next. Returns the number skipped, or -1 if the chunk ends first.
+   */
+  private long loadPage(long maxSkipCount) throws IOException {
+    long skippedCount = 0;
+    for (PageHeader header = pages.readHeader(); header != null; header = pages.readHeader()) {
+      int entryCount = DataPage.getEntryCount(header);
+      if (header.isSetDictionary_page_header()) {
+        ValueDecoder decoder =
+            ValueDecoders.createDecoder(field.element(), Encoding.PLAIN, pages.readPage(header));
+        dictionary =
+            new ChunkDictionary(
+                conversion.apply(
+                    decoder.readValues(header.getDictionary_page_header().getNum_values())));
+      } else if (entryCount <= maxSkipCount - skippedCount) {
+        pages.skipPage(header);
+        skippedCount += entryCount;
+      } else {
+        startPage(DataPage.parse(header, pages.readPage(header), field));
+        return skippedCount;
+      }
+    }
+    return -1;
+  }
+
+  private void startPage(DataPage next) {
+    page = next;
+    pageRemaining = next.entryCount();
+    idDecoder = null;
+    valueDecoder = null;
+    if (next.repetitions() != null) {
+      if (pageRepetitions.length < pageRemaining) {
+        pageRepetitions = new int[pageRemaining];
+      }
+      next.repetitions().readValues(pageRepetitions, 0, pageRemaining);
+    }
+  }
+
+  private MalformedDataException createTruncationError() {
+    return new MalformedDataException(
+        "column '" + field.getName() + "' has fewer rows than its row group");
+  }
+}

@@ -1,0 +1,55 @@
+package io.lineal.format.parquet.read;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The repetition and definition levels of the rows that a leaf has just read. */
+final class Levels {
+  int[] repetitions = new int[0];
+  int[] definitions = new int[0];
+  int count;
+
+  void reserveEntries(int additionalCount) {
+    int required = Math.addExact(count, additionalCount);
+    if (required > definitions.length) {
+      definitions = Arrays.copyOf(definitions, Math.max(required, 2 * definitions.length));
+      repetitions = Arrays.copyOf(repetitions, definitions.length);
+    }
+  }
+
+  /**
+   * Returns the null flags of the rows of a struct or list above the leaf, or null if none is null.
+   */
+  boolean @Nullable [] findNulls(FileField field, int rowCount) {
+    boolean[] nulls = new boolean[rowCount];
+    boolean hasNull = false;
+    int row = 0;
+    for (int i = 0; i < count; i++) {
+      if (startsRow(i, field)) {
+        nulls[row] = definitions[i] < field.definitionLevel();
+        hasNull |= nulls[row++];
+      }
+    }
+    return hasNull ? nulls : null;
+  }
+
+  /**
+   * Returns the offsets of a list above the leaf; their number exceeds the list's row count by one.
+   */
+  int[] findOffsets(FileField list) {
+    FileField element = list.children().getFirst();
+    int[] offsets = new int[count + 1];
+    int rowCount = 0;
+    int elementCount = 0;
+    for (int i = 0; i < count; i++) {
+      rowCount += startsRow(i, list) ? 1 : 0;
+      elementCount += startsRow(i, element) ? 1 : 0;
+      offsets[rowCount] = elementCount;
+    }
+    return Arrays.copyOf(offsets, rowCount + 1);
+  }
+
+  private boolean startsRow(int entry, FileField field) {
+    return repetitions[entry] <= field.repetitionLevel() && definitions[entry] >= field.slotLevel();
+  }
+}

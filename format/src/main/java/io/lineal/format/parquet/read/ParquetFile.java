@@ -1,0 +1,146 @@
+package io.lineal.format.parquet.read;
+
+import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.InputFile;
+import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.storage.Store;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+
+/** A pinned Parquet file with its footer. */
+final class ParquetFile {
+  private static final int TAIL_READ_BYTES = 128 << 10;
+  private static final int TRAILER_BYTES = 8;
+  private static final int MIN_FILE_BYTES = 12;
+
+  private final Store store;
+  private final InputFile file;
+  private final FileMetaData metadata;
+  private final List<FileField> fields;
+
+  ParquetFile(Store store, InputFile file) {
+    this.store = store;
+    this.file = file;
+    try {
+      metadata = readFooter();
+      fields = SchemaConverter.convertSchema(metadata.getSchema());
+      checkRowGroups();
+    } catch (IOException | RuntimeException e) {
+      throw createReadError("footer", e);
+    }
+  }
+
+  String getUri() {
+    return file.uri();
+  }
+
+  long getSize() {
+    return file.size();
+  }
+
+  List<FileField> getFields() {
+    return fields;
+  }
+
+  List<RowGroup> getRowGroups() {
+    return metadata.getRow_groups();
+  }
+
+  void readRange(long offset, ByteBuffer target) {
+    checkRange(offset, target.remaining());
+    store.readRange(file.uri(), file.version(), offset, target);
+  }
+
+  void checkRange(long offset, long length) {
+    if (offset < 0 || length < 0 || length > file.size() - offset) {
+      throw new MalformedDataException(
+          "the %d bytes at offset %d are outside the file of %d bytes"
+              .formatted(length, offset, file.size()));
+    }
+  }
+
+  /**
+   * Returns the error for a failure while decoding {@code location}. Malformed bytes surface in
+   * many ways: from the decoders, from array bounds, and from the Thrift and compression libraries.
+   */
+  LinealException createReadError(String location, Exception failure) {
+    // Thrift wraps what the store throws in the middle of a page header.
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof LinealException known) {
+        return known;
+      }
+    }
+    String reason =
+        failure instanceof MalformedDataException ? failure.getMessage() : failure.toString();
+    return new LinealException(
+        ErrorCode.CORRUPT_INPUT,
+        "Cannot read Parquet file %s (%s): %s. Restore or remove the file"
+            .formatted(file.uri(), location, reason),
+        failure);
+  }
+
+  private FileMetaData readFooter() throws IOException {
+    if (file.size() < MIN_FILE_BYTES) {
+      throw new MalformedDataException("it has only " + file.size() + " bytes");
+    }
+    byte[] tail = readTail((int) Math.min(file.size(), TAIL_READ_BYTES));
+    String magic = new String(tail, tail.length - 4, 4, StandardCharsets.ISO_8859_1);
+    if (!magic.equals("PAR1")) {
+      throw new MalformedDataException(
+          magic.equals("PARE")
+              ? "encrypted files are not supported"
+              : "it does not end with PAR1, so it is truncated or has another format");
+    }
+    int footerBytes = LittleEndian.getInt(tail, tail.length - TRAILER_BYTES);
+    if (footerBytes < 0 || footerBytes > file.size() - MIN_FILE_BYTES) {
+      throw new MalformedDataException("the footer length " + footerBytes + " is outside the file");
+    }
+    if (footerBytes > tail.length - TRAILER_BYTES) {
+      tail = readTail(footerBytes + TRAILER_BYTES);
+    }
+    return Util.readFileMetaData(
+        new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - footerBytes, footerBytes));
+  }
+
+  private byte[] readTail(int length) {
+    byte[] tail = new byte[length];
+    readRange(file.size() - length, ByteBuffer.wrap(tail));
+    return tail;
+  }
+
+  private void checkRowGroups() {
+    long leafCount = fields.stream().flatMap(FileField::streamLeaves).count();
+    long rowCount = 0;
+    for (RowGroup rowGroup : getRowGroups()) {
+      if (rowGroup.getNum_rows() < 0 || rowGroup.getColumnsSize() != leafCount) {
+        throw new MalformedDataException(
+            "a row group has %d rows and %d of %d columns"
+                .formatted(rowGroup.getNum_rows(), rowGroup.getColumnsSize(), leafCount));
+      }
+      for (ColumnChunk chunk : rowGroup.getColumns()) {
+        if (!chunk.isSetMeta_data()
+            || chunk.isSetCrypto_metadata()
+            || (chunk.isSetFile_path() && !chunk.getFile_path().isEmpty())) {
+          throw new MalformedDataException(
+              "encrypted columns and columns in other files are not supported");
+        }
+      }
+      rowCount += rowGroup.getNum_rows();
+    }
+    // Early versions of parquet-rs wrote a total of zero.
+    if (metadata.getNum_rows() != 0 && metadata.getNum_rows() != rowCount) {
+      throw new MalformedDataException(
+          "the footer states %d rows, but its row groups have %d"
+              .formatted(metadata.getNum_rows(), rowCount));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.lineal.format.parquet.read;
+
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.type.Field;
+import io.lineal.format.pruning.ColumnBounds;
+import io.lineal.format.schema.FileSummary;
+import io.lineal.format.schema.StatisticsMerger;
+import io.lineal.storage.Store;
+import java.util.List;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+
+/** Summarizes a Parquet file from its footer. */
+public final class ParquetSampler {
+  private ParquetSampler() {}
+
+  public static FileSummary summarizeFile(Store store, InputFile input) {
+    ParquetFile file = new ParquetFile(store, input);
+    List<FileField> stored =
+        file.getFields().stream()
+            .filter(field -> field.streamLeaves().findAny().isPresent())
+            .toList();
+    return new FileSummary(
+        input.uri(),
+        stored.stream().map(field -> new Field(field.getName(), field.type())).toList(),
+        input.size(),
+        file.getRowGroups().stream().mapToLong(RowGroup::getNum_rows).sum(),
+        stored.stream()
+            .map(
+                field ->
+                    StatisticsMerger.mergeStatistics(
+                        file.getRowGroups().stream()
+                            .map(rowGroup -> summarizeChunks(rowGroup, field))
+                            .toList(),
+                        field.type(),
+                        1))
+            .toList());
+  }
+
+  private static Catalog.ColumnStatistics summarizeChunks(RowGroup rowGroup, FileField field) {
+    ColumnBounds bounds = ChunkStatistics.readBounds(rowGroup, field, field.type());
+    long byteCount =
+        field
+            .streamLeaves()
+            .mapToLong(leaf -> estimateDecodedBytes(getChunk(rowGroup, leaf), leaf))
+            .sum();
+    Long distinctCount = null;
+    if (field.isLeaf() && getChunk(rowGroup, field).isSetStatistics()) {
+      // Only a count far below the row count says anything about other row groups.
+      long count = getChunk(rowGroup, field).getStatistics().getDistinct_count();
+      distinctCount = count > 0 && count < rowGroup.getNum_rows() / 4 ? count : null;
+    }
+    return new Catalog.ColumnStatistics(
+        byteCount, distinctCount, bounds.minimum(), bounds.maximum());
+  }
+
+  private static ColumnMetaData getChunk(RowGroup rowGroup, FileField leaf) {
+    return rowGroup.getColumns().get(leaf.leafIndex()).getMeta_data();
+  }
+
+  private static long estimateDecodedBytes(ColumnMetaData chunk, FileField leaf) {
+    long valueCount = chunk.getNum_values();
+    return switch (leaf.type().getLayout()) {
+      case BYTES ->
+          Math.max(
+              chunk.getTotal_uncompressed_size(),
+              valueCount * (Integer.BYTES + estimateStringBytes(chunk)));
+      case INT128 -> valueCount * 2 * Long.BYTES;
+      default -> valueCount * Long.BYTES;
+    };
+  }
+
+  /** A dictionary hides the length of the values, but the bounds are two examples of it. */
+  private static int estimateStringBytes(ColumnMetaData chunk) {
+    boolean hasBounds =
+        chunk.isSetStatistics()
+            && chunk.getStatistics().isSetMin_value()
+            && chunk.getStatistics().isSetMax_value();
+    return hasBounds
+        ? (chunk.getStatistics().getMin_value().length
+                + chunk.getStatistics().getMax_value().length)
+            / 2
+        : 0;
+  }
+}

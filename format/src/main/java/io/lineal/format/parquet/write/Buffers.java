@@ -1,0 +1,20 @@
+package io.lineal.format.parquet.write;
+
+import java.util.Arrays;
+
+/** Amortized growth of primitive arrays. */
+final class Buffers {
+  private Buffers() {}
+
+  static int[] ensureCapacity(int[] array, int capacity) {
+    return capacity <= array.length
+        ? array
+        : Arrays.copyOf(array, Math.max(capacity, array.length + array.length / 2));
+  }
+
+  static long[] ensureCapacity(long[] array, int capacity) {
+    return capacity <= array.length
+        ? array
+        : Arrays.copyOf(array, Math.max(capacity, array.length + array.length / 2));
+  }
+}

@@ -1,0 +1,164 @@
+package io.lineal.format.parquet.write;
+
+import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.type.DataType;
+import io.lineal.format.parquet.encoding.HybridEncoder;
+import java.util.Arrays;
+import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes strings and binaries with a dictionary while most values repeat, and plainly after that.
+ */
+final class BytesEncoder implements ValueEncoder {
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** Bounds a page of ids by the size that it has if the dictionary is abandoned. */
+  private static final int MAX_EXPANDED_PAGE_BYTES = 16 << 20;
+
+  /** With more new entries per value than this, compression alone gives the smaller page. */
+  private static final double MAX_NEW_ENTRY_SHARE = 0.7;
+
+  /** An input dictionary with more entries per row than this is not worth a translation table. */
+  private static final int MAX_TRANSLATED_ENTRIES_PER_ROW = 16;
+
+  private final BytesBounds bounds;
+  private final ByteWriter plainValues = new ByteWriter();
+  private final BytesDictionary dictionary = new BytesDictionary();
+  private boolean usesDictionary = true;
+  private int dictionarySize;
+  private int[] ids = new int[HybridEncoder.PADDING];
+  private int idCount;
+
+  private @Nullable BytesColumn translatedEntries;
+
+  /** The id plus one of each entry of {@code translatedEntries}, or zero until a row uses it. */
+  private int[] translatedIds = new int[0];
+
+  BytesEncoder(DataType type) {
+    bounds = new BytesBounds(type);
+  }
+
+  @Override
+  public void addValues(Column column) {
+    int count = column.rowCount();
+    if (!usesDictionary) {
+      writePlain((BytesColumn) column.flatten(), plainValues);
+      return;
+    }
+    ids = Buffers.ensureCapacity(ids, idCount + count + HybridEncoder.PADDING);
+    if (column instanceof ConstantColumn constant) {
+      Arrays.fill(ids, idCount, idCount + count, addEntry((BytesColumn) constant.value(), 0));
+    } else if (column instanceof DictionaryColumn encoded && prepareTranslation(encoded)) {
+      translateIds(encoded);
+    } else {
+      BytesColumn values = (BytesColumn) column.flatten();
+      for (int i = 0; i < count; i++) {
+        ids[idCount + i] = addEntry(values, i);
+      }
+    }
+    idCount += count;
+  }
+
+  @Override
+  public boolean isPageFull() {
+    return usesDictionary
+        ? dictionary.getByteCount() > MAX_DICTIONARY_BYTES
+            || (long) idCount * dictionary.getMaximumLength() > MAX_EXPANDED_PAGE_BYTES
+        : plainValues.getSize() >= MAX_PAGE_BYTES;
+  }
+
+  @Override
+  public Encoding writePage(ByteWriter output) {
+    if (!usesDictionary) {
+      output.writeBytes(plainValues.getBytes(), 0, plainValues.getSize());
+      plainValues.setSize(0);
+      return Encoding.PLAIN;
+    }
+    int count = idCount;
+    idCount = 0;
+    int size = dictionary.getSize();
+    if (size - dictionarySize <= MAX_NEW_ENTRY_SHARE * count
+        && dictionary.getByteCount() <= MAX_DICTIONARY_BYTES) {
+      dictionarySize = size;
+      return ValueEncoder.writeIds(ids, count, size, output);
+    }
+    usesDictionary = false;
+    translatedEntries = null;
+    writePlain(dictionary.getEntries(size).gatherRows(ids, 0, count), output);
+    return Encoding.PLAIN;
+  }
+
+  @Override
+  public int writeDictionary(ByteWriter output) {
+    writePlain(dictionary.getEntries(dictionarySize), output);
+    return dictionarySize;
+  }
+
+  /** Includes the dictionary's entries only after {@link #writeDictionary}. */
+  @Override
+  public ValueBounds getBounds() {
+    return bounds.getBounds();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return plainValues.getBytes().length
+        + dictionary.getRetainedBytes()
+        + 4L * (ids.length + translatedIds.length);
+  }
+
+  private boolean prepareTranslation(DictionaryColumn column) {
+    BytesColumn entries = (BytesColumn) column.dictionary();
+    if (!isTranslated(entries)
+        && entries.rowCount() <= (long) MAX_TRANSLATED_ENTRIES_PER_ROW * column.rowCount()) {
+      translatedEntries = entries;
+      translatedIds = new int[entries.rowCount()];
+    }
+    return isTranslated(entries);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Pages share a dictionary by identity.
+  private boolean isTranslated(BytesColumn entries) {
+    return entries == translatedEntries;
+  }
+
+  private void translateIds(DictionaryColumn column) {
+    int[] sourceIds = column.ids();
+    int[] translation = translatedIds;
+    int[] target = ids;
+    int start = idCount;
+    for (int i = 0; i < column.rowCount(); i++) {
+      int sourceId = sourceIds[i];
+      if (translation[sourceId] == 0) {
+        translation[sourceId] = addEntry((BytesColumn) column.dictionary(), sourceId) + 1;
+      }
+      target[start + i] = translation[sourceId] - 1;
+    }
+  }
+
+  private int addEntry(BytesColumn values, int row) {
+    return dictionary.addValue(values.bytes(), values.offsets()[row], values.offsets()[row + 1]);
+  }
+
+  private void writePlain(BytesColumn values, ByteWriter output) {
+    bounds.addValues(values);
+    int count = values.rowCount();
+    byte[] source = values.bytes();
+    int[] offsets = values.offsets();
+    int position =
+        output.allocateBytes(Math.addExact(offsets[count] - offsets[0], count * Integer.BYTES));
+    byte[] target = output.getBytes();
+    for (int i = 0; i < count; i++) {
+      int length = offsets[i + 1] - offsets[i];
+      LittleEndian.putInt(target, position, length);
+      System.arraycopy(source, offsets[i], target, position + Integer.BYTES, length);
+      position += Integer.BYTES + length;
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.lineal.format.parquet.write;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The bytes of a file, as a list of buffers for one PUT. */
+public final class FileContent {
+  private final List<ByteBuffer> buffers = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
+  private long size;
+
+  public List<ByteBuffer> getBuffers() {
+    return buffers;
+  }
+
+  public long getSize() {
+    return size;
+  }
+
+  public int getChecksum() {
+    return (int) checksum.getValue();
+  }
+
+  /** Retains {@code bytes} and returns their offset in the file. */
+  long appendBytes(byte[] bytes) {
+    buffers.add(ByteBuffer.wrap(bytes));
+    checksum.update(bytes);
+    size += bytes.length;
+    return size - bytes.length;
+  }
+}

@@ -1,0 +1,177 @@
+package io.lineal.format.parquet.write;
+
+import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.type.DataType;
+import io.lineal.format.parquet.encoding.DeltaEncoder;
+import io.lineal.format.parquet.encoding.HybridEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the types that a {@link LongColumn} holds. The first page decides between plain and delta
+ * encoding; a dictionary replaces either for as long as it is smaller.
+ */
+final class LongEncoder implements ValueEncoder {
+  /** Delta encoding must save this share of the plain size, which would compress better. */
+  private static final double MIN_DELTA_SAVING = 0.2;
+
+  /** A new dictionary pays for entries that later pages reuse, so its first pages may be larger. */
+  private static final double EARLY_DICTIONARY_ALLOWANCE = 1.15;
+
+  private static final int EARLY_PAGE_COUNT = 8;
+
+  private final DataType type;
+  private final Type physicalType;
+  private final int valueBytes;
+  private long[] values = new long[0];
+  private int[] ids = new int[HybridEncoder.PADDING];
+  private int count;
+  private ValueBounds bounds = ValueBounds.EMPTY;
+
+  private @Nullable Encoding directEncoding;
+  private double directBytesPerValue;
+  private final LongDictionary dictionary = new LongDictionary();
+  private boolean usesDictionary;
+  private int dictionarySize;
+  private int dictionaryPageCount;
+
+  LongEncoder(LeafColumn column) {
+    type = column.type();
+    physicalType = column.element().getType();
+    valueBytes =
+        physicalType == Type.INT64 || physicalType == Type.DOUBLE ? Long.BYTES : Integer.BYTES;
+    usesDictionary = physicalType != Type.BOOLEAN;
+  }
+
+  @Override
+  public void addValues(Column column) {
+    int rowCount = column.rowCount();
+    values = Buffers.ensureCapacity(values, count + rowCount);
+    if (column instanceof ConstantColumn constant) {
+      Arrays.fill(values, count, count + rowCount, ((LongColumn) constant.value()).values()[0]);
+    } else {
+      System.arraycopy(((LongColumn) column.flatten()).values(), 0, values, count, rowCount);
+    }
+    count += rowCount;
+  }
+
+  @Override
+  public boolean isPageFull() {
+    return false;
+  }
+
+  @Override
+  public Encoding writePage(ByteWriter output) {
+    bounds = bounds.mergeBounds(ValueBounds.measureLongs(type, values, count));
+    if (directEncoding == null && count > 0) {
+      directEncoding = chooseDirectEncoding(output);
+    }
+    usesDictionary = usesDictionary && (count == 0 || tryDictionary());
+    Encoding encoding =
+        usesDictionary
+            ? ValueEncoder.writeIds(ids, count, dictionarySize, output)
+            : writeDirect(output);
+    count = 0;
+    return encoding;
+  }
+
+  @Override
+  public int writeDictionary(ByteWriter output) {
+    writePlain(dictionary.getKeys(), dictionarySize, output);
+    return dictionarySize;
+  }
+
+  @Override
+  public ValueBounds getBounds() {
+    return bounds;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 8L * values.length + 4L * ids.length + dictionary.getRetainedBytes();
+  }
+
+  private Encoding chooseDirectEncoding(ByteWriter scratch) {
+    directBytesPerValue = valueBytes;
+    if (physicalType != Type.INT32 && physicalType != Type.INT64) {
+      return Encoding.PLAIN;
+    }
+    int start = scratch.getSize();
+    DeltaEncoder.writeValues(values, count, 8 * valueBytes, scratch);
+    double deltaBytesPerValue = (double) (scratch.getSize() - start) / count;
+    scratch.setSize(start);
+    if (deltaBytesPerValue > valueBytes * (1 - MIN_DELTA_SAVING)) {
+      return Encoding.PLAIN;
+    }
+    directBytesPerValue = deltaBytesPerValue;
+    return Encoding.DELTA_BINARY_PACKED;
+  }
+
+  /** Looks up the page's ids, and accepts its new entries if the page is then small enough. */
+  private boolean tryDictionary() {
+    ids = Buffers.ensureCapacity(ids, count + HybridEncoder.PADDING);
+    for (int i = 0; i < count; i++) {
+      ids[i] = dictionary.addKey(values[i]);
+    }
+    int size = dictionary.getSize();
+    double pageBytes =
+        (double) (size - dictionarySize) * valueBytes
+            + count * (ValueEncoder.getIdWidth(size) / 8.0);
+    double allowance = dictionaryPageCount++ < EARLY_PAGE_COUNT ? EARLY_DICTIONARY_ALLOWANCE : 1;
+    if (pageBytes > allowance * directBytesPerValue * count
+        || size > MAX_DICTIONARY_BYTES / valueBytes) {
+      return false;
+    }
+    dictionarySize = size;
+    return true;
+  }
+
+  private Encoding writeDirect(ByteWriter output) {
+    if (directEncoding == Encoding.DELTA_BINARY_PACKED && count > 0) {
+      DeltaEncoder.writeValues(values, count, 8 * valueBytes, output);
+      return Encoding.DELTA_BINARY_PACKED;
+    }
+    writePlain(values, count, output);
+    return Encoding.PLAIN;
+  }
+
+  private void writePlain(long[] source, int length, ByteWriter output) {
+    int byteCount = physicalType == Type.BOOLEAN ? Math.ceilDiv(length, 8) : length * valueBytes;
+    int offset = output.allocateBytes(byteCount);
+    byte[] bytes = output.getBytes();
+    switch (physicalType) {
+      case BOOLEAN -> {
+        Arrays.fill(bytes, offset, offset + byteCount, (byte) 0);
+        for (int i = 0; i < length; i++) {
+          bytes[offset + (i >>> 3)] |= (byte) (source[i] << (i & 7));
+        }
+      }
+      case FLOAT -> {
+        for (int i = 0; i < length; i++) {
+          LittleEndian.putInt(
+              bytes,
+              offset + i * Integer.BYTES,
+              Float.floatToRawIntBits((float) Double.longBitsToDouble(source[i])));
+        }
+      }
+      case INT32 -> {
+        for (int i = 0; i < length; i++) {
+          LittleEndian.putInt(bytes, offset + i * Integer.BYTES, (int) source[i]);
+        }
+      }
+      default ->
+          ByteBuffer.wrap(bytes, offset, byteCount)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .asLongBuffer()
+              .put(source, 0, length);
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.lineal.format.parquet.write;
+
+import io.lineal.core.column.Page;
+import io.lineal.core.table.DataFile;
+import io.lineal.format.parquet.write.ChunkWriter.WrittenChunk;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+/** Encodes one Parquet file in memory. */
+public final class ParquetWriter {
+  private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+
+  /** parquet-java ignores string statistics unless the writer's name has this form. */
+  private static final String CREATED_BY = "lineal version 0.1.0 (build release)";
+
+  private static final int MAX_ROW_GROUP_ROWS = 1 << 20;
+  private static final int MAX_ROW_GROUP_BYTES = 64 << 20;
+
+  private final FileSchema schema;
+  private final PageCompressor compressor;
+  private final FileContent content = new FileContent();
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final List<List<WrittenChunk>> writtenChunks = new ArrayList<>();
+  private final long[] nullCounts;
+  private List<ChunkWriter> chunks = List.of();
+  private long rowCount;
+  private long rowGroupRowCount;
+
+  public ParquetWriter(FileSchema schema, PageCompressor compressor) {
+    this.schema = schema;
+    this.compressor = compressor;
+    nullCounts = new long[schema.getFields().size()];
+    content.appendBytes(MAGIC);
+  }
+
+  /** Adds a non-empty page. Data pages end only between calls, so the page should be small. */
+  public void addPage(Page page) {
+    if (rowGroupRowCount == 0) {
+      chunks = schema.getLeaves().stream().map(leaf -> new ChunkWriter(leaf, compressor)).toList();
+    }
+    for (int i = 0; i < nullCounts.length; i++) {
+      nullCounts[i] +=
+          Shredder.writeColumn(
+              schema.getFields().get(i).type(), page.getColumn(i), schema.selectLeaves(chunks, i));
+    }
+    rowCount += page.rowCount();
+    rowGroupRowCount += page.rowCount();
+    if (rowGroupRowCount >= MAX_ROW_GROUP_ROWS
+        || getFileBytes() - content.getSize() >= MAX_ROW_GROUP_BYTES) {
+      finishRowGroup();
+    }
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the size of the pages written so far. */
+  public long getFileBytes() {
+    long byteCount = content.getSize();
+    for (ChunkWriter chunk : chunks) {
+      byteCount += chunk.getCompressedBytes();
+    }
+    return byteCount;
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = content.getSize();
+    for (ChunkWriter chunk : chunks) {
+      byteCount += chunk.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  public FileContent finishFile() {
+    if (rowGroupRowCount > 0) {
+      finishRowGroup();
+    }
+    writtenChunks.stream().flatMap(List::stream).forEach(this::writeOffsetIndex);
+    FileMetaData metadata =
+        new FileMetaData(1, schema.getElements(), rowCount, rowGroups)
+            .setCreated_by(CREATED_BY)
+            .setColumn_orders(
+                Collections.nCopies(
+                    schema.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+    byte[] footer = Thrift.serializeStructure(output -> Util.writeFileMetaData(metadata, output));
+    content.appendBytes(footer);
+    content.appendBytes(
+        ByteBuffer.allocate(8)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(footer.length)
+            .put(MAGIC)
+            .array());
+    return content;
+  }
+
+  /** Returns the metrics of a finished file. */
+  public List<DataFile.ColumnMetrics> getMetrics() {
+    return IntStream.range(0, nullCounts.length).mapToObj(this::computeMetrics).toList();
+  }
+
+  private DataFile.ColumnMetrics computeMetrics(int column) {
+    boolean isPrimitive = schema.getFields().get(column).type().children().isEmpty();
+    long size = 0;
+    ValueBounds bounds = ValueBounds.EMPTY;
+    for (List<WrittenChunk> rowGroup : writtenChunks) {
+      for (WrittenChunk chunk : schema.selectLeaves(rowGroup, column)) {
+        size += chunk.metadata().getMeta_data().getTotal_compressed_size();
+        bounds = isPrimitive ? bounds.mergeBounds(chunk.bounds()) : bounds;
+      }
+    }
+    return new DataFile.ColumnMetrics(
+        column, size, nullCounts[column], bounds.nanCount(), bounds.lower(), bounds.upper());
+  }
+
+  private void finishRowGroup() {
+    long start = content.getSize();
+    List<WrittenChunk> written = new ArrayList<>();
+    RowGroup rowGroup = new RowGroup().setNum_rows(rowGroupRowCount).setFile_offset(start);
+    long uncompressedBytes = 0;
+    for (ChunkWriter chunk : chunks) {
+      written.add(chunk.finishChunk(content));
+      rowGroup.addToColumns(written.getLast().metadata());
+      uncompressedBytes += written.getLast().metadata().getMeta_data().getTotal_uncompressed_size();
+    }
+    rowGroups.add(
+        rowGroup
+            .setTotal_byte_size(uncompressedBytes)
+            .setTotal_compressed_size(content.getSize() - start));
+    writtenChunks.add(written);
+    chunks = List.of();
+    rowGroupRowCount = 0;
+  }
+
+  private void writeOffsetIndex(WrittenChunk chunk) {
+    byte[] index =
+        Thrift.serializeStructure(output -> Util.writeOffsetIndex(chunk.offsetIndex(), output));
+    chunk
+        .metadata()
+        .setOffset_index_offset(content.appendBytes(index))
+        .setOffset_index_length(index.length);
+  }
+}

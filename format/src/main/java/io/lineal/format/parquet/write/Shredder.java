@@ -1,0 +1,160 @@
+package io.lineal.format.parquet.write;
+
+import io.lineal.core.column.ArrayColumn;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.StructColumn;
+import io.lineal.core.type.DataType;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Splits a column into the levels and non-null values of its leaves. */
+final class Shredder {
+  /**
+   * The level entries that a field's ancestors have produced.
+   *
+   * @param rows each entry's row in the field's column, or -1 if an ancestor is null or empty
+   */
+  private record Entries(int[] repetitions, int[] definitions, int[] rows) {}
+
+  private final Iterator<ChunkWriter> leaves;
+  private final int rowCount;
+
+  private Shredder(List<ChunkWriter> leaves, int rowCount) {
+    this.leaves = leaves.iterator();
+    this.rowCount = rowCount;
+  }
+
+  /** Writes a top-level column and returns its null count. */
+  static int writeColumn(DataType type, Column column, List<ChunkWriter> leaves) {
+    int rowCount = column.rowCount();
+    if (type.children().isEmpty()) {
+      return writePrimitive(column, leaves.getFirst());
+    }
+    Entries entries =
+        new Entries(new int[rowCount], new int[rowCount], IntStream.range(0, rowCount).toArray());
+    new Shredder(leaves, rowCount).writeField(type, column, entries, 0);
+    return (int) IntStream.range(0, rowCount).filter(column::isNull).count();
+  }
+
+  private static int writePrimitive(Column column, ChunkWriter leaf) {
+    int rowCount = column.rowCount();
+    if (!column.mayHaveNulls()) {
+      leaf.getDefinitions().addMaximumLevels(rowCount);
+      leaf.addValues(column, rowCount);
+      return 0;
+    }
+    int[] levels = computeLevels(column);
+    int[] rows = new int[rowCount];
+    int valueCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      rows[valueCount] = row;
+      valueCount += levels[row];
+    }
+    leaf.getDefinitions().addLevels(levels, rowCount);
+    leaf.addValues(
+        valueCount == rowCount ? column : column.gatherRows(rows, 0, valueCount), rowCount);
+    return rowCount - valueCount;
+  }
+
+  /** Returns the definition levels of a top-level column that may have nulls. */
+  private static int[] computeLevels(Column column) {
+    int[] levels = new int[column.rowCount()];
+    if (column instanceof FlatColumn flat) {
+      boolean[] nulls = Objects.requireNonNull(flat.nulls());
+      for (int row = 0; row < levels.length; row++) {
+        levels[row] = nulls[row] ? 0 : 1;
+      }
+    } else if (column instanceof DictionaryColumn encoded) {
+      boolean[] nulls = Objects.requireNonNull(encoded.dictionary().nulls());
+      int[] ids = encoded.ids();
+      for (int row = 0; row < levels.length; row++) {
+        levels[row] = nulls[ids[row]] ? 0 : 1;
+      }
+    }
+    return levels;
+  }
+
+  private void writeField(DataType type, Column column, Entries parent, int repetitionLevel) {
+    int[] definitions = parent.definitions().clone();
+    int[] rows = parent.rows().clone();
+    for (int i = 0; i < rows.length; i++) {
+      if (rows[i] >= 0 && !column.isNull(rows[i])) {
+        definitions[i]++;
+      } else {
+        rows[i] = -1;
+      }
+    }
+    Entries entries = new Entries(parent.repetitions(), definitions, rows);
+    switch (type.kind()) {
+      case ARRAY -> {
+        ArrayColumn array = (ArrayColumn) resolveRows(column, rows);
+        writeField(
+            type.getElementType(),
+            array.elements(),
+            expandElements(array, entries, repetitionLevel + 1),
+            repetitionLevel + 1);
+      }
+      case STRUCT -> {
+        StructColumn struct = (StructColumn) resolveRows(column, rows);
+        for (int i = 0; i < type.children().size(); i++) {
+          writeField(
+              type.children().get(i).type(), struct.fields().get(i), entries, repetitionLevel);
+        }
+      }
+      default -> writeLeaf(column, entries, repetitionLevel > 0);
+    }
+  }
+
+  private void writeLeaf(Column column, Entries entries, boolean isRepeated) {
+    ChunkWriter leaf = leaves.next();
+    int entryCount = entries.rows().length;
+    if (isRepeated) {
+      leaf.getRepetitions().addLevels(entries.repetitions(), entryCount);
+    }
+    leaf.getDefinitions().addLevels(entries.definitions(), entryCount);
+    int[] rows = Arrays.stream(entries.rows()).filter(row -> row >= 0).toArray();
+    leaf.addValues(column.gatherRows(rows, 0, rows.length), rowCount);
+  }
+
+  /** Returns the flat column behind {@code column}, and changes {@code rows} to refer to it. */
+  private static FlatColumn resolveRows(Column column, int[] rows) {
+    return switch (column) {
+      case FlatColumn flat -> flat;
+      case DictionaryColumn encoded -> {
+        Arrays.setAll(rows, i -> rows[i] < 0 ? -1 : encoded.ids()[rows[i]]);
+        yield encoded.dictionary();
+      }
+      case ConstantColumn constant -> {
+        Arrays.setAll(rows, i -> Math.min(rows[i], 0));
+        yield constant.value();
+      }
+    };
+  }
+
+  /** Replaces each entry of a non-empty array with one entry per element. */
+  private static Entries expandElements(ArrayColumn array, Entries parent, int repetitionLevel) {
+    int[] offsets = array.offsets();
+    int count = 0;
+    for (int row : parent.rows()) {
+      count = Math.addExact(count, row < 0 ? 1 : Math.max(offsets[row + 1] - offsets[row], 1));
+    }
+    Entries result = new Entries(new int[count], new int[count], new int[count]);
+    int index = 0;
+    for (int i = 0; i < parent.rows().length; i++) {
+      int row = parent.rows()[i];
+      int length = row < 0 ? 0 : offsets[row + 1] - offsets[row];
+      for (int element = 0; element < Math.max(length, 1); element++, index++) {
+        result.repetitions()[index] = element == 0 ? parent.repetitions()[i] : repetitionLevel;
+        result.definitions()[index] = parent.definitions()[i] + Math.min(length, 1);
+        result.rows()[index] = length == 0 ? -1 : offsets[row] + element;
+      }
+    }
+    return result;
+  }
+}

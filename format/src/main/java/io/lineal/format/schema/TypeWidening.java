@@ -1,0 +1,97 @@
+package io.lineal.format.schema;
+
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The lossless conversions between the types that different files of a table give one column. */
+public final class TypeWidening {
+  private TypeWidening() {}
+
+  /**
+   * Returns whether every value of the primitive type {@code source} is a value of {@code target}.
+   */
+  public static boolean canWiden(DataType source, DataType target) {
+    if (source.equals(target) || source.kind() == TypeKind.NULL) {
+      return true;
+    }
+    boolean isExact = source.isIntegral() || source.kind() == TypeKind.DECIMAL;
+    return switch (target.kind()) {
+      case SMALLINT, INT, BIGINT ->
+          source.isIntegral() && getIntegerDigits(source) <= getIntegerDigits(target);
+      case DECIMAL ->
+          isExact
+              && source.scale() <= target.scale()
+              && getIntegerDigits(source) <= getIntegerDigits(target);
+      case DOUBLE ->
+          source.kind() == TypeKind.FLOAT
+              || (source.isIntegral() && source.kind() != TypeKind.BIGINT);
+      case TIMESTAMP_NTZ -> source.kind() == TypeKind.DATE;
+      case BINARY -> source.kind() == TypeKind.STRING;
+      default -> false;
+    };
+  }
+
+  /** Returns the narrowest type to which both widen, or null if there is none. */
+  public static @Nullable DataType findCommonType(DataType left, DataType right) {
+    if (canWiden(right, left)) {
+      return left;
+    }
+    if (canWiden(left, right)) {
+      return right;
+    }
+    if (left.kind() == TypeKind.ARRAY && right.kind() == TypeKind.ARRAY) {
+      DataType element = findCommonType(left.getElementType(), right.getElementType());
+      return element == null ? null : DataType.createArray(element);
+    }
+    if (left.kind() == TypeKind.STRUCT && right.kind() == TypeKind.STRUCT) {
+      List<Field> fields = new ArrayList<>(left.children());
+      return right.children().stream().allMatch(field -> mergeField(fields, field))
+          ? DataType.createStruct(fields)
+          : null;
+    }
+    if (!left.isNumeric() || !right.isNumeric()) {
+      return null;
+    }
+    if (left.isFloatingPoint() || right.isFloatingPoint()) {
+      return canWiden(left, DataType.DOUBLE) && canWiden(right, DataType.DOUBLE)
+          ? DataType.DOUBLE
+          : null;
+    }
+    int scale = Math.max(left.scale(), right.scale());
+    int precision = scale + Math.max(getIntegerDigits(left), getIntegerDigits(right));
+    return precision > DataType.MAX_DECIMAL_PRECISION
+        ? null
+        : DataType.createDecimal(precision, scale);
+  }
+
+  /**
+   * Widens the field of the same name, or appends {@code field}. Returns false if the types
+   * conflict.
+   */
+  public static boolean mergeField(List<Field> fields, Field field) {
+    int index = FieldNames.findField(fields, field.name());
+    if (index < 0) {
+      fields.add(field);
+      return true;
+    }
+    DataType type = findCommonType(fields.get(index).type(), field.type());
+    if (type != null) {
+      fields.set(index, new Field(fields.get(index).name(), type));
+    }
+    return type != null;
+  }
+
+  private static int getIntegerDigits(DataType type) {
+    return switch (type.kind()) {
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case INT -> 10;
+      case BIGINT -> 19;
+      default -> type.precision() - type.scale();
+    };
+  }
+}
