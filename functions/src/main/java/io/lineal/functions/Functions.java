@@ -44,6 +44,9 @@ public interface Functions {
 
   ScalarEvaluator compileExpression(Expression expression, Environment environment);
 
+  /** Compiles a SELECT list, evaluating each common deterministic subexpression once. */
+  PageProjector compileProjection(List<Expression> expressions, Environment environment);
+
   RowSelector compilePredicate(Expression predicate, Environment environment);
 
   Accumulator createAccumulator(String name, List<DataType> argumentTypes);

@@ -1,0 +1,54 @@
+package io.lineal.functions;
+
+import io.lineal.functions.aggregate.AggregateFunctions;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.SqlFunction;
+import io.lineal.functions.scalar.HashFunctions;
+import io.lineal.functions.scalar.MathFunctions;
+import io.lineal.functions.scalar.Operators;
+import io.lineal.functions.scalar.VolatileFunctions;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The built-in families. A lookup loads them in order until it finds the name, so a job that uses
+ * only operators does not link the lambdas of several hundred other functions at start-up.
+ */
+final class BuiltInFunctions {
+  static final int FAMILY_COUNT = 5;
+
+  private static final Map<String, SqlFunction> FUNCTIONS = new ConcurrentHashMap<>();
+  private static int loadedFamilyCount;
+
+  private BuiltInFunctions() {}
+
+  static @Nullable SqlFunction findFunction(String name) {
+    SqlFunction function = FUNCTIONS.get(name);
+    return function == null ? loadFunction(name) : function;
+  }
+
+  static synchronized Set<String> getNames() {
+    loadFunction("");
+    return FUNCTIONS.keySet();
+  }
+
+  static FunctionFamily createFamily(int index) {
+    return switch (index) {
+      case 0 -> Operators.createFamily();
+      case 1 -> VolatileFunctions.createFamily();
+      case 2 -> AggregateFunctions.createFamily();
+      case 3 -> MathFunctions.createFamily();
+      case 4 -> HashFunctions.createFamily();
+      default -> throw new IndexOutOfBoundsException(index);
+    };
+  }
+
+  private static synchronized @Nullable SqlFunction loadFunction(String name) {
+    while (!FUNCTIONS.containsKey(name) && loadedFamilyCount < FAMILY_COUNT) {
+      FUNCTIONS.putAll(createFamily(loadedFamilyCount++).indexFunctions());
+    }
+    return FUNCTIONS.get(name);
+  }
+}

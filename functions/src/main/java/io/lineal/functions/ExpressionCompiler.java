@@ -1,0 +1,173 @@
+package io.lineal.functions;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.cast.Casts;
+import io.lineal.functions.catalog.SqlFunction;
+import io.lineal.functions.expression.ConstantNode;
+import io.lineal.functions.expression.DictionaryNode;
+import io.lineal.functions.expression.Node;
+import io.lineal.functions.expression.SharedNode;
+import io.lineal.functions.kernel.CallSite;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Compiles expressions to nodes. A deterministic subexpression is evaluated once if it is constant,
+ * once per frame if it is repeated, and once per dictionary entry if it reads a single column.
+ */
+final class ExpressionCompiler {
+  /** The inputs of a subexpression are one column index or one of these. */
+  private static final int NO_COLUMN = -1;
+
+  private static final int SEVERAL_COLUMNS = -2;
+  private static final int VOLATILE = -3;
+
+  private record Compiled(Node node, int inputs) {}
+
+  private final Function<String, SqlFunction> functions;
+  private final Functions.Environment environment;
+  private final Map<Integer, Integer> slotsByColumn = new LinkedHashMap<>();
+  private final Map<Call, Integer> useCounts = new HashMap<>();
+  private final Map<Call, Compiled> sharedCalls = new HashMap<>();
+  private int slotCount;
+
+  ExpressionCompiler(Function<String, SqlFunction> functions, Functions.Environment environment) {
+    this.functions = functions;
+    this.environment = environment;
+  }
+
+  CompiledProgram compileProgram(List<Expression> expressions) {
+    expressions.forEach(this::countUses);
+    List<Node> nodes = new ArrayList<>();
+    List<DataType> types = new ArrayList<>();
+    for (Expression expression : expressions) {
+      nodes.add(addDictionaryPath(expression, compileExpression(expression)));
+      types.add(expression.type());
+    }
+    int[] inputColumns = slotsByColumn.keySet().stream().mapToInt(Integer::intValue).toArray();
+    int[] inputSlots = slotsByColumn.values().stream().mapToInt(Integer::intValue).toArray();
+    return new CompiledProgram(nodes, types, inputColumns, inputSlots, slotCount);
+  }
+
+  private void countUses(Expression expression) {
+    if (expression instanceof Call call && useCounts.merge(call, 1, Integer::sum) == 1) {
+      call.arguments().forEach(this::countUses);
+    }
+  }
+
+  private Compiled compileExpression(Expression expression) {
+    return switch (expression) {
+      case ColumnReference reference -> {
+        int slot = getColumnSlot(reference.index());
+        yield new Compiled(frame -> frame.getSlot(slot), reference.index());
+      }
+      case Literal literal ->
+          new Compiled(new ConstantNode(_ -> JavaValues.createColumn(literal)), NO_COLUMN);
+      case Call call -> compileSharedCall(call);
+    };
+  }
+
+  private Compiled compileSharedCall(Call call) {
+    Compiled compiled = sharedCalls.get(call);
+    if (compiled != null) {
+      return compiled;
+    }
+    compiled = compileCall(call);
+    if (compiled.inputs() == NO_COLUMN) {
+      return new Compiled(new ConstantNode(compiled.node()), NO_COLUMN);
+    }
+    if (compiled.inputs() != VOLATILE && useCounts.getOrDefault(call, 1) > 1) {
+      compiled = new Compiled(new SharedNode(compiled.node(), slotCount++), compiled.inputs());
+      sharedCalls.put(call, compiled);
+    }
+    return compiled;
+  }
+
+  private Compiled compileCall(Call call) {
+    if (call.function().equals("cast") || call.function().equals("try_cast")) {
+      return compileArguments(
+          call, call.function().equals("try_cast"), NO_COLUMN, Casts::createNode);
+    }
+    SqlFunction function = functions.apply(call.function());
+    SqlFunction.Resolution resolution = function.resolveOverload(call.arguments());
+    List<Expression> arguments = new ArrayList<>();
+    for (int i = 0; i < call.arguments().size(); i++) {
+      arguments.add(
+          castIfNeeded(call.arguments().get(i), resolution.binding().argumentTypes().get(i)));
+    }
+    // A rewrite that replaces a literal argument can change the derived type; the plan's type wins.
+    Call bound =
+        new Call(
+            function.name(), arguments, resolution.binding().resultType(), call.volatilePosition());
+    if (!bound.type().equals(call.type())) {
+      return compileExpression(castIfNeeded(bound, call.type()));
+    }
+    boolean isDeterministic = resolution.overload().getDeterminism() == Determinism.DETERMINISTIC;
+    return compileArguments(
+        bound,
+        function.nullOnError(),
+        isDeterministic ? NO_COLUMN : VOLATILE,
+        resolution.overload()::createNode);
+  }
+
+  private Compiled compileArguments(
+      Call call, boolean nullOnError, int ownInputs, Function<CallSite, Node> nodeFactory) {
+    List<Compiled> arguments = new ArrayList<>();
+    int inputs = ownInputs;
+    for (Expression argument : call.arguments()) {
+      arguments.add(compileExpression(argument));
+      inputs = mergeInputs(inputs, arguments.getLast().inputs());
+    }
+    List<Node> nodes = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      // Only the largest subexpression of a single column needs the dictionary path.
+      nodes.add(
+          inputs >= 0
+              ? arguments.get(i).node()
+              : addDictionaryPath(call.arguments().get(i), arguments.get(i)));
+    }
+    CallSite site =
+        new CallSite(
+            call.function(),
+            call.arguments(),
+            nodes,
+            call.type(),
+            environment,
+            nullOnError,
+            () -> slotCount++);
+    return new Compiled(nodeFactory.apply(site), inputs);
+  }
+
+  private Node addDictionaryPath(Expression expression, Compiled compiled) {
+    return expression instanceof Call && compiled.inputs() >= 0
+        ? new DictionaryNode(compiled.node(), getColumnSlot(compiled.inputs()))
+        : compiled.node();
+  }
+
+  private int getColumnSlot(int columnIndex) {
+    return slotsByColumn.computeIfAbsent(columnIndex, _ -> slotCount++);
+  }
+
+  private static int mergeInputs(int left, int right) {
+    if (left == NO_COLUMN || right == NO_COLUMN || left == right) {
+      return left == NO_COLUMN ? right : left;
+    }
+    return left == VOLATILE || right == VOLATILE ? VOLATILE : SEVERAL_COLUMNS;
+  }
+
+  private static Expression castIfNeeded(Expression expression, DataType type) {
+    return expression.type().equals(type)
+        ? expression
+        : new Call("cast", List.of(expression), type, null);
+  }
+}

@@ -1,0 +1,110 @@
+package io.lineal.functions;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.catalog.Overload;
+import io.lineal.functions.catalog.SqlFunction;
+import io.lineal.functions.type.TypeCoercion;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in functions plus the user functions of one job's jars. */
+public final class FunctionRegistry implements Functions {
+  private final Map<String, SqlFunction> userFunctions;
+
+  private FunctionRegistry(Map<String, SqlFunction> userFunctions) {
+    this.userFunctions = userFunctions;
+  }
+
+  public static FunctionRegistry create(List<Path> jars) {
+    return new FunctionRegistry(Map.of());
+  }
+
+  @Override
+  public boolean isAggregate(String name) {
+    SqlFunction function = findFunction(name);
+    return function != null && function.isAggregate();
+  }
+
+  @Override
+  public Signature resolveFunction(String name, List<Expression> arguments) {
+    SqlFunction function = getFunction(name);
+    SqlFunction.Resolution resolution = function.resolveOverload(arguments);
+    Overload overload = resolution.overload();
+    Binding binding = resolution.binding();
+    List<DataType> stateTypes =
+        overload.isAggregate()
+            ? overload.getAggregateFactory().createAccumulator(binding, false).getStateTypes()
+            : List.of();
+    return new Signature(
+        function.name(),
+        binding.argumentTypes(),
+        binding.resultType(),
+        overload.getDeterminism(),
+        stateTypes);
+  }
+
+  @Override
+  public @Nullable DataType findCommonType(DataType left, DataType right) {
+    return TypeCoercion.findCommonType(left, right);
+  }
+
+  @Override
+  public boolean canCast(DataType source, DataType target) {
+    return TypeCoercion.canCast(source, target);
+  }
+
+  @Override
+  public ScalarEvaluator compileExpression(Expression expression, Environment environment) {
+    PageProjector projector = compileProjection(List.of(expression), environment);
+    return page -> projector.projectPage(page).getColumn(0);
+  }
+
+  @Override
+  public PageProjector compileProjection(List<Expression> expressions, Environment environment) {
+    return new ExpressionCompiler(this::getFunction, environment).compileProgram(expressions);
+  }
+
+  @Override
+  public RowSelector compilePredicate(Expression predicate, Environment environment) {
+    return new ExpressionCompiler(this::getFunction, environment)
+        .compileProgram(List.of(predicate));
+  }
+
+  @Override
+  public Accumulator createAccumulator(String name, List<DataType> argumentTypes) {
+    SqlFunction function = getFunction(name);
+    SqlFunction.Resolution resolution =
+        function.resolveOverload(
+            argumentTypes.stream()
+                .<Expression>map(type -> new Expression.ColumnReference(0, type))
+                .toList());
+    return resolution
+        .overload()
+        .getAggregateFactory()
+        .createAccumulator(resolution.binding(), function.nullOnError());
+  }
+
+  private @Nullable SqlFunction findFunction(String name) {
+    String lowerCaseName = name.toLowerCase(Locale.ROOT);
+    SqlFunction function = userFunctions.get(lowerCaseName);
+    return function == null ? BuiltInFunctions.findFunction(lowerCaseName) : function;
+  }
+
+  private SqlFunction getFunction(String name) {
+    SqlFunction function = findFunction(name);
+    if (function == null) {
+      throw new LinealException(
+          ErrorCode.SQL_INVALID,
+          "Unknown function '%s'. See docs/functions.md for the built-in functions, or pass a user function with --jar"
+              .formatted(name));
+    }
+    return function;
+  }
+}

@@ -1,0 +1,200 @@
+package io.lineal.functions.aggregate;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.ORDER_SENSITIVE;
+
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
+import io.lineal.functions.aggregate.LongFoldAccumulator.Operation;
+import io.lineal.functions.aggregate.MomentsAccumulator.Moments;
+import io.lineal.functions.catalog.AggregateFactory;
+import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.type.DecimalTypes;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregates. All skip null inputs except FIRST, LAST and ANY_VALUE. */
+public final class AggregateFunctions {
+  private AggregateFunctions() {}
+
+  public static FunctionFamily createFamily() {
+    FunctionFamily family = new FunctionFamily("Aggregates");
+    family
+        .define("count(ANY...) -> BIGINT", DETERMINISTIC)
+        .implementAggregate((binding, _) -> new CountAccumulator(binding, false));
+    family
+        .define("count_if(BOOLEAN) -> BIGINT", DETERMINISTIC)
+        .implementAggregate((binding, _) -> new CountAccumulator(binding, true));
+    defineSum(family, "sum", false);
+    defineSum(family, "avg", true, "mean");
+    defineSelections(family);
+    defineStatistics(family);
+    defineCollections(family);
+    return family;
+  }
+
+  private static void defineSum(
+      FunctionFamily family, String name, boolean isAverage, String... aliases) {
+    AggregateFactory exactSum =
+        (binding, nullOnError) -> new ExactSumAccumulator(binding, isAverage, nullOnError);
+    String tryName = "try_" + name;
+    family
+        .define(name + "(DECIMAL) -> DECIMAL", DETERMINISTIC)
+        .addAliases(aliases)
+        .addTryVariant(tryName)
+        .deriveResult(
+            arguments -> {
+              DataType type = arguments.getFirst().type();
+              return DecimalTypes.createBounded(
+                  type.precision() + (isAverage ? 4 : 10), type.scale() + (isAverage ? 4 : 0));
+            })
+        .implementAggregate(exactSum);
+    family
+        .define(name + "(INTEGRAL) -> " + (isAverage ? "DOUBLE" : "BIGINT"), DETERMINISTIC)
+        .addTryVariant(tryName)
+        .implementAggregate(exactSum);
+    family
+        .define(name + "(DOUBLE) -> DOUBLE", ORDER_SENSITIVE)
+        .addTryVariant(tryName)
+        .implementAggregate((binding, _) -> new DoubleSumAccumulator(binding, isAverage));
+    family
+        .define(name + "(INTERVAL_DAY_TIME) -> INTERVAL_DAY_TIME", DETERMINISTIC)
+        .addTryVariant(tryName)
+        .implementAggregate(exactSum);
+  }
+
+  private static void defineSelections(FunctionFamily family) {
+    family
+        .define("min(T) -> T", DETERMINISTIC)
+        .implementAggregate((binding, _) -> createExtremum(binding, Operation.MIN));
+    family
+        .define("max(T) -> T", DETERMINISTIC)
+        .implementAggregate((binding, _) -> createExtremum(binding, Operation.MAX));
+    family
+        .define("min_by(T, ANY) -> T", ORDER_SENSITIVE)
+        .implementAggregate((binding, _) -> new ExtremumAccumulator(binding, false));
+    family
+        .define("max_by(T, ANY) -> T", ORDER_SENSITIVE)
+        .implementAggregate((binding, _) -> new ExtremumAccumulator(binding, true));
+    family
+        .define("first(T, BOOLEAN?) -> T", ORDER_SENSITIVE)
+        .addAliases("first_value", "any_value")
+        .implementAggregate((binding, _) -> new FirstLastAccumulator(binding, false));
+    family
+        .define("last(T, BOOLEAN?) -> T", ORDER_SENSITIVE)
+        .addAliases("last_value")
+        .implementAggregate((binding, _) -> new FirstLastAccumulator(binding, true));
+    defineFold(family, "bool_and(BOOLEAN) -> BOOLEAN", Operation.AND, "every");
+    defineFold(family, "bool_or(BOOLEAN) -> BOOLEAN", Operation.OR, "any", "some");
+    defineFold(family, "bit_and(INTEGRAL) -> INTEGRAL", Operation.AND);
+    defineFold(family, "bit_or(INTEGRAL) -> INTEGRAL", Operation.OR);
+    defineFold(family, "bit_xor(INTEGRAL) -> INTEGRAL", Operation.XOR);
+  }
+
+  private static void defineStatistics(FunctionFamily family) {
+    defineMoments(family, "var_pop(DOUBLE)", moments -> moments.squaresX() / moments.count());
+    defineMoments(
+        family, "stddev_pop(DOUBLE)", moments -> Math.sqrt(moments.squaresX() / moments.count()));
+    defineMoments(
+        family,
+        "var_samp(DOUBLE)",
+        moments -> moments.count() == 1 ? null : moments.squaresX() / (moments.count() - 1),
+        "variance");
+    defineMoments(
+        family,
+        "stddev_samp(DOUBLE)",
+        moments ->
+            moments.count() == 1 ? null : Math.sqrt(moments.squaresX() / (moments.count() - 1)),
+        "stddev",
+        "std");
+    defineMoments(
+        family, "covar_pop(DOUBLE, DOUBLE)", moments -> moments.products() / moments.count());
+    defineMoments(
+        family,
+        "covar_samp(DOUBLE, DOUBLE)",
+        moments -> moments.count() == 1 ? null : moments.products() / (moments.count() - 1));
+    defineMoments(
+        family,
+        "corr(DOUBLE, DOUBLE)",
+        moments ->
+            moments.squaresX() == 0 || moments.squaresY() == 0
+                ? null
+                : moments.products() / Math.sqrt(moments.squaresX() * moments.squaresY()));
+    defineMoments(
+        family,
+        "regr_slope(DOUBLE, DOUBLE)",
+        moments -> moments.squaresY() == 0 ? null : moments.products() / moments.squaresY());
+    family
+        .define("approx_count_distinct(ANY, DOUBLE?) -> BIGINT", DETERMINISTIC)
+        .implementAggregate((binding, _) -> new HyperLogLogAccumulator(binding));
+  }
+
+  private static void defineCollections(FunctionFamily family) {
+    family
+        .define("collect_list(T) -> ARRAY<T>", ORDER_SENSITIVE)
+        .addAliases("array_agg")
+        .implementAggregate((binding, _) -> new ListAccumulator(binding));
+    family
+        .define("string_agg(STRING, STRING?) -> STRING", ORDER_SENSITIVE)
+        .addAliases("listagg")
+        .implementAggregate((binding, _) -> new ListAccumulator(binding));
+    defineSummary(family, "collect_set(T) -> ARRAY<T>", null);
+    defineSummary(family, "mode(T) -> T", Quantiles::appendMode);
+    defineSummary(family, "median(DOUBLE) -> DOUBLE", Quantiles::appendMedian);
+    defineSummary(
+        family,
+        "percentile(DOUBLE, DOUBLE) -> DOUBLE",
+        Quantiles::appendContinuous,
+        "percentile_cont");
+    defineSummary(
+        family, "percentile(DOUBLE, ARRAY<DOUBLE>) -> ARRAY<DOUBLE>", Quantiles::appendContinuous);
+    defineSummary(family, "percentile_disc(DOUBLE, DOUBLE) -> DOUBLE", Quantiles::appendDiscrete);
+    defineSummary(
+        family,
+        "percentile_approx(T, DOUBLE, BIGINT?) -> T",
+        Quantiles::appendDiscrete,
+        "approx_percentile");
+    defineSummary(
+        family,
+        "percentile_approx(T, ARRAY<DOUBLE>, BIGINT?) -> ARRAY<T>",
+        Quantiles::appendDiscrete);
+  }
+
+  private static AggregateFactory.TypedAccumulator createExtremum(
+      Binding binding, Operation operation) {
+    return binding.resultType().getLayout() == Layout.LONG
+        ? new LongFoldAccumulator(binding, operation)
+        : new ExtremumAccumulator(binding, operation == Operation.MAX);
+  }
+
+  private static void defineFold(
+      FunctionFamily family, String signature, Operation operation, String... aliases) {
+    family
+        .define(signature, DETERMINISTIC)
+        .addAliases(aliases)
+        .implementAggregate((binding, _) -> new LongFoldAccumulator(binding, operation));
+  }
+
+  private static void defineMoments(
+      FunctionFamily family,
+      String call,
+      Function<Moments, @Nullable Double> statistic,
+      String... aliases) {
+    family
+        .define(call + " -> DOUBLE", ORDER_SENSITIVE)
+        .addAliases(aliases)
+        .implementAggregate((binding, _) -> new MomentsAccumulator(binding, statistic));
+  }
+
+  private static void defineSummary(
+      FunctionFamily family,
+      String signature,
+      DistinctValuesAccumulator.@Nullable Summary summary,
+      String... aliases) {
+    family
+        .define(signature, DETERMINISTIC)
+        .addAliases(aliases)
+        .implementAggregate((binding, _) -> new DistinctValuesAccumulator(binding, summary));
+  }
+}

@@ -1,0 +1,86 @@
+package io.lineal.functions.aggregate;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.expression.Ordering;
+import java.util.Arrays;
+
+/**
+ * One value of any type per group. A new value is appended, and replaced ones are dropped later.
+ */
+final class GroupValues {
+  private static final int MIN_COMPACTED_COUNT = 64;
+
+  private final DataType type;
+  private ColumnBuilder builder;
+  private FlatColumn values;
+
+  /** Row 0 of the values is the null of the groups that have no value. */
+  private int[] rowsByGroup = new int[0];
+
+  private int liveCount;
+  private int groupLimit;
+
+  GroupValues(DataType type) {
+    this.type = type;
+    builder = createBuilder(type);
+    values = builder.build();
+  }
+
+  void resizeGroups(int newCapacity) {
+    rowsByGroup = Arrays.copyOf(rowsByGroup, newCapacity);
+  }
+
+  void clearGroups() {
+    Arrays.fill(rowsByGroup, 0, groupLimit, 0);
+    builder = createBuilder(type);
+    values = builder.build();
+    liveCount = 0;
+    groupLimit = 0;
+  }
+
+  boolean hasValue(int group) {
+    return rowsByGroup[group] != 0;
+  }
+
+  int compareWithGroup(Column column, int row, int group) {
+    return Ordering.compareValues(type, column, row, values, rowsByGroup[group]);
+  }
+
+  void setValue(int group, Column column, int row) {
+    if (builder.getRowCount() > liveCount + groupLimit + MIN_COMPACTED_COUNT) {
+      compactValues();
+    }
+    liveCount += hasValue(group) ? 0 : 1;
+    groupLimit = Math.max(groupLimit, group + 1);
+    rowsByGroup[group] = builder.getRowCount();
+    builder.appendRow(column, row);
+    values = builder.build();
+  }
+
+  Column getValues(int firstGroup, int count) {
+    return values.gatherRows(rowsByGroup, firstGroup, count);
+  }
+
+  long getRetainedBytes() {
+    return 4L * rowsByGroup.length + values.getRetainedBytes();
+  }
+
+  private void compactValues() {
+    builder = createBuilder(type);
+    for (int group = 0; group < groupLimit; group++) {
+      if (hasValue(group)) {
+        builder.appendRow(values, rowsByGroup[group]);
+        rowsByGroup[group] = builder.getRowCount() - 1;
+      }
+    }
+  }
+
+  private static ColumnBuilder createBuilder(DataType type) {
+    ColumnBuilder builder = ColumnBuilder.create(type);
+    builder.appendNull();
+    return builder;
+  }
+}

@@ -1,0 +1,217 @@
+package io.lineal.functions.aggregate;
+
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.BytesColumnBuilder;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.text.TextBuffer;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.expression.Columns;
+import io.lineal.functions.expression.ValueHashes;
+import io.lineal.functions.expression.XxHash64;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * APPROX_COUNT_DISTINCT with Spark's hash and register count. A state is empty, or the index width
+ * followed by either all registers or, when shorter, a 4-byte (index, rank) pair per used register.
+ */
+final class HyperLogLogAccumulator extends GroupedAccumulator {
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final double DEFAULT_DEVIATION = 0.05;
+  private static final int MIN_INDEX_BITS = 4;
+  private static final int MAX_INDEX_BITS = 18;
+
+  /** Below this multiple of the register count, linear counting is the better estimator. */
+  private static final double LINEAR_COUNTING_LIMIT = 0.78;
+
+  private byte[][] registers = new byte[0][];
+  private long registerBytes;
+
+  HyperLogLogAccumulator(Binding binding) {
+    super(binding);
+  }
+
+  @Override
+  void resizeGroups(int newCapacity) {
+    registers = Arrays.copyOf(registers, newCapacity);
+  }
+
+  @Override
+  void clearGroups(int groupCount) {
+    Arrays.fill(registers, 0, groupCount, null);
+    registerBytes = 0;
+  }
+
+  @Override
+  void accumulateInput(int[] groupIds, Page arguments) {
+    int indexBits = getIndexBits(arguments);
+    long[] hashes = hashValues(arguments);
+    boolean[] nulls = Columns.getNulls(arguments.getColumn(0));
+    for (int i = 0; i < hashes.length; i++) {
+      if (nulls == null || !nulls[i]) {
+        mergePair(getRegisters(groupIds[i], indexBits), toPair(hashes[i], indexBits));
+      }
+    }
+  }
+
+  @Override
+  void accumulateStates(int[] groupIds, Page states) {
+    BytesColumn column = (BytesColumn) states.getColumn(0).flatten();
+    byte[] bytes = column.bytes();
+    for (int i = 0; i < states.rowCount(); i++) {
+      int start = column.offsets()[i] + 1;
+      int end = column.offsets()[i + 1];
+      if (start > end) {
+        continue;
+      }
+      byte[] target = getRegisters(groupIds[i], bytes[start - 1]);
+      if (end - start == target.length) {
+        for (int j = 0; j < target.length; j++) {
+          target[j] = (byte) Math.max(target[j], bytes[start + j]);
+        }
+      } else {
+        for (int j = start; j < end; j += Integer.BYTES) {
+          mergePair(target, (int) INT_VIEW.get(bytes, j));
+        }
+      }
+    }
+  }
+
+  @Override
+  public List<DataType> getStateTypes() {
+    return List.of(DataType.BINARY);
+  }
+
+  @Override
+  public Page convertToStates(Page arguments) {
+    int indexBits = getIndexBits(arguments);
+    long[] hashes = hashValues(arguments);
+    BytesColumnBuilder output = new BytesColumnBuilder();
+    byte[] state = {(byte) indexBits, 0, 0, 0, 0};
+    for (int i = 0; i < hashes.length; i++) {
+      INT_VIEW.set(state, 1, toPair(hashes[i], indexBits));
+      output.appendBytes(state, 0, arguments.getColumn(0).isNull(i) ? 0 : state.length);
+    }
+    return new Page(hashes.length, new Column[] {output.build()});
+  }
+
+  @Override
+  public Page getStates(int firstGroup, int count) {
+    TextBuffer output = new TextBuffer(0);
+    int[] offsets = new int[count + 1];
+    for (int i = 0; i < count; i++) {
+      if (registers[firstGroup + i] != null) {
+        writeState(registers[firstGroup + i], output);
+      }
+      offsets[i + 1] = output.getLength();
+    }
+    return new Page(count, new Column[] {new BytesColumn(count, output.getBytes(), offsets, null)});
+  }
+
+  @Override
+  public Column getResults(int firstGroup, int count) {
+    long[] estimates = new long[count];
+    for (int i = 0; i < count; i++) {
+      estimates[i] =
+          registers[firstGroup + i] == null
+              ? 0
+              : Math.round(estimateCardinality(registers[firstGroup + i]));
+    }
+    return new LongColumn(count, estimates, null);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 8L * registers.length + registerBytes;
+  }
+
+  private long[] hashValues(Page arguments) {
+    long[] hashes = new long[arguments.rowCount()];
+    Arrays.fill(hashes, ValueHashes.DEFAULT_SEED);
+    XxHash64.INSTANCE.hashColumn(getInputType(), arguments.getColumn(0), hashes);
+    return hashes;
+  }
+
+  private byte[] getRegisters(int group, int indexBits) {
+    if (registers[group] == null) {
+      registers[group] = new byte[1 << indexBits];
+      registerBytes += 16 + (1L << indexBits);
+    } else if (registers[group].length != 1 << indexBits) {
+      throw new LinealException(
+          ErrorCode.INVALID_FUNCTION_ARGUMENT,
+          "The relative deviation of approx_count_distinct must be a constant");
+    }
+    return registers[group];
+  }
+
+  private static int getIndexBits(Page arguments) {
+    double deviation =
+        arguments.columns().length > 1 && arguments.rowCount() > 0
+            ? Double.longBitsToDouble(Columns.getLongs(arguments.getColumn(1))[0])
+            : DEFAULT_DEVIATION;
+    double indexBits = Math.ceil(2 * Math.log(1.106 / deviation) / Math.log(2));
+    if (!(indexBits >= MIN_INDEX_BITS && indexBits <= MAX_INDEX_BITS)) {
+      throw new LinealException(
+          ErrorCode.INVALID_FUNCTION_ARGUMENT,
+          "The relative deviation "
+              + deviation
+              + " of approx_count_distinct must be between 0.0022 and 0.39");
+    }
+    return (int) indexBits;
+  }
+
+  private static int toPair(long hash, int indexBits) {
+    int rank = Long.numberOfLeadingZeros((hash << indexBits) | (1L << (indexBits - 1))) + 1;
+    return ((int) (hash >>> (Long.SIZE - indexBits)) << Byte.SIZE) | rank;
+  }
+
+  private static void mergePair(byte[] target, int pair) {
+    target[pair >>> Byte.SIZE] = (byte) Math.max(target[pair >>> Byte.SIZE], (byte) pair);
+  }
+
+  private static void writeState(byte[] ranks, TextBuffer output) {
+    output.appendByte(Integer.numberOfTrailingZeros(ranks.length));
+    int start = output.getLength();
+    for (int i = 0; i < ranks.length && output.getLength() - start < ranks.length; i++) {
+      if (ranks[i] != 0) {
+        int index = output.allocateBytes(Integer.BYTES);
+        INT_VIEW.set(output.getBytes(), index, (i << Byte.SIZE) | ranks[i]);
+      }
+    }
+    if (output.getLength() - start >= ranks.length) {
+      output.truncateTo(start);
+      output.appendBytes(ranks);
+    }
+  }
+
+  /** Ertl's correction for empty registers replaces the bias tables of HyperLogLog++. */
+  private static double estimateCardinality(byte[] ranks) {
+    double size = ranks.length;
+    int emptyCount = 0;
+    double inverseSum = 0;
+    for (byte rank : ranks) {
+      emptyCount += rank == 0 ? 1 : 0;
+      inverseSum += rank == 0 ? 0 : 1.0 / (1L << rank);
+    }
+    double linearEstimate = size * StrictMath.log(size / emptyCount);
+    if (linearEstimate <= LINEAR_COUNTING_LIMIT * size) {
+      return linearEstimate;
+    }
+    double power = emptyCount / size;
+    inverseSum += emptyCount;
+    for (double weight = size; power > 1e-20; weight *= 2) {
+      power *= power;
+      inverseSum += power * weight;
+    }
+    return 0.7213 / (1 + 1.079 / size) * size * size / inverseSum;
+  }
+}

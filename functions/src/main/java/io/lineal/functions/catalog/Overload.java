@@ -1,0 +1,142 @@
+package io.lineal.functions.catalog;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.expression.Node;
+import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.kernel.Kernel;
+import io.lineal.functions.kernel.KernelNode;
+import io.lineal.functions.type.TypeCoercion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One signature of a function. A family configures it and ends with an implement method. */
+public final class Overload {
+  private final String signature;
+  private final Determinism determinism;
+  private final List<String> aliases = new ArrayList<>();
+  private @Nullable String tryName;
+  private @Nullable Resolver resolver;
+  private @Nullable Function<List<Expression>, DataType> resultRule;
+  private int maxCastCost = TypeCoercion.NO_IMPLICIT_CAST - 1;
+  private boolean acceptsNulls;
+  private @Nullable Function<CallSite, Node> nodeFactory;
+  private @Nullable AggregateFactory aggregateFactory;
+
+  Overload(String signature, Determinism determinism) {
+    this.signature = signature;
+    this.determinism = Objects.requireNonNull(determinism, "determinism");
+  }
+
+  /** Adds names for the function with all its overloads. */
+  public Overload addAliases(String... names) {
+    aliases.addAll(List.of(names));
+    return this;
+  }
+
+  /** Adds a name under which this overload gives NULL instead of an error. */
+  public Overload addTryVariant(String name) {
+    tryName = name;
+    return this;
+  }
+
+  /** Replaces the signature's type rules; the signature then only documents them. */
+  public Overload resolveWith(Resolver newResolver) {
+    resolver = newResolver;
+    return this;
+  }
+
+  /** Derives the result type from the arguments, before they are cast. */
+  public Overload deriveResult(Function<List<Expression>, DataType> rule) {
+    resultRule = rule;
+    return this;
+  }
+
+  /** Refuses implicit casts that lose information, such as TIMESTAMP to DATE. */
+  public Overload requireWidening() {
+    maxCastCost = TypeCoercion.MAX_WIDENING_COST;
+    return this;
+  }
+
+  /** Passes rows with null arguments to the kernel. */
+  public Overload acceptNulls() {
+    acceptsNulls = true;
+    return this;
+  }
+
+  /** The kernel is shared between threads, so it must have no state. */
+  public void implementKernel(Kernel kernel) {
+    implementPerCall(_ -> kernel);
+  }
+
+  public void implementPerCall(Function<CallSite, Kernel> kernelFactory) {
+    implementNode(site -> new KernelNode(site, kernelFactory.apply(site), acceptsNulls));
+  }
+
+  /** For a function that evaluates its arguments lazily or keeps their encoding. */
+  public void implementNode(Function<CallSite, Node> factory) {
+    nodeFactory = factory;
+  }
+
+  public void implementAggregate(AggregateFactory factory) {
+    aggregateFactory = factory;
+  }
+
+  public String getName() {
+    return signature.substring(0, signature.indexOf('('));
+  }
+
+  public String getSignature() {
+    return signature;
+  }
+
+  public Determinism getDeterminism() {
+    return determinism;
+  }
+
+  public List<String> getAliases() {
+    return aliases;
+  }
+
+  public @Nullable String getTryName() {
+    return tryName;
+  }
+
+  public boolean isAggregate() {
+    return aggregateFactory != null;
+  }
+
+  public Node createNode(CallSite site) {
+    return Objects.requireNonNull(nodeFactory, signature).apply(site);
+  }
+
+  public AggregateFactory getAggregateFactory() {
+    return Objects.requireNonNull(aggregateFactory, signature);
+  }
+
+  /** Returns null unless every argument has a permitted implicit cast to its parameter. */
+  @Nullable Binding bindArguments(List<Expression> arguments) {
+    Binding binding = resolver == null ? bindPattern(arguments) : resolver.bindArguments(arguments);
+    for (int i = 0; binding != null && i < arguments.size(); i++) {
+      if (TypeCoercion.getImplicitCastCost(arguments.get(i).type(), binding.argumentTypes().get(i))
+          > maxCastCost) {
+        return null;
+      }
+    }
+    return binding;
+  }
+
+  private @Nullable Binding bindPattern(List<Expression> arguments) {
+    SignaturePattern pattern = SignaturePattern.parse(signature);
+    List<DataType> types = pattern.bindParameters(arguments);
+    if (types == null) {
+      return null;
+    }
+    return new Binding(
+        types, resultRule == null ? pattern.bindResult(arguments) : resultRule.apply(arguments));
+  }
+}

@@ -1,0 +1,55 @@
+package io.lineal.functions.catalog;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.functions.type.TypeCoercion;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** All overloads of a canonical name. */
+public record SqlFunction(String name, boolean nullOnError, List<Overload> overloads) {
+  /** The overload that a call selects. */
+  public record Resolution(Overload overload, Binding binding) {}
+
+  public boolean isAggregate() {
+    return overloads.getFirst().isAggregate();
+  }
+
+  /** Selects the overload with the cheapest implicit casts, or raises SQL_INVALID. */
+  public Resolution resolveOverload(List<Expression> arguments) {
+    Resolution best = null;
+    int bestCost = Integer.MAX_VALUE;
+    for (int i = 0; i < overloads.size() && bestCost > 0; i++) {
+      Binding binding = overloads.get(i).bindArguments(arguments);
+      int cost = binding == null ? Integer.MAX_VALUE : sumCastCosts(arguments, binding);
+      if (binding != null && cost < bestCost) {
+        best = new Resolution(overloads.get(i), binding);
+        bestCost = cost;
+      }
+    }
+    if (best == null) {
+      throw new LinealException(
+          ErrorCode.SQL_INVALID,
+          "Cannot apply %s to (%s). Cast the arguments to match one of: %s"
+              .formatted(
+                  name,
+                  arguments.stream()
+                      .map(argument -> argument.type().toString())
+                      .collect(Collectors.joining(", ")),
+                  overloads.stream()
+                      .map(Overload::getSignature)
+                      .collect(Collectors.joining("; "))));
+    }
+    return best;
+  }
+
+  private static int sumCastCosts(List<Expression> arguments, Binding binding) {
+    int cost = 0;
+    for (int i = 0; i < arguments.size(); i++) {
+      cost +=
+          TypeCoercion.getImplicitCastCost(arguments.get(i).type(), binding.argumentTypes().get(i));
+    }
+    return cost;
+  }
+}

@@ -1,0 +1,98 @@
+package io.lineal.functions.expression;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.Int128Column;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.type.DataType;
+import org.jspecify.annotations.Nullable;
+
+/** Column operations that expressions and aggregates share. */
+public final class Columns {
+  private Columns() {}
+
+  public static ConstantColumn createNulls(DataType type, int rowCount) {
+    ColumnBuilder builder = ColumnBuilder.create(type);
+    builder.appendNull();
+    return new ConstantColumn(rowCount, builder.build());
+  }
+
+  public static ConstantColumn createConstant(long value, int rowCount) {
+    return new ConstantColumn(rowCount, new LongColumn(1, new long[] {value}, null));
+  }
+
+  /** Returns a long column after zeroing the null rows of {@code values}. */
+  public static LongColumn createLongs(int rowCount, long[] values, boolean @Nullable [] nulls) {
+    if (nulls != null) {
+      for (int i = 0; i < rowCount; i++) {
+        values[i] &= nulls[i] ? 0 : -1;
+      }
+    }
+    return new LongColumn(rowCount, values, nulls);
+  }
+
+  public static long[] getLongs(Column column) {
+    return ((LongColumn) column.flatten()).values();
+  }
+
+  /** Returns the null flags of any encoding without flattening its values. */
+  public static boolean @Nullable [] getNulls(Column column) {
+    if (column instanceof FlatColumn flat) {
+      return flat.nulls();
+    }
+    if (!column.mayHaveNulls()) {
+      return null;
+    }
+    boolean[] nulls = new boolean[column.rowCount()];
+    for (int i = 0; i < nulls.length; i++) {
+      nulls[i] = column.isNull(i);
+    }
+    return nulls;
+  }
+
+  /** Returns the flags of the rows that are null on either side, without changing an argument. */
+  public static boolean @Nullable [] mergeNulls(
+      boolean @Nullable [] left, boolean @Nullable [] right, int rowCount) {
+    if (left == null || right == null) {
+      return left == null ? right : left;
+    }
+    boolean[] merged = new boolean[rowCount];
+    for (int i = 0; i < rowCount; i++) {
+      merged[i] = left[i] | right[i];
+    }
+    return merged;
+  }
+
+  /** Returns the flat column that stores the values; {@link #getBaseRow} indexes it. */
+  public static FlatColumn getBase(Column column) {
+    return switch (column) {
+      case FlatColumn flat -> flat;
+      case DictionaryColumn encoded -> encoded.dictionary();
+      case ConstantColumn constant -> constant.value();
+    };
+  }
+
+  public static int getBaseRow(Column column, int row) {
+    if (column instanceof DictionaryColumn encoded) {
+      return encoded.ids()[row];
+    }
+    return column instanceof ConstantColumn ? 0 : row;
+  }
+
+  /** Returns the unscaled values of a decimal column if all fit in 64 bits, otherwise null. */
+  public static long @Nullable [] findNarrowValues(FlatColumn column) {
+    if (!(column instanceof Int128Column wide)) {
+      return ((LongColumn) column).values();
+    }
+    long[] high = wide.high();
+    long[] low = wide.low();
+    long difference = 0;
+    for (int i = 0; i < wide.rowCount(); i++) {
+      difference |= high[i] ^ (low[i] >> 63);
+    }
+    return difference == 0 ? low : null;
+  }
+}

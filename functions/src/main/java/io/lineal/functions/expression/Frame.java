@@ -1,0 +1,58 @@
+package io.lineal.functions.expression;
+
+import io.lineal.core.column.Column;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a node evaluates. Slots hold the input columns and the common subexpressions. A
+ * conditional branch runs in a child frame, which gathers a slot from its parent on first use.
+ */
+public final class Frame {
+  private final int rowCount;
+  private final @Nullable Column[] slots;
+  private final @Nullable Frame parent;
+  private final int[] parentRows;
+
+  private Frame(int rowCount, int slotCount, @Nullable Frame parent, int[] parentRows) {
+    this.rowCount = rowCount;
+    this.slots = new Column[slotCount];
+    this.parent = parent;
+    this.parentRows = parentRows;
+  }
+
+  public Frame(int rowCount, int slotCount) {
+    this(rowCount, slotCount, null, new int[0]);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the frame of a rising subset; {@code rows} must not change while it is in use. */
+  public Frame createChild(int[] rows, int count) {
+    return count == rowCount ? this : new Frame(count, slots.length, this, rows);
+  }
+
+  /** Returns a frame of unrelated rows whose slots are all empty. */
+  Frame createDetached(int newRowCount) {
+    return new Frame(newRowCount, slots.length);
+  }
+
+  public void setSlot(int slot, Column column) {
+    slots[slot] = column;
+  }
+
+  public @Nullable Column findSlot(int slot) {
+    Column column = slots[slot];
+    if (column == null && parent != null && parent.findSlot(slot) instanceof Column inherited) {
+      column = inherited.gatherRows(parentRows, 0, rowCount);
+      slots[slot] = column;
+    }
+    return column;
+  }
+
+  public Column getSlot(int slot) {
+    return Objects.requireNonNull(findSlot(slot));
+  }
+}

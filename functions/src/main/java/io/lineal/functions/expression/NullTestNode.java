@@ -1,0 +1,32 @@
+package io.lineal.functions.expression;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.LongColumn;
+
+/** IS NULL or IS NOT NULL. It reads only the null flags. */
+public record NullTestNode(Node value, boolean expectsNull) implements Node {
+  @Override
+  public Column evaluate(Frame frame) {
+    int rowCount = frame.getRowCount();
+    boolean[] nulls = Columns.getNulls(value.evaluate(frame));
+    if (nulls == null) {
+      return Columns.createConstant(expectsNull ? 0 : 1, rowCount);
+    }
+    long[] values = new long[rowCount];
+    for (int i = 0; i < rowCount; i++) {
+      values[i] = nulls[i] == expectsNull ? 1 : 0;
+    }
+    return new LongColumn(rowCount, values, null);
+  }
+
+  @Override
+  public int selectRows(Frame frame, int[] rows) {
+    int rowCount = frame.getRowCount();
+    boolean[] nulls = Columns.getNulls(value.evaluate(frame));
+    if (nulls == null && expectsNull) {
+      return 0;
+    }
+    return Selections.selectFlags(
+        nulls == null ? new boolean[rowCount] : nulls, expectsNull, rowCount, rows);
+  }
+}

@@ -1,0 +1,139 @@
+package io.lineal.functions.kernel;
+
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.time.ZoneConverter;
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The flat argument columns of one call, with a cursor for kernels that work row by row. */
+public final class Arguments {
+  private static final int MAX_ESTIMATED_BYTES = 1 << 22;
+
+  private final CallSite site;
+  private final FlatColumn[] columns;
+  private final long[][] longs;
+  private final Slice[] slices;
+  private @Nullable ZoneConverter zone;
+  private double resultBytesPerRow;
+  private int rowCount;
+  private boolean @Nullable [] skippedRows;
+
+  int rowIndex;
+  boolean isResultNull;
+
+  Arguments(CallSite site) {
+    this.site = site;
+    columns = new FlatColumn[site.getArgumentCount()];
+    longs = new long[columns.length][];
+    slices = new Slice[columns.length];
+  }
+
+  void setColumn(int argument, FlatColumn column) {
+    columns[argument] = column;
+    if (column instanceof LongColumn longColumn) {
+      longs[argument] = longColumn.values();
+    } else if (slices[argument] == null) {
+      slices[argument] = new Slice();
+    }
+  }
+
+  void startPage(int newRowCount, boolean @Nullable [] newSkippedRows) {
+    rowCount = newRowCount;
+    skippedRows = newSkippedRows;
+  }
+
+  /** Sizes the output by the previous page, so that it rarely grows or retains unused bytes. */
+  int estimateResultBytes() {
+    return (int) Math.min(rowCount * resultBytesPerRow * 1.1 + 16, MAX_ESTIMATED_BYTES);
+  }
+
+  void recordResultBytes(int byteCount) {
+    resultBytesPerRow = (double) byteCount / rowCount;
+  }
+
+  public CallSite getSite() {
+    return site;
+  }
+
+  /** Returns the converter of the job's time zone. */
+  public ZoneConverter getZone() {
+    if (zone == null) {
+      zone = new ZoneConverter(site.environment().timeZone());
+    }
+    return zone;
+  }
+
+  public int getArgumentCount() {
+    return columns.length;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the flags of the rows whose result is null because an argument is null. */
+  public boolean @Nullable [] getSkippedRows() {
+    return skippedRows;
+  }
+
+  public FlatColumn getColumn(int argument) {
+    return columns[argument];
+  }
+
+  public long[] getLongs(int argument) {
+    return longs[argument];
+  }
+
+  public int getRowIndex() {
+    return rowIndex;
+  }
+
+  public boolean isNull(int argument) {
+    return columns[argument].isNull(rowIndex);
+  }
+
+  public long getLong(int argument) {
+    return longs[argument][rowIndex];
+  }
+
+  public int getInt(int argument) {
+    return (int) getLong(argument);
+  }
+
+  /** Returns an optional INT or BOOLEAN argument. */
+  public int getInt(int argument, int defaultValue) {
+    return argument < columns.length ? getInt(argument) : defaultValue;
+  }
+
+  public double getDouble(int argument) {
+    return Double.longBitsToDouble(getLong(argument));
+  }
+
+  /** Returns a view that the next call for the same argument resets. */
+  public Slice getSlice(int argument) {
+    return slices[argument].setValue((BytesColumn) columns[argument], rowIndex);
+  }
+
+  public String getString(int argument) {
+    return ((BytesColumn) columns[argument]).getString(rowIndex);
+  }
+
+  /** Returns the boxed value that {@link JavaValues} defines. */
+  public @Nullable Object getValue(int argument) {
+    return JavaValues.getValue(site.getType(argument), columns[argument], rowIndex);
+  }
+
+  public BigDecimal getDecimal(int argument) {
+    return (BigDecimal) Objects.requireNonNull(getValue(argument));
+  }
+
+  /** Makes the current row's result null; returns 0 as a placeholder for its value. */
+  public long setNullResult() {
+    isResultNull = true;
+    return 0;
+  }
+}

@@ -1,0 +1,35 @@
+package io.lineal.functions.kernel;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The parsed form of a string argument, such as a pattern, kept while its text stays the same. */
+public final class CompiledArgument<T> {
+  private static final int MAX_CACHED_COUNT = 256;
+
+  private final int argument;
+  private final boolean isConstant;
+  private final Function<String, T> compiler;
+  private final Map<String, T> cache = new HashMap<>();
+  private byte[] lastText = new byte[0];
+  private @Nullable T lastValue;
+
+  public CompiledArgument(CallSite site, int argument, Function<String, T> compiler) {
+    this.argument = argument;
+    this.isConstant = argument < site.getArgumentCount() && site.isConstant(argument);
+    this.compiler = compiler;
+  }
+
+  public T getValue(Arguments row) {
+    if (lastValue == null || (!isConstant && !row.getSlice(argument).hasSameBytes(lastText))) {
+      if (cache.size() == MAX_CACHED_COUNT) {
+        cache.clear();
+      }
+      lastValue = cache.computeIfAbsent(row.getString(argument), compiler);
+      lastText = row.getSlice(argument).copyBytes();
+    }
+    return lastValue;
+  }
+}

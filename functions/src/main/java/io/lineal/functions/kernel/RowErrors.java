@@ -1,0 +1,90 @@
+package io.lineal.functions.kernel;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.text.ValueFormatter;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
+import java.time.DateTimeException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Turns the exception of a row function into an error that shows the call with its values. */
+public final class RowErrors {
+  private static final int MAX_VALUE_LENGTH = 200;
+
+  private RowErrors() {}
+
+  /** Returns the exception for a row function to throw; the kernel adds the call to the message. */
+  public static RuntimeException createError(ErrorCode code, String reason) {
+    return new RowException(code, reason);
+  }
+
+  public static RuntimeException createInvalidArgument(String reason) {
+    return createError(ErrorCode.INVALID_FUNCTION_ARGUMENT, reason);
+  }
+
+  public static RuntimeException createOverflow() {
+    return createError(ErrorCode.ARITHMETIC_OVERFLOW, "overflow");
+  }
+
+  public static RuntimeException createDivisionByZero() {
+    return createError(
+        ErrorCode.DIVIDE_BY_ZERO, "division by zero. Use NULLIF(divisor, 0) to get NULL instead");
+  }
+
+  /** Makes the result null if the call is a {@code try_} variant, and throws otherwise. */
+  static void handleFailure(Arguments row, RuntimeException failure) {
+    ErrorCode code =
+        switch (failure) {
+          case RowException rowException -> rowException.code;
+          case ArithmeticException _ -> ErrorCode.ARITHMETIC_OVERFLOW;
+          case IllegalArgumentException _, DateTimeException _ ->
+              ErrorCode.INVALID_FUNCTION_ARGUMENT;
+          default -> throw failure;
+        };
+    if (row.getSite().nullOnError()) {
+      row.setNullResult();
+      return;
+    }
+    String reason =
+        code == ErrorCode.ARITHMETIC_OVERFLOW
+            ? "the result is outside the range of " + row.getSite().resultType()
+            : failure.getMessage();
+    throw new LinealException(code, formatCall(row) + " failed: " + reason);
+  }
+
+  /** Returns the call with the current row's values, such as {@code CAST('x' AS INT)}. */
+  public static String formatCall(Arguments row) {
+    CallSite site = row.getSite();
+    List<String> values =
+        IntStream.range(0, row.getArgumentCount()).mapToObj(i -> formatArgument(row, i)).toList();
+    if (site.name().equals("cast")) {
+      return "CAST(" + values.getFirst() + " AS " + site.resultType() + ")";
+    }
+    return Character.isLetter(site.name().charAt(0))
+        ? site.name() + "(" + String.join(", ", values) + ")"
+        : String.join(" " + site.name() + " ", values);
+  }
+
+  private static String formatArgument(Arguments row, int argument) {
+    DataType type = row.getSite().getType(argument);
+    String text =
+        ValueFormatter.create(type, row.getSite().environment().timeZone())
+            .formatValue(row.getColumn(argument), row.getRowIndex());
+    if (text.length() > MAX_VALUE_LENGTH) {
+      text = text.substring(0, MAX_VALUE_LENGTH) + "...";
+    }
+    return type.getLayout() == Layout.BYTES && !row.isNull(argument) ? "'" + text + "'" : text;
+  }
+
+  /** Has no stack trace, because a {@code try_} variant may discard one per row. */
+  private static final class RowException extends RuntimeException {
+    private final ErrorCode code;
+
+    RowException(ErrorCode code, String reason) {
+      super(reason, null, false, false);
+      this.code = code;
+    }
+  }
+}

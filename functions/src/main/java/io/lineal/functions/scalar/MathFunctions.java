@@ -1,0 +1,258 @@
+package io.lineal.functions.scalar;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+
+import io.lineal.core.type.TypeKind;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.Kernel;
+import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.numeric.DecimalArithmetic;
+import io.lineal.functions.numeric.Numbers;
+import io.lineal.functions.type.DecimalTypes;
+import io.lineal.functions.type.TypeCoercion;
+import java.math.BigDecimal;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * Mathematical and bit functions. They use StrictMath, because the intrinsics of Math may differ in
+ * the last bit between processors, and a recomputed task must give the same rows.
+ */
+public final class MathFunctions {
+  private MathFunctions() {}
+
+  public static FunctionFamily createFamily() {
+    FunctionFamily family = new FunctionFamily("Mathematical functions");
+    Rounding.defineFunctions(family);
+    defineSignFunctions(family);
+    defineExponentialFunctions(family);
+    defineTrigonometricFunctions(family);
+    defineBitFunctions(family);
+    family
+        .define("isnan(DOUBLE) -> BOOLEAN", DETERMINISTIC)
+        .acceptNulls()
+        .implementKernel(Kernels.computeBoolean(row -> Double.isNaN(row.getDouble(0))));
+    family
+        .define("nanvl(DOUBLE, DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .acceptNulls()
+        .implementKernel(
+            Kernels.buildColumn(
+                (row, output) ->
+                    output.appendRow(
+                        row.getColumn(Double.isNaN(row.getDouble(0)) ? 1 : 0), row.getRowIndex())));
+    family
+        .define("width_bucket(DOUBLE, DOUBLE, DOUBLE, BIGINT) -> BIGINT", DETERMINISTIC)
+        .implementKernel(Kernels.computeLong(MathFunctions::findBucket));
+    family
+        .define("factorial(INT) -> BIGINT", DETERMINISTIC)
+        .implementKernel(
+            Kernels.computeLong(
+                row ->
+                    row.getLong(0) < 0 || row.getLong(0) > 20
+                        ? row.setNullResult()
+                        : LongStream.rangeClosed(1, row.getLong(0))
+                            .reduce(1, Math::multiplyExact)));
+    return family;
+  }
+
+  private static void defineSignFunctions(FunctionFamily family) {
+    family
+        .define("abs(DECIMAL) -> DECIMAL", DETERMINISTIC)
+        .implementPerCall(DecimalArithmetic::createAbsoluteValue);
+    Kernel absoluteInteger =
+        Kernels.computeLong(row -> Numbers.checkRange(row, Math.absExact(row.getLong(0))));
+    family
+        .define("abs(NUMERIC) -> NUMERIC", DETERMINISTIC)
+        .implementPerCall(
+            site ->
+                site.resultType().isIntegral()
+                    ? absoluteInteger
+                    : Kernels.computeDouble(row -> Math.abs(row.getDouble(0))));
+    family
+        .define("abs(INTERVAL_DAY_TIME) -> INTERVAL_DAY_TIME", DETERMINISTIC)
+        .implementKernel(absoluteInteger);
+    defineUnary(family, "signum", Math::signum, "sign");
+    ArithmeticOperators.defineDecimal(family, "pmod", DecimalTypes::getRemainderType)
+        .implementKernel(
+            Kernels.computeObject(
+                row -> {
+                  BigDecimal divisor = DecimalArithmetic.getDivisor(row);
+                  BigDecimal remainder = row.getDecimal(0).remainder(divisor);
+                  return Numbers.fitDecimal(
+                      remainder.signum() < 0
+                          ? remainder.add(divisor).remainder(divisor)
+                          : remainder,
+                      row.getSite().resultType());
+                }));
+    family
+        .define("pmod(NUMERIC, NUMERIC) -> NUMERIC", DETERMINISTIC)
+        .implementPerCall(
+            site ->
+                site.resultType().isIntegral()
+                    ? Kernels.computeLong(MathFunctions::computeIntegerModulus)
+                    : Kernels.computeDouble(MathFunctions::computeDoubleModulus));
+  }
+
+  private static void defineExponentialFunctions(FunctionFamily family) {
+    defineUnary(family, "sqrt", Math::sqrt);
+    defineUnary(family, "cbrt", StrictMath::cbrt);
+    defineUnary(family, "exp", StrictMath::exp);
+    defineUnary(family, "expm1", StrictMath::expm1);
+    defineBinary(family, "pow", StrictMath::pow, "power");
+    defineBinary(family, "hypot", StrictMath::hypot);
+    defineLogarithm(family, "ln", 0, StrictMath::log);
+    defineLogarithm(family, "log", 0, StrictMath::log);
+    defineLogarithm(family, "log10", 0, StrictMath::log10);
+    defineLogarithm(family, "log2", 0, value -> StrictMath.log(value) / StrictMath.log(2));
+    defineLogarithm(family, "log1p", -1, StrictMath::log1p);
+    family
+        .define("log(DOUBLE, DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .implementKernel(
+            Kernels.computeDouble(
+                row ->
+                    row.getDouble(0) <= 0 || row.getDouble(1) <= 0
+                        ? (double) row.setNullResult()
+                        : StrictMath.log(row.getDouble(1)) / StrictMath.log(row.getDouble(0))));
+    family
+        .define("e() -> DOUBLE", DETERMINISTIC)
+        .implementKernel(Kernels.computeDouble(_ -> Math.E));
+  }
+
+  private static void defineTrigonometricFunctions(FunctionFamily family) {
+    defineUnary(family, "sin", StrictMath::sin);
+    defineUnary(family, "cos", StrictMath::cos);
+    defineUnary(family, "tan", StrictMath::tan);
+    defineUnary(family, "cot", value -> 1 / StrictMath.tan(value));
+    defineUnary(family, "asin", StrictMath::asin);
+    defineUnary(family, "acos", StrictMath::acos);
+    defineUnary(family, "atan", StrictMath::atan);
+    defineUnary(family, "sinh", StrictMath::sinh);
+    defineUnary(family, "cosh", StrictMath::cosh);
+    defineUnary(family, "tanh", StrictMath::tanh);
+    defineUnary(family, "degrees", Math::toDegrees);
+    defineUnary(family, "radians", Math::toRadians);
+    defineBinary(family, "atan2", (y, x) -> StrictMath.atan2(y + 0.0, x + 0.0));
+    family
+        .define("pi() -> DOUBLE", DETERMINISTIC)
+        .implementKernel(Kernels.computeDouble(_ -> Math.PI));
+  }
+
+  private static void defineBitFunctions(FunctionFamily family) {
+    defineLong(family, "&(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) & row.getLong(1));
+    defineLong(family, "|(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) | row.getLong(1));
+    defineLong(family, "^(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) ^ row.getLong(1));
+    defineLong(family, "~(INTEGRAL) -> INTEGRAL", row -> ~row.getLong(0));
+    defineLong(
+        family, "shiftleft(INT, INT) -> INT", row -> (long) (row.getInt(0) << row.getInt(1)), "<<");
+    defineLong(family, "shiftleft(BIGINT, INT) -> BIGINT", row -> row.getLong(0) << row.getInt(1));
+    defineLong(family, "shiftright(INT, INT) -> INT", row -> row.getInt(0) >> row.getInt(1), ">>");
+    defineLong(family, "shiftright(BIGINT, INT) -> BIGINT", row -> row.getLong(0) >> row.getInt(1));
+    defineLong(
+        family,
+        "shiftrightunsigned(INT, INT) -> INT",
+        row -> row.getInt(0) >>> row.getInt(1),
+        ">>>");
+    defineLong(
+        family,
+        "shiftrightunsigned(BIGINT, INT) -> BIGINT",
+        row -> row.getLong(0) >>> row.getInt(1));
+    defineLong(
+        family,
+        "bit_count(INTEGRAL) -> INT",
+        row ->
+            Long.bitCount(
+                row.getLong(0)
+                    << (Long.SIZE - TypeCoercion.getBitCount(row.getSite().getType(0)))));
+    defineLong(family, "bit_get(INTEGRAL, INT) -> TINYINT", MathFunctions::getBit, "getbit");
+  }
+
+  private static void defineLong(
+      FunctionFamily family,
+      String signature,
+      ToLongFunction<Arguments> function,
+      String... aliases) {
+    family
+        .define(signature, DETERMINISTIC)
+        .addAliases(aliases)
+        .implementKernel(Kernels.computeLong(function));
+  }
+
+  private static void defineUnary(
+      FunctionFamily family, String name, DoubleUnaryOperator function, String... aliases) {
+    family
+        .define(name + "(DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .addAliases(aliases)
+        .implementKernel(Kernels.computeDouble(row -> function.applyAsDouble(row.getDouble(0))));
+  }
+
+  private static void defineBinary(
+      FunctionFamily family, String name, DoubleBinaryOperator function, String... aliases) {
+    family
+        .define(name + "(DOUBLE, DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .addAliases(aliases)
+        .implementKernel(
+            Kernels.computeDouble(
+                row -> function.applyAsDouble(row.getDouble(0), row.getDouble(1))));
+  }
+
+  private static void defineLogarithm(
+      FunctionFamily family, String name, double asymptote, DoubleUnaryOperator function) {
+    family
+        .define(name + "(DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .implementKernel(
+            Kernels.computeDouble(
+                row ->
+                    row.getDouble(0) <= asymptote
+                        ? (double) row.setNullResult()
+                        : function.applyAsDouble(row.getDouble(0))));
+  }
+
+  private static long computeIntegerModulus(Arguments row) {
+    long divisor = Numbers.requireDivisor(row.getLong(1));
+    long remainder = row.getLong(0) % divisor;
+    return remainder + ((remainder >> 63) & Math.max(divisor, 0));
+  }
+
+  private static double computeDoubleModulus(Arguments row) {
+    double divisor = Numbers.requireDivisor(row.getDouble(1));
+    double remainder = row.getDouble(0) % divisor;
+    double sum =
+        row.getSite().resultType().kind() == TypeKind.FLOAT
+            ? (float) (remainder + divisor)
+            : remainder + divisor;
+    return remainder < 0 ? sum % divisor : remainder;
+  }
+
+  private static long getBit(Arguments row) {
+    int bitCount = TypeCoercion.getBitCount(row.getSite().getType(0));
+    if (row.getInt(1) < 0 || row.getInt(1) >= bitCount) {
+      throw RowErrors.createInvalidArgument("the position must be 0 to " + (bitCount - 1));
+    }
+    return (row.getLong(0) >> row.getInt(1)) & 1;
+  }
+
+  private static long findBucket(Arguments row) {
+    double value = row.getDouble(0);
+    double start = row.getDouble(1);
+    double end = row.getDouble(2);
+    long bucketCount = row.getLong(3);
+    if (bucketCount <= 0
+        || bucketCount == Long.MAX_VALUE
+        || Double.isNaN(value)
+        || start == end
+        || !Double.isFinite(start)
+        || !Double.isFinite(end)) {
+      return row.setNullResult();
+    }
+    if (start < end ? value < start : value > start) {
+      return 0;
+    }
+    return (start < end ? value >= end : value <= end)
+        ? bucketCount + 1
+        : (long) (bucketCount * (value - start) / (end - start)) + 1;
+  }
+}

@@ -1,0 +1,116 @@
+package io.lineal.functions.scalar;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+
+import io.lineal.core.column.Column;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.expression.Columns;
+import io.lineal.functions.expression.Comparison;
+import io.lineal.functions.expression.ComparisonNode;
+import io.lineal.functions.expression.LogicalNode;
+import io.lineal.functions.expression.Node;
+import io.lineal.functions.expression.NullTestNode;
+import io.lineal.functions.expression.Ordering;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.kernel.Kernels;
+import java.util.List;
+
+/** Comparisons, three-valued logic and null tests. */
+final class Predicates {
+  private Predicates() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    family
+        .define("=(T, T) -> BOOLEAN", DETERMINISTIC)
+        .addAliases("==")
+        .implementNode(site -> compareArguments(site, Comparison.EQUAL, 0, 1));
+    family
+        .define("<>(T, T) -> BOOLEAN", DETERMINISTIC)
+        .addAliases("!=")
+        .implementNode(site -> compareArguments(site, Comparison.NOT_EQUAL, 0, 1));
+    family
+        .define("<(T, T) -> BOOLEAN", DETERMINISTIC)
+        .implementNode(site -> compareArguments(site, Comparison.LESS, 0, 1));
+    family
+        .define("<=(T, T) -> BOOLEAN", DETERMINISTIC)
+        .implementNode(site -> compareArguments(site, Comparison.LESS_OR_EQUAL, 0, 1));
+    family
+        .define(">(T, T) -> BOOLEAN", DETERMINISTIC)
+        .implementNode(site -> compareArguments(site, Comparison.LESS, 1, 0));
+    family
+        .define(">=(T, T) -> BOOLEAN", DETERMINISTIC)
+        .implementNode(site -> compareArguments(site, Comparison.LESS_OR_EQUAL, 1, 0));
+    family
+        .define("<=>(T, T) -> BOOLEAN", DETERMINISTIC)
+        .addAliases("equal_null")
+        .acceptNulls()
+        .implementKernel(
+            Kernels.computeBoolean(
+                row ->
+                    Ordering.compareValues(
+                            row.getSite().getType(0),
+                            row.getColumn(0),
+                            row.getRowIndex(),
+                            row.getColumn(1),
+                            row.getRowIndex())
+                        == 0));
+    family
+        .define("between(T, T, T) -> BOOLEAN", DETERMINISTIC)
+        .implementNode(Predicates::createBetween);
+    family.define("in(T, T, T...) -> BOOLEAN", DETERMINISTIC).implementNode(InList::createNode);
+    family
+        .define("and(BOOLEAN, BOOLEAN...) -> BOOLEAN", DETERMINISTIC)
+        .implementNode(site -> combineConditions(true, site.nodes()));
+    family
+        .define("or(BOOLEAN, BOOLEAN...) -> BOOLEAN", DETERMINISTIC)
+        .implementNode(site -> combineConditions(false, site.nodes()));
+    family
+        .define("not(BOOLEAN) -> BOOLEAN", DETERMINISTIC)
+        .implementKernel(Predicates::negateBooleans);
+    family
+        .define("is_null(ANY) -> BOOLEAN", DETERMINISTIC)
+        .addAliases("isnull")
+        .implementNode(site -> new NullTestNode(site.getNode(0), true));
+    family
+        .define("is_not_null(ANY) -> BOOLEAN", DETERMINISTIC)
+        .addAliases("isnotnull")
+        .implementNode(site -> new NullTestNode(site.getNode(0), false));
+  }
+
+  /** Builds a balanced tree, which keeps the evaluation order and bounds the recursion depth. */
+  static Node combineConditions(boolean isAnd, List<Node> conditions) {
+    int middle = conditions.size() / 2;
+    return middle == 0
+        ? conditions.getFirst()
+        : new LogicalNode(
+            isAnd,
+            combineConditions(isAnd, conditions.subList(0, middle)),
+            combineConditions(isAnd, conditions.subList(middle, conditions.size())));
+  }
+
+  private static Node compareArguments(CallSite site, Comparison comparison, int left, int right) {
+    return new ComparisonNode(comparison, site.getType(0), site.getNode(left), site.getNode(right));
+  }
+
+  private static Node createBetween(CallSite site) {
+    return site.shareArgument(
+        0,
+        value ->
+            new LogicalNode(
+                true,
+                new ComparisonNode(
+                    Comparison.LESS_OR_EQUAL, site.getType(0), site.getNode(1), value),
+                new ComparisonNode(
+                    Comparison.LESS_OR_EQUAL, site.getType(0), value, site.getNode(2))));
+  }
+
+  private static Column negateBooleans(Arguments arguments) {
+    long[] values = arguments.getLongs(0);
+    long[] result = new long[arguments.getRowCount()];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = values[i] ^ 1;
+    }
+    return Columns.createLongs(result.length, result, arguments.getSkippedRows());
+  }
+}

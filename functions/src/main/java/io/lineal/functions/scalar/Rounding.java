@@ -1,0 +1,156 @@
+package io.lineal.functions.scalar;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.PowersOfTen;
+import io.lineal.core.type.TypeKind;
+import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.Literals;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.Kernel;
+import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.numeric.Numbers;
+import io.lineal.functions.type.DecimalTypes;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** ROUND, BROUND, FLOOR and CEIL. */
+final class Rounding {
+  /** Rounding at a position beyond this changes no double and no decimal any further. */
+  private static final int MAX_SCALE = 400;
+
+  private Rounding() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    defineRound(family, "round", RoundingMode.HALF_UP);
+    defineRound(family, "bround", RoundingMode.HALF_EVEN);
+    defineIntegerRounding(family, "floor", RoundingMode.FLOOR);
+    defineIntegerRounding(family, "ceil", RoundingMode.CEILING, "ceiling");
+    family
+        .define("rint(DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .implementKernel(Kernels.computeDouble(row -> Math.rint(row.getDouble(0))));
+  }
+
+  private static void defineRound(FunctionFamily family, String name, RoundingMode mode) {
+    family
+        .define(name + "(DECIMAL, INT?) -> DECIMAL", DETERMINISTIC)
+        .deriveResult(Rounding::getRoundedType)
+        .implementKernel(createDecimalKernel(mode));
+    family
+        .define(name + "(NUMERIC, INT?) -> NUMERIC", DETERMINISTIC)
+        .implementPerCall(
+            site ->
+                site.resultType().isIntegral()
+                    ? Kernels.computeLong(
+                        row ->
+                            getScale(row) >= 0
+                                ? row.getLong(0)
+                                : Numbers.checkRange(
+                                    row,
+                                    BigDecimal.valueOf(row.getLong(0))
+                                        .setScale(getScale(row), mode)
+                                        .longValueExact()))
+                    : Kernels.computeDouble(row -> roundDouble(row, mode)));
+  }
+
+  private static void defineIntegerRounding(
+      FunctionFamily family, String name, RoundingMode mode, String... aliases) {
+    family
+        .define(name + "(DECIMAL) -> DECIMAL", DETERMINISTIC)
+        .addAliases(aliases)
+        .deriveResult(
+            arguments ->
+                arguments.getFirst().type().scale() == 0
+                    ? arguments.getFirst().type()
+                    : getRoundedType(arguments))
+        .implementKernel(createDecimalKernel(mode));
+    family
+        .define(name + "(BIGINT) -> BIGINT", DETERMINISTIC)
+        .implementKernel(Kernels.returnArgument());
+    family
+        .define(name + "(DOUBLE) -> BIGINT", DETERMINISTIC)
+        .implementKernel(arguments -> roundToLongs(arguments, mode == RoundingMode.FLOOR));
+    family
+        .define(name + "(DECIMAL, INT) -> DECIMAL", DETERMINISTIC)
+        .resolveWith(Rounding::bindScaled)
+        .implementKernel(createDecimalKernel(mode));
+  }
+
+  private static @Nullable Binding bindScaled(List<Expression> arguments) {
+    if (arguments.size() != 2) {
+      return null;
+    }
+    DataType source = arguments.getFirst().type();
+    DataType decimal =
+        source.isIntegral() || source.kind() == TypeKind.DECIMAL
+            ? DecimalTypes.toDecimalType(source)
+            : DataType.createDecimal(30, 15);
+    return new Binding(
+        List.of(decimal, DataType.INT),
+        getRoundedType(List.of(new Expression.Literal(null, decimal), arguments.get(1))));
+  }
+
+  private static DataType getRoundedType(List<Expression> arguments) {
+    DataType type = arguments.getFirst().type();
+    int scale =
+        arguments.size() == 1
+            ? 0
+            : Math.max(
+                Literals.requireInteger("The scale of a rounded decimal", arguments.get(1)),
+                -MAX_SCALE);
+    int integerDigitCount = DecimalTypes.countIntegerDigits(type) + 1;
+    return scale < 0
+        ? DecimalTypes.createBounded(Math.max(integerDigitCount, 1 - scale), 0)
+        : DecimalTypes.createBounded(
+            integerDigitCount + Math.min(scale, type.scale()), Math.min(scale, type.scale()));
+  }
+
+  private static int getScale(Arguments row) {
+    return Math.clamp(row.getInt(1, 0), -MAX_SCALE, MAX_SCALE);
+  }
+
+  private static Kernel createDecimalKernel(RoundingMode mode) {
+    return Kernels.computeObject(
+        row ->
+            Numbers.fitDecimal(
+                row.getDecimal(0).setScale(getScale(row), mode), row.getSite().resultType()));
+  }
+
+  private static Column roundToLongs(Arguments arguments, boolean isFloor) {
+    long[] bits = arguments.getLongs(0);
+    long[] result = new long[arguments.getRowCount()];
+    for (int i = 0; i < result.length; i++) {
+      double value = Double.longBitsToDouble(bits[i]);
+      result[i] = (long) (isFloor ? Math.floor(value) : Math.ceil(value));
+    }
+    return new LongColumn(result.length, result, arguments.getSkippedRows());
+  }
+
+  /** Rounds the shortest decimal form of the value, so 2.675 becomes 2.68. */
+  private static double roundDouble(Arguments row, RoundingMode mode) {
+    double value = row.getDouble(0);
+    int scale = getScale(row);
+    boolean isFloat = row.getSite().resultType().kind() == TypeKind.FLOAT;
+    if (!isFloat && scale >= 0 && scale <= PowersOfTen.MAX_EXPONENT) {
+      // Far from a tie, the product's rounding error cannot change the nearest integer.
+      double factor = (double) PowersOfTen.getPower(scale);
+      double scaled = value * factor;
+      double nearest = Math.rint(scaled);
+      if (Math.abs(scaled) < 0x1p40 && Math.abs(scaled - nearest) < 0.499) {
+        return nearest / factor + 0.0;
+      }
+    }
+    if (!Double.isFinite(value)) {
+      return value;
+    }
+    BigDecimal rounded = BigDecimal.valueOf(value).setScale(scale, mode);
+    return isFloat ? rounded.floatValue() : rounded.doubleValue();
+  }
+}

@@ -1,0 +1,168 @@
+package io.lineal.functions.type;
+
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Spark's ANSI rules for common types, implicit casts and explicit casts. */
+public final class TypeCoercion {
+  /** The cost of an implicit cast that cannot lose information or fail, or that parses a string. */
+  public static final int MAX_WIDENING_COST = 3;
+
+  public static final int NO_IMPLICIT_CAST = Integer.MAX_VALUE;
+
+  private TypeCoercion() {}
+
+  public static @Nullable DataType findCommonType(DataType left, DataType right) {
+    if (left.equals(right) || right.kind() == TypeKind.NULL) {
+      return left;
+    }
+    if (left.kind() == TypeKind.NULL) {
+      return right;
+    }
+    if (left.kind() == TypeKind.STRING || right.kind() == TypeKind.STRING) {
+      return promoteString(left.kind() == TypeKind.STRING ? right : left);
+    }
+    if (left.isNumeric() && right.isNumeric()) {
+      return findCommonNumericType(left, right);
+    }
+    if (isDateTime(left) && isDateTime(right)) {
+      return left.kind() == TypeKind.TIMESTAMP || right.kind() == TypeKind.TIMESTAMP
+          ? DataType.TIMESTAMP
+          : DataType.TIMESTAMP_NTZ;
+    }
+    return haveSameShape(left, right) ? findCommonNestedType(left, right) : null;
+  }
+
+  /** Returns the common type of all types, or null. Strings are considered last, as in Spark. */
+  public static @Nullable DataType findCommonType(List<DataType> types) {
+    DataType common = DataType.NULL;
+    for (DataType type : types) {
+      common =
+          common == null || type.kind() == TypeKind.STRING ? common : findCommonType(common, type);
+    }
+    return common != null && types.contains(DataType.STRING)
+        ? findCommonType(common, DataType.STRING)
+        : common;
+  }
+
+  /** Ranks the implicit casts of an argument; the overload with the lowest sum is chosen. */
+  public static int getImplicitCastCost(DataType source, DataType target) {
+    if (source.equals(target)) {
+      return 0;
+    }
+    if (source.kind() == TypeKind.STRING) {
+      boolean isPreferred = target.kind() == TypeKind.DOUBLE || target.kind() == TypeKind.TIMESTAMP;
+      return isNested(target) ? NO_IMPLICIT_CAST : isPreferred ? 2 : 3;
+    }
+    if (target.equals(findCommonType(source, target))
+        || (source.isIntegral() && target.kind() == TypeKind.DECIMAL)) {
+      return 1;
+    }
+    if ((source.isNumeric() && target.isNumeric()) || (isDateTime(source) && isDateTime(target))) {
+      return 4;
+    }
+    if (haveSameShape(source, target)) {
+      return IntStream.range(0, source.children().size())
+          .map(
+              i ->
+                  getImplicitCastCost(
+                      source.children().get(i).type(), target.children().get(i).type()))
+          .max()
+          .orElse(0);
+    }
+    return target.kind() == TypeKind.STRING && !isNested(source) ? 5 : NO_IMPLICIT_CAST;
+  }
+
+  public static boolean canCast(DataType source, DataType target) {
+    if (source.equals(target)
+        || source.kind() == TypeKind.NULL
+        || target.kind() == TypeKind.STRING) {
+      return true;
+    }
+    if (isNested(source) || isNested(target)) {
+      return haveSameShape(source, target)
+          && IntStream.range(0, source.children().size())
+              .allMatch(
+                  i -> canCast(source.children().get(i).type(), target.children().get(i).type()));
+    }
+    if (source.kind() == TypeKind.STRING) {
+      return target.kind() != TypeKind.NULL;
+    }
+    if (isInterval(source)) {
+      return target.isNumeric() && !target.isFloatingPoint();
+    }
+    return (source.isNumeric() && (target.isNumeric() || convertsWithNumbers(target)))
+        || (convertsWithNumbers(source) && target.isNumeric())
+        || (isDateTime(source) && isDateTime(target));
+  }
+
+  public static boolean isDateTime(DataType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMP_NTZ;
+  }
+
+  public static boolean isInterval(DataType type) {
+    return type.kind() == TypeKind.INTERVAL_DAY_TIME || type.kind() == TypeKind.INTERVAL_YEAR_MONTH;
+  }
+
+  public static boolean isNested(DataType type) {
+    return type.kind() == TypeKind.ARRAY || type.kind() == TypeKind.STRUCT;
+  }
+
+  /** Returns the width of an integral type. */
+  public static int getBitCount(DataType type) {
+    return switch (type.kind()) {
+      case TINYINT -> Byte.SIZE;
+      case SMALLINT -> Short.SIZE;
+      case INT, DATE, INTERVAL_YEAR_MONTH -> Integer.SIZE;
+      default -> Long.SIZE;
+    };
+  }
+
+  private static boolean convertsWithNumbers(DataType type) {
+    return type.kind() == TypeKind.BOOLEAN || type.kind() == TypeKind.TIMESTAMP;
+  }
+
+  private static boolean haveSameShape(DataType left, DataType right) {
+    return isNested(left)
+        && left.kind() == right.kind()
+        && left.children().size() == right.children().size();
+  }
+
+  private static @Nullable DataType promoteString(DataType other) {
+    if (other.isNumeric()) {
+      return other.isIntegral() ? DataType.BIGINT : DataType.DOUBLE;
+    }
+    return isNested(other) || isInterval(other) ? null : other;
+  }
+
+  private static DataType findCommonNumericType(DataType left, DataType right) {
+    if (left.isFloatingPoint() || right.isFloatingPoint()) {
+      return DataType.DOUBLE;
+    }
+    if (left.isIntegral() && right.isIntegral()) {
+      return getBitCount(left) > getBitCount(right) ? left : right;
+    }
+    return DecimalTypes.getCommonType(
+        DecimalTypes.toDecimalType(left), DecimalTypes.toDecimalType(right));
+  }
+
+  private static @Nullable DataType findCommonNestedType(DataType left, DataType right) {
+    List<Field> fields = new ArrayList<>();
+    for (int i = 0; i < left.children().size(); i++) {
+      DataType common =
+          findCommonType(left.children().get(i).type(), right.children().get(i).type());
+      if (common == null) {
+        return null;
+      }
+      fields.add(new Field(left.children().get(i).name(), common));
+    }
+    return new DataType(left.kind(), 0, 0, List.copyOf(fields));
+  }
+}
