@@ -70,7 +70,7 @@ public final class BatchResources implements AutoCloseable {
 
   public SpillFile createSpillFile() {
     Path path = context.getSpillDirectory().resolve("spill-" + spillFileCount++);
-    SpillFile file = new SpillFile(path, spillBuffer, context::checkCancelled, spillFiles::remove);
+    SpillFile file = new SpillFile(path, spillBuffer, context, spillFiles::remove);
     spillFiles.add(file);
     return file;
   }

@@ -1,4 +1,5 @@
 package io.lineal.execution.runtime;
+import io.lineal.core.task.BatchContext;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.PageCodec;
@@ -20,17 +21,17 @@ import org.jspecify.annotations.Nullable;
 public final class SpillFile {
   private final Path path;
   private final ByteWriter buffer;
-  private final Runnable checkCancelled;
+  private final BatchContext context;
   private final Consumer<SpillFile> onDelete;
   private @Nullable FileChannel channel;
   private long[] pageOffsets = new long[8];
   private int pageCount;
   private long rowCount;
 
-  SpillFile(Path path, ByteWriter buffer, Runnable checkCancelled, Consumer<SpillFile> onDelete) {
+  SpillFile(Path path, ByteWriter buffer, BatchContext context, Consumer<SpillFile> onDelete) {
     this.path = path;
     this.buffer = buffer;
-    this.checkCancelled = checkCancelled;
+    this.context = context;
     this.onDelete = onDelete;
   }
 
@@ -43,7 +44,7 @@ public final class SpillFile {
   }
 
   public void appendPage(Page page) {
-    checkCancelled.run();
+    context.checkCancelled();
     buffer.setSize(0);
     PageCodec.writePage(page, buffer);
     long offset = pageOffsets[pageCount];
@@ -64,10 +65,11 @@ public final class SpillFile {
     }
     pageOffsets[pageCount] = offset + buffer.getSize();
     rowCount += page.rowCount();
+context.recordSpilledBytes(buffer.getSize());
   }
 
   public Page readPage(int pageIndex) {
-    checkCancelled.run();
+    context.checkCancelled();
     long offset = pageOffsets[pageIndex];
     int length = (int) (pageOffsets[pageIndex + 1] - offset);
     buffer.setSize(0);
@@ -136,7 +138,7 @@ public final class SpillFile {
   /** Cancellation can interrupt the thread, which fails the I/O; it is then reported as such. */
   private LinealException createFailure(
       ErrorCode code, String verb, IOException cause, String remedy) {
-    checkCancelled.run();
+    context.checkCancelled();
     return new LinealException(
         code, "Cannot %s spill file %s: %s. %s".formatted(verb, path, cause, remedy), cause);
   }
