@@ -20,12 +20,12 @@ import io.lineal.execution.streaming.ExpandOperator;
 import io.lineal.execution.streaming.ExplodeOperator;
 import io.lineal.execution.streaming.FilterOperator;
 import io.lineal.execution.streaming.LimitOperator;
-import io.lineal.execution.streaming.Projection;
 import io.lineal.execution.streaming.RangeOperator;
 import io.lineal.execution.streaming.ValuesOperator;
 import io.lineal.execution.topn.TopNOperator;
 import io.lineal.execution.topn.TopNTable;
 import io.lineal.execution.window.WindowOperator;
+import io.lineal.functions.PageProjector;
 import java.util.List;
 
 /** Builds the operator tree of one batch. */
@@ -113,7 +113,7 @@ final class OperatorFactory {
   }
 
   private Operator createProject(Operator input, List<Expression> expressions) {
-    Projection projection = new Projection(resources, expressions);
+    PageProjector projection = resources.compileProjection(expressions);
     return taskIndex -> input.openTask(taskIndex).transformPages(projection::projectPage);
   }
 

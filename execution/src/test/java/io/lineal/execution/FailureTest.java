@@ -1,27 +1,32 @@
 package io.lineal.execution;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lineal.core.type.DataType;
-import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import java.nio.file.Path;
-import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.SortKey;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.lineal.execution.support.TestStage;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.support.TestStage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** {@link TestStage} also checks that a failed batch leaves no memory, input or file behind. */
 class FailureTest {
   private static final List<DataType> ONE_BIGINT = List.of(DataType.BIGINT);
   private static final PlanNode SORT =
-      new PlanNode.Sort(new PlanNode.Range(0, 1, 30_000, ONE_BIGINT), List.of(new SortKey(0, true, true)), ONE_BIGINT);
+      new PlanNode.Sort(
+          new PlanNode.Range(0, 1, 30_000, ONE_BIGINT),
+          List.of(new SortKey(0, true, true)),
+          ONE_BIGINT);
 
   @TempDir Path directory;
 
@@ -29,19 +34,24 @@ class FailureTest {
   @Test
   void exceptionAtAnyPointOfASpillingSortFailsTheBatch() {
     AtomicInteger checkCount = new AtomicInteger();
-    new TestStage(directory).setBudget(0).setCancellationCheck(checkCount::incrementAndGet).run(SORT);
+    new TestStage(directory)
+        .setBudget(0)
+        .setCancellationCheck(checkCount::incrementAndGet)
+        .run(SORT);
     assertThat(checkCount.get()).isGreaterThan(20);
 
     for (int i = 0; i < checkCount.get(); i++) {
       AtomicInteger remainingChecks = new AtomicInteger(i);
       LinealException failure = new LinealException(ErrorCode.CANCELLED, "Cancelled at check " + i);
       TestStage stage =
-          new TestStage(directory).setBudget(0).setCancellationCheck(
-              () -> {
-                if (remainingChecks.getAndDecrement() == 0) {
-                  throw failure;
-                }
-              });
+          new TestStage(directory)
+              .setBudget(0)
+              .setCancellationCheck(
+                  () -> {
+                    if (remainingChecks.getAndDecrement() == 0) {
+                      throw failure;
+                    }
+                  });
       assertThatThrownBy(() -> stage.run(SORT)).isSameAs(failure);
     }
   }
@@ -52,12 +62,14 @@ class FailureTest {
 
     assertThatThrownBy(() -> stage.run(SORT))
         .hasMessageContaining("Cannot write spill file")
-        .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
+        .isInstanceOfSatisfying(
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
   }
 
   @Test
   void truncatedSpillFileFailsTheBatch() {
-    TestStage stage = new TestStage(directory).setBudget(0).setCancellationCheck(this::truncateFirstRun);
+    TestStage stage =
+        new TestStage(directory).setBudget(0).setCancellationCheck(this::truncateFirstRun);
 
     assertThatThrownBy(() -> stage.run(SORT)).hasMessageContaining("Cannot read spill file");
   }

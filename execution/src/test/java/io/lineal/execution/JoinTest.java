@@ -1,38 +1,40 @@
 package io.lineal.execution;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.lineal.execution.runtime.Columns;
-import io.lineal.core.type.DataType;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Expression;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import io.lineal.core.plan.JoinType;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import io.lineal.core.task.MemoryBudget;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.Optional;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.lineal.core.column.Page;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.support.RandomRows;
 import io.lineal.execution.support.Reference;
 import io.lineal.execution.support.Seeds;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import io.lineal.core.task.TaskRange;
-import io.lineal.core.task.TaskResults;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.lineal.execution.support.TestStage;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
 class JoinTest {
   private static final List<DataType> TWO_INTS = List.of(DataType.INT, DataType.INT);
 
@@ -47,32 +49,52 @@ class JoinTest {
   void matchesNestedLoopReference(int seed) {
     RandomRows random = new RandomRows(seed);
     JoinType type = JoinType.values()[seed % JoinType.values().length];
-    int keyCount = random.pick(List.of(0, 1, 1, 1, 2, 3)) + (type == JoinType.NULL_AWARE_MARK ? seed % 2 : 0);
+    int keyCount =
+        random.pick(List.of(0, 1, 1, 1, 2, 3)) + (type == JoinType.NULL_AWARE_MARK ? seed % 2 : 0);
     keyCount = type == JoinType.NULL_AWARE_MARK ? Math.max(1, keyCount) : keyCount;
     List<DataType> types = new ArrayList<>(random.pickKeyTypes(keyCount));
     types.addAll(List.of(DataType.INT, DataType.STRING));
-    List<Integer> cardinalities = new ArrayList<>(Collections.nCopies(keyCount, random.pick(keyCount > 1 ? List.of(4, 20) : List.of(8, 300))));
+    List<Integer> cardinalities =
+        new ArrayList<>(
+            Collections.nCopies(
+                keyCount, random.pick(keyCount > 1 ? List.of(4, 20) : List.of(8, 300))));
     cardinalities.addAll(List.of(10, 1000));
     List<Integer> keyColumns = Columns.createIndexes(0, keyCount);
     boolean isBuildUnique = random.getRandom().nextInt(type == JoinType.SINGLE ? 4 : 2) > 0;
-    Supplier<List<List<Object>>> createRows = () -> random.createRows(types, cardinalities, random.pick(List.of(0, 1, 40, 250, 250)));
+    Supplier<List<List<Object>>> createRows =
+        () -> random.createRows(types, cardinalities, random.pick(List.of(0, 1, 40, 250, 250)));
     Supplier<List<List<Object>>> createBuildRows =
-        () -> isBuildUnique ? Reference.groupRows(createRows.get(), keyColumns).values().stream().map(List::getFirst).toList() : createRows.get();
+        () ->
+            isBuildUnique
+                ? Reference.groupRows(createRows.get(), keyColumns).values().stream()
+                    .map(List::getFirst)
+                    .toList()
+                : createRows.get();
     List<List<List<Object>>> probeRows = Stream.generate(createRows).limit(2).toList();
     boolean isBroadcast = random.getRandom().nextInt(3) == 0;
     List<List<List<Object>>> buildRows =
-        isBroadcast ? Collections.nCopies(2, createBuildRows.get()) : Stream.generate(createBuildRows).limit(2).toList();
+        isBroadcast
+            ? Collections.nCopies(2, createBuildRows.get())
+            : Stream.generate(createBuildRows).limit(2).toList();
     TestStage stage = new TestStage(directory);
     PlanNode.Join join =
         createJoin(
             stage.addShuffle(random, types, probeRows),
-            isBroadcast ? stage.addBroadcast(random, types, buildRows.getFirst()) : stage.addShuffle(random, types, buildRows),
+            isBroadcast
+                ? stage.addBroadcast(random, types, buildRows.getFirst())
+                : stage.addShuffle(random, types, buildRows),
             type,
-            keyColumns.stream().map(i -> new PlanNode.JoinKey(i, i, random.getRandom().nextInt(4) == 0)).toList(),
-            random.getRandom().nextBoolean() ? createLessThan(keyCount, types.size() + keyCount) : null);
+            keyColumns.stream()
+                .map(i -> new PlanNode.JoinKey(i, i, random.getRandom().nextInt(4) == 0))
+                .toList(),
+            random.getRandom().nextBoolean()
+                ? createLessThan(keyCount, types.size() + keyCount)
+                : null);
 
     List<List<Object>> expected = new ArrayList<>();
-    boolean isValid = joinRows(join, probeRows.get(0), buildRows.get(0), expected) && joinRows(join, probeRows.get(1), buildRows.get(1), expected);
+    boolean isValid =
+        joinRows(join, probeRows.get(0), buildRows.get(0), expected)
+            && joinRows(join, probeRows.get(1), buildRows.get(1), expected);
 
     for (long budget : List.of(TestStage.UNLIMITED_BYTES, random.pick(List.of(0L, 12_000L)))) {
       stage.setBudget(budget);
@@ -80,7 +102,9 @@ class JoinTest {
         Reference.assertSameRows(stage.run(join).rows(), expected);
       } else {
         assertThatThrownBy(() -> stage.run(join))
-            .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SUBQUERY_MULTIPLE_ROWS));
+            .isInstanceOfSatisfying(
+                LinealException.class,
+                e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SUBQUERY_MULTIPLE_ROWS));
       }
     }
   }
@@ -90,11 +114,14 @@ class JoinTest {
   void spillsWhenOneKeyHolds30PercentOfTheBuildRows(JoinType type) {
     RandomRows random = new RandomRows(1);
     TestStage stage = new TestStage(directory);
-    List<PlanNode.JoinKey> keys = Collections.nCopies(type == JoinType.NULL_AWARE_MARK ? 2 : 1, new PlanNode.JoinKey(0, 0, false));
+    List<PlanNode.JoinKey> keys =
+        Collections.nCopies(
+            type == JoinType.NULL_AWARE_MARK ? 2 : 1, new PlanNode.JoinKey(0, 0, false));
     PlanNode.Join join =
         createJoin(
             stage.addShuffle(random, TWO_INTS, List.of(createIntRows(10_000, i -> i % 5_000 * 7))),
-            stage.addShuffle(random, TWO_INTS, List.of(createIntRows(40_000, i -> i % 10 < 3 ? 0 : i))),
+            stage.addShuffle(
+                random, TWO_INTS, List.of(createIntRows(40_000, i -> i % 10 < 3 ? 0 : i))),
             type,
             keys,
             createLessThan(1, 3));
@@ -133,7 +160,8 @@ class JoinTest {
     PlanNode probe = stage.addShuffle(random, TWO_INTS, List.of(createIntRows(100, i -> i)));
     PlanNode build = stage.addShuffle(random, TWO_INTS, List.of(List.of()));
 
-    assertThat(stage.run(createJoin(probe, build, JoinType.INNER, List.of(), null)).rows()).isEmpty();
+    assertThat(stage.run(createJoin(probe, build, JoinType.INNER, List.of(), null)).rows())
+        .isEmpty();
     assertThat(stage.getPageReadCount()).isZero();
   }
 
@@ -143,15 +171,20 @@ class JoinTest {
     TestStage stage = new TestStage(directory);
     PlanNode.Join join =
         createJoin(
-            stage.addShuffle(random, TWO_INTS, Collections.nCopies(8, createIntRows(5_000, i -> 2 * i))),
+            stage.addShuffle(
+                random, TWO_INTS, Collections.nCopies(8, createIntRows(5_000, i -> 2 * i))),
             stage.addBroadcast(random, TWO_INTS, createIntRows(20_000, i -> i / 4)),
             JoinType.INNER,
             List.of(new PlanNode.JoinKey(0, 0, false)),
             null);
 
-    try (StageExecutor executor = stage.createExecutor(join, new MemoryBudget(TestStage.UNLIMITED_BYTES))) {
+    try (StageExecutor executor =
+        stage.createExecutor(join, new MemoryBudget(TestStage.UNLIMITED_BYTES))) {
       List<TaskResults> results =
-          IntStream.range(0, 8).parallel().mapToObj(i -> stage.runBatch(executor, join, new TaskRange(i, i + 1)).results()).toList();
+          IntStream.range(0, 8)
+              .parallel()
+              .mapToObj(i -> stage.runBatch(executor, join, new TaskRange(i, i + 1)).results())
+              .toList();
 
       assertThat(results).allMatch(result -> result.rowCounts()[0] == 10_000);
       assertThat(results.stream().map(result -> result.fingerprints()[0]).distinct()).hasSize(1);
@@ -160,33 +193,52 @@ class JoinTest {
   }
 
   private static List<List<Object>> createIntRows(int rowCount, IntUnaryOperator getKey) {
-    return IntStream.range(0, rowCount).mapToObj(i -> List.<Object>of((long) getKey.applyAsInt(i), (long) i)).toList();
+    return IntStream.range(0, rowCount)
+        .mapToObj(i -> List.<Object>of((long) getKey.applyAsInt(i), (long) i))
+        .toList();
   }
 
   private static Expression createLessThan(int leftColumn, int rightColumn) {
     return new Expression.Call(
         "<",
-        List.of(new Expression.ColumnReference(leftColumn, DataType.INT), new Expression.ColumnReference(rightColumn, DataType.INT)),
+        List.of(
+            new Expression.ColumnReference(leftColumn, DataType.INT),
+            new Expression.ColumnReference(rightColumn, DataType.INT)),
         DataType.BOOLEAN,
         null);
   }
 
   /** Both sides have the same types. */
-  private static PlanNode.Join createJoin(PlanNode probe, PlanNode build, JoinType type, List<PlanNode.JoinKey> keys, Expression residual) {
+  private static PlanNode.Join createJoin(
+      PlanNode probe,
+      PlanNode build,
+      JoinType type,
+      List<PlanNode.JoinKey> keys,
+      Expression residual) {
     int width = probe.outputTypes().size();
-    List<DataType> allTypes = Stream.of(probe.outputTypes(), build.outputTypes(), List.of(DataType.BOOLEAN)).flatMap(List::stream).toList();
+    List<DataType> allTypes =
+        Stream.of(probe.outputTypes(), build.outputTypes(), List.of(DataType.BOOLEAN))
+            .flatMap(List::stream)
+            .toList();
     List<Integer> columns =
         switch (type) {
           case PROBE_SEMI, PROBE_ANTI -> Columns.createIndexes(0, width);
           case BUILD_SEMI, BUILD_ANTI -> Columns.createIndexes(width, 2 * width);
-          case MARK, NULL_AWARE_MARK -> Stream.concat(Columns.createIndexes(0, width).stream(), Stream.of(2 * width)).toList();
+          case MARK, NULL_AWARE_MARK ->
+              Stream.concat(Columns.createIndexes(0, width).stream(), Stream.of(2 * width))
+                  .toList();
           default -> Columns.createIndexes(0, 2 * width).reversed();
         };
-    return new PlanNode.Join(probe, build, type, keys, residual, columns, Columns.selectTypes(allTypes, columns));
+    return new PlanNode.Join(
+        probe, build, type, keys, residual, columns, Columns.selectTypes(allTypes, columns));
   }
 
   /** Adds the join's rows to {@code output}; returns false if a SINGLE join must fail. */
-  private static boolean joinRows(PlanNode.Join join, List<List<Object>> probeRows, List<List<Object>> buildRows, List<List<Object>> output) {
+  private static boolean joinRows(
+      PlanNode.Join join,
+      List<List<Object>> probeRows,
+      List<List<Object>> buildRows,
+      List<List<Object>> output) {
     JoinType type = join.type();
     List<Object> nulls = Collections.nCopies(join.probe().outputTypes().size(), null);
     List<List<Object>> wideRows = new ArrayList<>();
@@ -200,7 +252,13 @@ class JoinTest {
         if (match.orElse(false)) {
           matchCount++;
           isBuildMatched[i] = true;
-          if (Set.of(JoinType.INNER, JoinType.PROBE_OUTER, JoinType.BUILD_OUTER, JoinType.FULL_OUTER, JoinType.SINGLE).contains(type)) {
+          if (Set.of(
+                  JoinType.INNER,
+                  JoinType.PROBE_OUTER,
+                  JoinType.BUILD_OUTER,
+                  JoinType.FULL_OUTER,
+                  JoinType.SINGLE)
+              .contains(type)) {
             wideRows.add(Reference.concatenate(probe, buildRows.get(i)));
           }
         }
@@ -220,7 +278,9 @@ class JoinTest {
       }
     }
     for (int i = 0; i < buildRows.size(); i++) {
-      if (isBuildMatched[i] ? type == JoinType.BUILD_SEMI : Set.of(JoinType.BUILD_OUTER, JoinType.FULL_OUTER, JoinType.BUILD_ANTI).contains(type)) {
+      if (isBuildMatched[i]
+          ? type == JoinType.BUILD_SEMI
+          : Set.of(JoinType.BUILD_OUTER, JoinType.FULL_OUTER, JoinType.BUILD_ANTI).contains(type)) {
         wideRows.add(Reference.concatenate(nulls, buildRows.get(i)));
       }
     }
@@ -229,9 +289,13 @@ class JoinTest {
   }
 
   /** Returns no value if the pair is a candidate of a null-aware join whose comparison is NULL. */
-  private static Optional<Boolean> evaluateCondition(PlanNode.Join join, List<Object> probe, List<Object> build) {
+  private static Optional<Boolean> evaluateCondition(
+      PlanNode.Join join, List<Object> probe, List<Object> build) {
     int keyCount = join.keys().size();
-    if (join.residual() != null && !(probe.get(keyCount) instanceof Long left && build.get(keyCount) instanceof Long right && left < right)) {
+    if (join.residual() != null
+        && !(probe.get(keyCount) instanceof Long left
+            && build.get(keyCount) instanceof Long right
+            && left < right)) {
       return Optional.of(false);
     }
     for (int i = 0; i < keyCount; i++) {
@@ -239,7 +303,8 @@ class JoinTest {
       if (hasNull && join.type() == JoinType.NULL_AWARE_MARK && i == keyCount - 1) {
         return Optional.empty();
       }
-      if ((hasNull && !join.keys().get(i).nullSafe()) || Reference.compareValues(probe.get(i), build.get(i)) != 0) {
+      if ((hasNull && !join.keys().get(i).nullSafe())
+          || Reference.compareValues(probe.get(i), build.get(i)) != 0) {
         return Optional.of(false);
       }
     }

@@ -1,24 +1,26 @@
 package io.lineal.execution;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.lineal.core.type.DataType;
-import io.lineal.core.plan.Expression;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.column.JavaValues;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.type.DataType;
 import io.lineal.execution.support.RandomRows;
 import io.lineal.execution.support.Reference;
-import io.lineal.core.plan.SortKey;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.lineal.execution.support.TestStage;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StreamingOperatorsTest {
   private static final List<DataType> ONE_BIGINT = List.of(DataType.BIGINT);
   private static final Expression FIRST_COLUMN = new Expression.ColumnReference(0, DataType.BIGINT);
@@ -36,8 +38,11 @@ class StreamingOperatorsTest {
 
   @Test
   void unionOfValuesAndRangeEmitsValuesFromTaskZeroOnly() {
-    PlanNode values = new PlanNode.Values(List.of(List.of(createLiteral(8)), List.of(createLiteral(9))), ONE_BIGINT);
-    PlanNode union = new PlanNode.Union(List.of(values, new PlanNode.Range(0, 1, 4, ONE_BIGINT)), ONE_BIGINT);
+    PlanNode values =
+        new PlanNode.Values(
+            List.of(List.of(createLiteral(8)), List.of(createLiteral(9))), ONE_BIGINT);
+    PlanNode union =
+        new PlanNode.Union(List.of(values, new PlanNode.Range(0, 1, 4, ONE_BIGINT)), ONE_BIGINT);
 
     TestStage.Output output = new TestStage(directory).setTaskCount(2).run(union);
 
@@ -48,17 +53,31 @@ class StreamingOperatorsTest {
   @ParameterizedTest
   @CsvSource({"0,0", "0,3", "4090,10", "9000,5000", "20000,1"})
   void limitAppliesToEachTask(long offset, long limit) {
-    PlanNode node = new PlanNode.Limit(new PlanNode.Range(0, 1, 20_000, ONE_BIGINT), offset, limit, ONE_BIGINT);
+    PlanNode node =
+        new PlanNode.Limit(new PlanNode.Range(0, 1, 20_000, ONE_BIGINT), offset, limit, ONE_BIGINT);
 
     assertThat(new TestStage(directory).setTaskCount(2).run(node).rows())
-        .isEqualTo(createRows(LongStream.of(0, 10_000).flatMap(first -> LongStream.range(first, first + 10_000).skip(offset).limit(limit))));
+        .isEqualTo(
+            createRows(
+                LongStream.of(0, 10_000)
+                    .flatMap(
+                        first ->
+                            LongStream.range(first, first + 10_000).skip(offset).limit(limit))));
   }
 
   @Test
   void limitAbandonsSpilledSortAndNextTaskStartsClean() {
-    PlanNode sort = new PlanNode.Sort(new PlanNode.Range(0, 1, 40_000, ONE_BIGINT), List.of(new SortKey(0, true, true)), ONE_BIGINT);
+    PlanNode sort =
+        new PlanNode.Sort(
+            new PlanNode.Range(0, 1, 40_000, ONE_BIGINT),
+            List.of(new SortKey(0, true, true)),
+            ONE_BIGINT);
 
-    TestStage.Output output = new TestStage(directory).setTaskCount(2).setBudget(0).run(new PlanNode.Limit(sort, 0, 1, ONE_BIGINT));
+    TestStage.Output output =
+        new TestStage(directory)
+            .setTaskCount(2)
+            .setBudget(0)
+            .run(new PlanNode.Limit(sort, 0, 1, ONE_BIGINT));
 
     assertThat(output.spillFileCount()).isPositive();
     assertThat(output.rows()).isEqualTo(createRows(LongStream.of(19_999, 39_999)));
@@ -68,27 +87,44 @@ class StreamingOperatorsTest {
   @ValueSource(longs = {-10, 5, 90, 1000})
   void projectionOfFilterSeesOnlyTheSelectedRows(long bound) {
     RandomRows random = new RandomRows(bound);
-    List<DataType> types = List.of(DataType.INT, DataType.DOUBLE, DataType.STRING, RandomRows.NESTED);
+    List<DataType> types =
+        List.of(DataType.INT, DataType.DOUBLE, DataType.STRING, RandomRows.NESTED);
     List<List<Object>> rows = random.createRows(types, List.of(100, 100, 100, 100), 5000);
     TestStage stage = new TestStage(directory);
     Expression predicate =
-        new Expression.Call("<", List.of(new Expression.ColumnReference(0, DataType.INT), JavaValues.createLiteral(DataType.INT, bound)), DataType.BOOLEAN, null);
+        new Expression.Call(
+            "<",
+            List.of(
+                new Expression.ColumnReference(0, DataType.INT),
+                JavaValues.createLiteral(DataType.INT, bound)),
+            DataType.BOOLEAN,
+            null);
     PlanNode project =
         new PlanNode.Project(
             new PlanNode.Filter(stage.addShuffle(random, types, List.of(rows)), predicate, types),
-            List.of(new Expression.ColumnReference(3, RandomRows.NESTED), new Expression.ColumnReference(2, DataType.STRING)),
+            List.of(
+                new Expression.ColumnReference(3, RandomRows.NESTED),
+                new Expression.ColumnReference(2, DataType.STRING)),
             List.of(RandomRows.NESTED, DataType.STRING));
 
     assertThat(stage.run(project).rows())
-        .isEqualTo(rows.stream().filter(row -> row.getFirst() instanceof Long value && value < bound).map(row -> Arrays.asList(row.get(3), row.get(2))).toList());
+        .isEqualTo(
+            rows.stream()
+                .filter(row -> row.getFirst() instanceof Long value && value < bound)
+                .map(row -> Arrays.asList(row.get(3), row.get(2)))
+                .toList());
   }
 
   @Test
   void expandEmitsEachProjection() {
     PlanNode expand =
-        new PlanNode.Expand(new PlanNode.Range(1, 1, 2, ONE_BIGINT), List.of(List.of(FIRST_COLUMN), List.of(createLiteral(0))), ONE_BIGINT);
+        new PlanNode.Expand(
+            new PlanNode.Range(1, 1, 2, ONE_BIGINT),
+            List.of(List.of(FIRST_COLUMN), List.of(createLiteral(0))),
+            ONE_BIGINT);
 
-    Reference.assertSameRows(new TestStage(directory).run(expand).rows(), createRows(LongStream.of(1, 2, 0, 0)));
+    Reference.assertSameRows(
+        new TestStage(directory).run(expand).rows(), createRows(LongStream.of(1, 2, 0, 0)));
   }
 
   @ParameterizedTest
@@ -112,7 +148,13 @@ class StreamingOperatorsTest {
     TestStage stage = new TestStage(directory);
     List<DataType> outputTypes = List.of(types.get(0), types.get(1), DataType.INT, DataType.STRING);
 
-    assertThat(stage.run(new PlanNode.Explode(stage.addShuffle(random, types, List.of(rows)), 1, isOuter, outputTypes)).rows()).isEqualTo(expected);
+    assertThat(
+            stage
+                .run(
+                    new PlanNode.Explode(
+                        stage.addShuffle(random, types, List.of(rows)), 1, isOuter, outputTypes))
+                .rows())
+        .isEqualTo(expected);
   }
 
   private static Expression createLiteral(long value) {

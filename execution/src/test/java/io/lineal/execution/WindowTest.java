@@ -1,34 +1,35 @@
 package io.lineal.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.plan.WindowCall;
+import io.lineal.core.plan.WindowCall.Bound;
+import io.lineal.core.plan.WindowCall.BoundKind;
+import io.lineal.core.plan.WindowCall.Frame;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.sort.SortKeys;
+import io.lineal.execution.support.RandomRows;
+import io.lineal.execution.support.Reference;
+import io.lineal.execution.support.Seeds;
+import io.lineal.execution.support.TestStage;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import io.lineal.core.type.DataType;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.lineal.core.plan.PlanNode;
-import io.lineal.execution.support.RandomRows;
-import io.lineal.execution.support.Reference;
-import io.lineal.execution.support.Seeds;
-import io.lineal.core.plan.SortKey;
-import io.lineal.execution.sort.SortKeys;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import io.lineal.execution.support.TestStage;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.lineal.core.plan.WindowCall;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.lineal.core.plan.WindowCall.Bound;
-import io.lineal.core.plan.WindowCall.BoundKind;
-import io.lineal.core.plan.WindowCall.Frame;
 
 class WindowTest {
   private static final int PARTITION = 0;
@@ -41,9 +42,11 @@ class WindowTest {
   private static final int POSITIVE = 7;
   private static final int LOWER_KEY = 8;
   private static final int HIGHER_KEY = 9;
-  private static final Bound UNBOUNDED_PRECEDING = new Bound(BoundKind.UNBOUNDED_PRECEDING, 0, null);
+  private static final Bound UNBOUNDED_PRECEDING =
+      new Bound(BoundKind.UNBOUNDED_PRECEDING, 0, null);
   private static final Bound CURRENT_ROW = new Bound(BoundKind.CURRENT_ROW, 0, null);
-  private static final Bound UNBOUNDED_FOLLOWING = new Bound(BoundKind.UNBOUNDED_FOLLOWING, 0, null);
+  private static final Bound UNBOUNDED_FOLLOWING =
+      new Bound(BoundKind.UNBOUNDED_FOLLOWING, 0, null);
   private static final Frame RUNNING = new Frame(false, UNBOUNDED_PRECEDING, CURRENT_ROW);
 
   @TempDir Path directory;
@@ -58,9 +61,17 @@ class WindowTest {
   void matchesReference(int seed) {
     RandomRows random = new RandomRows(seed);
     boolean hasTies = seed % 2 == 0;
-    List<DataType> types = new ArrayList<>(List.of(random.pick(RandomRows.KEY_TYPES), DataType.INT, DataType.INT, DataType.STRING, DataType.STRING));
+    List<DataType> types =
+        new ArrayList<>(
+            List.of(
+                random.pick(RandomRows.KEY_TYPES),
+                DataType.INT,
+                DataType.INT,
+                DataType.STRING,
+                DataType.STRING));
     types.addAll(Collections.nCopies(5, DataType.INT));
-    List<List<List<Object>>> rowsByTask = Stream.generate(() -> createRows(random, types)).limit(2).toList();
+    List<List<List<Object>>> rowsByTask =
+        Stream.generate(() -> createRows(random, types)).limit(2).toList();
     SortKey key = random.pickSortKey(KEY);
     List<SortKey> orderKeys = hasTies ? List.of(key) : List.of(key, random.pickSortKey(ID));
     List<Integer> partitionColumns = seed % 5 == 0 ? List.of() : List.of(PARTITION);
@@ -71,14 +82,18 @@ class WindowTest {
         partition.sort(Reference.createComparator(orderKeys));
         for (int i = 0; i < partition.size(); i++) {
           Position position = new Position(partition, i, orderKeys);
-          expected.add(Reference.concatenate(partition.get(i), calls.stream().map(position::evaluateCall).toList()));
+          expected.add(
+              Reference.concatenate(
+                  partition.get(i), calls.stream().map(position::evaluateCall).toList()));
         }
       }
     }
 
     for (long budget : List.of(TestStage.UNLIMITED_BYTES, 0L)) {
       TestStage stage = new TestStage(directory).setBudget(budget);
-      PlanNode window = createWindow(stage.addShuffle(random, types, rowsByTask), partitionColumns, orderKeys, calls);
+      PlanNode window =
+          createWindow(
+              stage.addShuffle(random, types, rowsByTask), partitionColumns, orderKeys, calls);
       Reference.assertSameRows(stage.run(window).rows(), expected);
     }
   }
@@ -90,15 +105,25 @@ class WindowTest {
     List<WindowCall> calls =
         List.of(
             new WindowCall("sum", List.of(0), RUNNING, false, DataType.BIGINT),
-            new WindowCall("min", List.of(0), new Frame(false, new Bound(BoundKind.PRECEDING, 30_000, null), UNBOUNDED_FOLLOWING), false, DataType.BIGINT));
+            new WindowCall(
+                "min",
+                List.of(0),
+                new Frame(false, new Bound(BoundKind.PRECEDING, 30_000, null), UNBOUNDED_FOLLOWING),
+                false,
+                DataType.BIGINT));
     PlanNode input = new PlanNode.Range(rowCount - 1, -1, rowCount, List.of(DataType.BIGINT));
 
     TestStage.Output output =
-        new TestStage(directory).setBudget(budget).run(createWindow(input, List.of(), List.of(new SortKey(0, false, true)), calls));
+        new TestStage(directory)
+            .setBudget(budget)
+            .run(createWindow(input, List.of(), List.of(new SortKey(0, false, true)), calls));
 
     assertThat(output.spillFileCount() > 0).isEqualTo(budget != TestStage.UNLIMITED_BYTES);
     Reference.assertSameRows(
-        output.rows(), LongStream.range(0, rowCount).mapToObj(i -> List.<Object>of(i, i * (i + 1) / 2, Math.max(0, i - 30_000))).toList());
+        output.rows(),
+        LongStream.range(0, rowCount)
+            .mapToObj(i -> List.<Object>of(i, i * (i + 1) / 2, Math.max(0, i - 30_000)))
+            .toList());
   }
 
   @Test
@@ -106,32 +131,57 @@ class WindowTest {
     PlanNode input = new PlanNode.Range(0, 1, 1, List.of(DataType.BIGINT));
     WindowCall call = new WindowCall("ntile", List.of(0), RUNNING, false, DataType.INT);
 
-    assertThatThrownBy(() -> new TestStage(directory).run(createWindow(input, List.of(), List.of(), List.of(call))))
+    assertThatThrownBy(
+            () ->
+                new TestStage(directory)
+                    .run(createWindow(input, List.of(), List.of(), List.of(call))))
         .hasMessage("Argument 1 of ntile is 0; it must be a positive integer");
   }
 
-  private static PlanNode createWindow(PlanNode input, List<Integer> partitionColumns, List<SortKey> orderKeys, List<WindowCall> calls) {
-    List<DataType> types = Stream.concat(input.outputTypes().stream(), calls.stream().map(WindowCall::type)).toList();
+  private static PlanNode createWindow(
+      PlanNode input,
+      List<Integer> partitionColumns,
+      List<SortKey> orderKeys,
+      List<WindowCall> calls) {
+    List<DataType> types =
+        Stream.concat(input.outputTypes().stream(), calls.stream().map(WindowCall::type)).toList();
     return new PlanNode.Window(input, partitionColumns, orderKeys, calls, types);
   }
 
   private static List<List<Object>> createRows(RandomRows random, List<DataType> types) {
-    List<Integer> cardinalities = List.of(random.pick(List.of(2, 40)), random.pick(List.of(4, 200)), 100, 100, 5);
-    List<List<Object>> rows = random.createRows(types.subList(0, ID), cardinalities, random.pick(List.of(0, 9, 150, 450)));
+    List<Integer> cardinalities =
+        List.of(random.pick(List.of(2, 40)), random.pick(List.of(4, 200)), 100, 100, 5);
+    List<List<Object>> rows =
+        random.createRows(
+            types.subList(0, ID), cardinalities, random.pick(List.of(0, 9, 150, 450)));
     long offset = random.pick(List.of(-2L, 0L, 1L, 1L, 3L));
     long positive = random.pick(List.of(1L, 2L, 7L));
     for (int i = 0; i < rows.size(); i++) {
       Long key = (Long) rows.get(i).get(KEY);
-      rows.get(i).addAll(Arrays.asList((long) i, offset, positive, key == null ? null : key - 5, key == null ? null : key + 2));
+      rows.get(i)
+          .addAll(
+              Arrays.asList(
+                  (long) i,
+                  offset,
+                  positive,
+                  key == null ? null : key - 5,
+                  key == null ? null : key + 2));
     }
     return rows;
   }
 
-  private static List<WindowCall> createCalls(RandomRows random, boolean hasTies, boolean isDescending) {
+  private static List<WindowCall> createCalls(
+      RandomRows random, boolean hasTies, boolean isDescending) {
     List<WindowCall> calls = new ArrayList<>();
     CallAdder adder =
         (function, type, arguments) ->
-            calls.add(new WindowCall(function, List.of(arguments), pickFrame(random, hasTies, isDescending), function.matches("lag|lead|.*_value") && random.getRandom().nextBoolean(), type));
+            calls.add(
+                new WindowCall(
+                    function,
+                    List.of(arguments),
+                    pickFrame(random, hasTies, isDescending),
+                    function.matches("lag|lead|.*_value") && random.getRandom().nextBoolean(),
+                    type));
     adder.addCall("rank", DataType.INT);
     adder.addCall("dense_rank", DataType.INT);
     adder.addCall("percent_rank", DataType.DOUBLE);
@@ -159,11 +209,14 @@ class WindowTest {
 
   private static Frame pickFrame(RandomRows random, boolean isRange, boolean isDescending) {
     List<Long> offsets = List.of(0L, 1L, 5L, 130L, Long.MAX_VALUE);
-    Bound preceding = new Bound(BoundKind.PRECEDING, random.pick(offsets), isDescending ? HIGHER_KEY : LOWER_KEY);
-    Bound following = new Bound(BoundKind.FOLLOWING, random.pick(offsets), isDescending ? LOWER_KEY : HIGHER_KEY);
+    Bound preceding =
+        new Bound(BoundKind.PRECEDING, random.pick(offsets), isDescending ? HIGHER_KEY : LOWER_KEY);
+    Bound following =
+        new Bound(BoundKind.FOLLOWING, random.pick(offsets), isDescending ? LOWER_KEY : HIGHER_KEY);
     return new Frame(
         isRange,
-        random.pick(List.of(UNBOUNDED_PRECEDING, UNBOUNDED_PRECEDING, preceding, CURRENT_ROW, following)),
+        random.pick(
+            List.of(UNBOUNDED_PRECEDING, UNBOUNDED_PRECEDING, preceding, CURRENT_ROW, following)),
         random.pick(List.of(UNBOUNDED_FOLLOWING, preceding, CURRENT_ROW, following)));
   }
 
@@ -173,10 +226,19 @@ class WindowTest {
       return switch (call.function()) {
         case "row_number" -> index + 1L;
         case "rank" -> countRows(order -> order < 0) + 1;
-        case "dense_rank" -> rows.subList(0, index + 1).stream().map(row -> Reference.getKey(row, SortKeys.getColumns(orderKeys))).distinct().count();
-        case "percent_rank" -> rows.size() == 1 ? 0.0 : countRows(order -> order < 0) / (rows.size() - 1.0);
+        case "dense_rank" ->
+            rows.subList(0, index + 1).stream()
+                .map(row -> Reference.getKey(row, SortKeys.getColumns(orderKeys)))
+                .distinct()
+                .count();
+        case "percent_rank" ->
+            rows.size() == 1 ? 0.0 : countRows(order -> order < 0) / (rows.size() - 1.0);
         case "cume_dist" -> countRows(order -> order <= 0) / (double) rows.size();
-        case "ntile" -> LongStream.range(0, rows.size()).map(i -> i % getLong(POSITIVE) + 1).sorted().toArray()[index];
+        case "ntile" ->
+            LongStream.range(0, rows.size())
+                .map(i -> i % getLong(POSITIVE) + 1)
+                .sorted()
+                .toArray()[index];
         case "lag" -> getOffsetValue(call, -getLong(OFFSET));
         case "lead" -> getOffsetValue(call, getLong(OFFSET));
         case "first_value" -> getElement(getFrameValues(call), 0, null);
@@ -192,15 +254,21 @@ class WindowTest {
 
     private long countRows(IntPredicate acceptsOrder) {
       Comparator<List<Object>> comparator = Reference.createComparator(orderKeys);
-      return rows.stream().filter(row -> acceptsOrder.test(comparator.compare(row, rows.get(index)))).count();
+      return rows.stream()
+          .filter(row -> acceptsOrder.test(comparator.compare(row, rows.get(index))))
+          .count();
     }
 
     private Object getOffsetValue(WindowCall call, long offset) {
       if (offset == 0) {
         return rows.get(index).get(call.arguments().getFirst());
       }
-      List<List<Object>> others = offset > 0 ? rows.subList(index + 1, rows.size()) : rows.subList(0, index).reversed();
-      return getElement(getValues(call, others.stream()), Math.abs(offset) - 1, rows.get(index).get(call.arguments().get(2)));
+      List<List<Object>> others =
+          offset > 0 ? rows.subList(index + 1, rows.size()) : rows.subList(0, index).reversed();
+      return getElement(
+          getValues(call, others.stream()),
+          Math.abs(offset) - 1,
+          rows.get(index).get(call.arguments().get(2)));
     }
 
     private List<Object> getFrameValues(WindowCall call) {
@@ -208,19 +276,26 @@ class WindowTest {
       return getValues(
           call,
           IntStream.range(0, rows.size())
-              .filter(i -> compareWithBound(i, frame, frame.start()) >= 0 && compareWithBound(i, frame, frame.end()) <= 0)
+              .filter(
+                  i ->
+                      compareWithBound(i, frame, frame.start()) >= 0
+                          && compareWithBound(i, frame, frame.end()) <= 0)
               .mapToObj(rows::get));
     }
 
     private int compareWithBound(int row, Frame frame, Bound bound) {
-      if (bound.kind() == BoundKind.UNBOUNDED_PRECEDING || bound.kind() == BoundKind.UNBOUNDED_FOLLOWING) {
+      if (bound.kind() == BoundKind.UNBOUNDED_PRECEDING
+          || bound.kind() == BoundKind.UNBOUNDED_FOLLOWING) {
         return bound.kind() == BoundKind.UNBOUNDED_PRECEDING ? 1 : -1;
       }
       if (frame.range()) {
         int column = bound.kind() == BoundKind.CURRENT_ROW ? KEY : bound.valueColumn();
-        return Reference.compareValues(orderKeys.getFirst(), rows.get(row).get(KEY), rows.get(index).get(column));
+        return Reference.compareValues(
+            orderKeys.getFirst(), rows.get(row).get(KEY), rows.get(index).get(column));
       }
-      return Long.compare(row - index, bound.kind() == BoundKind.PRECEDING ? -bound.rowOffset() : bound.rowOffset());
+      return Long.compare(
+          row - index,
+          bound.kind() == BoundKind.PRECEDING ? -bound.rowOffset() : bound.rowOffset());
     }
 
     private static List<Object> getValues(WindowCall call, Stream<List<Object>> rows) {

@@ -1,17 +1,18 @@
 package io.lineal.benchmarks.kernels;
 
-import io.lineal.core.task.BatchContext;
-import java.util.Iterator;
-import java.util.List;
-import io.lineal.core.task.MemoryBudget;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.Page;
-import io.lineal.core.task.PageSink;
-import java.nio.file.Path;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A batch that reads pages from memory and discards its output. */
 final class InMemoryBatch implements BatchContext {
   private final List<List<List<Page>>> inputs;
@@ -61,7 +62,8 @@ final class InMemoryBatch implements BatchContext {
 
   @Override
   public Path getSpillDirectory() {
-    throw new IllegalStateException("The benchmark exceeded its budget of " + budget.getLimitBytes() + " bytes");
+    throw new IllegalStateException(
+        "The benchmark exceeded its budget of " + budget.getLimitBytes() + " bytes");
   }
 
   @Override

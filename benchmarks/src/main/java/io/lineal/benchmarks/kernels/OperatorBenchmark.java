@@ -1,16 +1,17 @@
 package io.lineal.benchmarks.kernels;
 
+import io.lineal.core.column.Page;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
-import java.util.List;
-import io.lineal.core.task.MemoryBudget;
-import io.lineal.core.column.Page;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.Settings;
-import io.lineal.execution.StageExecutor;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskResults;
+import io.lineal.execution.StageExecutor;
+import io.lineal.functions.FunctionRegistry;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
@@ -31,15 +32,32 @@ import org.openjdk.jmh.annotations.Warmup;
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
 @Warmup(iterations = 3, time = 500, timeUnit = TimeUnit.MILLISECONDS)
 @Measurement(iterations = 5, time = 300, timeUnit = TimeUnit.MILLISECONDS)
-@Fork(value = 1, jvmArgsAppend = {"-Xms2g", "-Xmx2g", "-XX:+UseTransparentHugePages", "-XX:ParallelGCThreads=1"})
+@Fork(
+    value = 1,
+    jvmArgsAppend = {"-Xms2g", "-Xmx2g", "-XX:+UseTransparentHugePages", "-XX:ParallelGCThreads=1"})
 @SuppressWarnings("NullAway.Init")
 public class OperatorBenchmark {
   private static final int ROW_COUNT = 1 << 19;
 
   @Param({
-    "fingerprint", "distinctWideRows", "groupByDictionaries", "groupBySmallInteger", "groupByLong", "groupByUniqueLong",
-    "groupByString", "joinMostlyMissing", "joinSmallInteger", "joinFanOut", "joinAndTopOne", "topTen", "sortLong",
-    "sortString", "rowNumberByString", "runningSum", "runningSumLargePartitions", "slidingMax"
+    "fingerprint",
+    "distinctWideRows",
+    "groupByDictionaries",
+    "groupBySmallInteger",
+    "groupByLong",
+    "groupByUniqueLong",
+    "groupByString",
+    "joinMostlyMissing",
+    "joinSmallInteger",
+    "joinFanOut",
+    "joinAndTopOne",
+    "topTen",
+    "sortLong",
+    "sortString",
+    "rowNumberByString",
+    "runningSum",
+    "runningSumLargePartitions",
+    "slidingMax"
   })
   public String plan;
 
@@ -59,11 +77,21 @@ public class OperatorBenchmark {
             ClickPages.createTasks(2, taskCount, rowsPerTask / 10, visitorCount));
     StagePlan stage =
         new StagePlan(
-            1, plan, OperatorPlans.createPlan(plan), taskCount, List.of(),
+            1,
+            plan,
+            OperatorPlans.createPlan(plan),
+            taskCount,
+            List.of(),
             new StageOutput.Shuffle(new Partitioning.Hash(List.of(0), 2048)),
-            0, Determinism.DETERMINISTIC, Determinism.DETERMINISTIC, List.of(), List.of(), 0);
+            0,
+            Determinism.DETERMINISTIC,
+            Determinism.DETERMINISTIC,
+            List.of(),
+            List.of(),
+            0);
     JobPlan job = new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of());
-    executor = new StageExecutor(job, 1, FunctionRegistry.create(List.of()), new MemoryBudget(1L << 30));
+    executor =
+        new StageExecutor(job, 1, FunctionRegistry.create(List.of()), new MemoryBudget(1L << 30));
   }
 
   @Benchmark

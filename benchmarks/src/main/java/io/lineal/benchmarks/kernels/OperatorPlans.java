@@ -1,17 +1,5 @@
 package io.lineal.benchmarks.kernels;
 
-import io.lineal.core.plan.AggregateCall;
-import java.util.Collections;
-import io.lineal.execution.runtime.Columns;
-import io.lineal.core.type.DataType;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.JoinType;
-import java.util.List;
-import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.SortKey;
-import java.util.stream.Stream;
-import io.lineal.core.plan.WindowCall;
 import static io.lineal.benchmarks.kernels.ClickPages.CAMPAIGN_ID;
 import static io.lineal.benchmarks.kernels.ClickPages.CHANNEL;
 import static io.lineal.benchmarks.kernels.ClickPages.CLICK_ID;
@@ -21,24 +9,44 @@ import static io.lineal.benchmarks.kernels.ClickPages.TIME;
 import static io.lineal.benchmarks.kernels.ClickPages.URL;
 import static io.lineal.benchmarks.kernels.ClickPages.VISITOR_ID;
 
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.AggregateCall;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.JoinType;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.plan.WindowCall;
 import io.lineal.core.plan.WindowCall.Bound;
 import io.lineal.core.plan.WindowCall.BoundKind;
 import io.lineal.core.plan.WindowCall.Frame;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.Columns;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The plans of {@link OperatorBenchmark}. Input 0 has the clicks, and input 1 a tenth as many. */
 final class OperatorPlans {
   private static final Bound CURRENT_ROW = new Bound(BoundKind.CURRENT_ROW, 0, null);
-  private static final Frame RUNNING = new Frame(false, new Bound(BoundKind.UNBOUNDED_PRECEDING, 0, null), CURRENT_ROW);
-  private static final Frame SLIDING = new Frame(false, new Bound(BoundKind.PRECEDING, 99, null), CURRENT_ROW);
+  private static final Frame RUNNING =
+      new Frame(false, new Bound(BoundKind.UNBOUNDED_PRECEDING, 0, null), CURRENT_ROW);
+  private static final Frame SLIDING =
+      new Frame(false, new Bound(BoundKind.PRECEDING, 99, null), CURRENT_ROW);
 
   private OperatorPlans() {}
 
   static PlanNode createPlan(String name) {
-    PlanNode clicks = readColumns(0, CLICK_ID, VISITOR_ID, CAMPAIGN_ID, CHANNEL, COUNTRY, URL, COST, TIME);
+    PlanNode clicks =
+        readColumns(0, CLICK_ID, VISITOR_ID, CAMPAIGN_ID, CHANNEL, COUNTRY, URL, COST, TIME);
     return switch (name) {
       case "fingerprint" -> clicks;
       case "distinctWideRows" ->
-          new PlanNode.Aggregate(clicks, PlanNode.Mode.COMPLETE, Columns.createIndexes(0, 8), List.of(), ClickPages.TYPES);
+          new PlanNode.Aggregate(
+              clicks,
+              PlanNode.Mode.COMPLETE,
+              Columns.createIndexes(0, 8),
+              List.of(),
+              ClickPages.TYPES);
       case "groupByDictionaries" -> createSum(CHANNEL, COUNTRY);
       case "groupBySmallInteger" -> createSum(CAMPAIGN_ID);
       case "groupByLong" -> createSum(VISITOR_ID);
@@ -60,13 +68,22 @@ final class OperatorPlans {
   }
 
   private static PlanNode readColumns(int input, Integer... columns) {
-    return new PlanNode.ShuffleRead(input, List.of(columns), Columns.selectTypes(ClickPages.TYPES, List.of(columns)));
+    return new PlanNode.ShuffleRead(
+        input, List.of(columns), Columns.selectTypes(ClickPages.TYPES, List.of(columns)));
   }
 
   private static PlanNode createSum(Integer... keys) {
-    PlanNode input = readColumns(0, Stream.concat(Stream.of(keys), Stream.of(COST)).toArray(Integer[]::new));
-    AggregateCall sum = new AggregateCall("sum", List.of(keys.length), List.of(DataType.BIGINT), null, DataType.BIGINT);
-    return new PlanNode.Aggregate(input, PlanNode.Mode.COMPLETE, Columns.createIndexes(0, keys.length), List.of(sum), input.outputTypes());
+    PlanNode input =
+        readColumns(0, Stream.concat(Stream.of(keys), Stream.of(COST)).toArray(Integer[]::new));
+    AggregateCall sum =
+        new AggregateCall(
+            "sum", List.of(keys.length), List.of(DataType.BIGINT), null, DataType.BIGINT);
+    return new PlanNode.Aggregate(
+        input,
+        PlanNode.Mode.COMPLETE,
+        Columns.createIndexes(0, keys.length),
+        List.of(sum),
+        input.outputTypes());
   }
 
   private static PlanNode createJoin(JoinType type, int key) {
@@ -90,7 +107,11 @@ final class OperatorPlans {
             "and",
             DataType.BOOLEAN,
             createCall("<=", DataType.BOOLEAN, clickTime, orderTime),
-            createCall(">", DataType.BOOLEAN, clickTime, createCall("-", DataType.BIGINT, orderTime, week)));
+            createCall(
+                ">",
+                DataType.BOOLEAN,
+                clickTime,
+                createCall("-", DataType.BIGINT, orderTime, week)));
     PlanNode join =
         new PlanNode.Join(
             readColumns(0, VISITOR_ID, TIME, CLICK_ID),
@@ -109,7 +130,8 @@ final class OperatorPlans {
 
   private static PlanNode createTopN(PlanNode input, int limit) {
     List<SortKey> keys = List.of(new SortKey(1, true, false), new SortKey(2, true, false));
-    return new PlanNode.TopN(input, PlanNode.Mode.PARTIAL, List.of(0), keys, limit, input.outputTypes());
+    return new PlanNode.TopN(
+        input, PlanNode.Mode.PARTIAL, List.of(0), keys, limit, input.outputTypes());
   }
 
   private static PlanNode createSort(int key) {
@@ -117,7 +139,8 @@ final class OperatorPlans {
     return new PlanNode.Sort(input, List.of(new SortKey(0, false, true)), input.outputTypes());
   }
 
-  private static PlanNode createWindow(int partitionColumn, String function, List<Integer> arguments, Frame frame) {
+  private static PlanNode createWindow(
+      int partitionColumn, String function, List<Integer> arguments, Frame frame) {
     PlanNode input = readColumns(0, partitionColumn, TIME, COST);
     return new PlanNode.Window(
         input,

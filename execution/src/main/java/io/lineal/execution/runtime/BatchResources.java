@@ -9,8 +9,8 @@ import io.lineal.core.task.TaskInput;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Accumulator;
 import io.lineal.functions.Functions;
+import io.lineal.functions.PageProjector;
 import io.lineal.functions.RowSelector;
-import io.lineal.functions.ScalarEvaluator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,8 +39,8 @@ public final class BatchResources implements AutoCloseable {
     this.environment = environment;
   }
 
-  public ScalarEvaluator compileExpression(Expression expression) {
-    return functions.compileExpression(expression, environment);
+  public PageProjector compileProjection(List<Expression> expressions) {
+    return functions.compileProjection(expressions, environment);
   }
 
   public RowSelector compilePredicate(Expression predicate) {

@@ -1,11 +1,11 @@
 package io.lineal.execution.runtime;
-import io.lineal.core.task.BatchContext;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.PageCodec;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.task.BatchContext;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -65,7 +65,7 @@ public final class SpillFile {
     }
     pageOffsets[pageCount] = offset + buffer.getSize();
     rowCount += page.rowCount();
-context.recordSpilledBytes(buffer.getSize());
+    context.recordSpilledBytes(buffer.getSize());
   }
 
   public Page readPage(int pageIndex) {

@@ -5,19 +5,17 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
+import io.lineal.functions.PageProjector;
 import java.util.List;
 
 /** Emits each input page once per projection. */
 public final class ExpandOperator implements Operator {
   private final Operator input;
-  private final List<Projection> projections;
+  private final List<PageProjector> projections;
 
   public ExpandOperator(BatchResources resources, Operator input, PlanNode.Expand node) {
     this.input = input;
-    projections =
-        node.projections().stream()
-            .map(expressions -> new Projection(resources, expressions))
-            .toList();
+    projections = node.projections().stream().map(resources::compileProjection).toList();
   }
 
   @Override

@@ -31,7 +31,7 @@ public final class ValuesOperator implements Operator {
   private Page evaluateRows(int start, int count) {
     PageBuilder builder = new PageBuilder(node.outputTypes());
     for (List<Expression> row : node.rows().subList(start, start + count)) {
-      builder.appendPage(new Projection(resources, row).projectPage(ONE_EMPTY_ROW));
+      builder.appendPage(resources.compileProjection(row).projectPage(ONE_EMPTY_ROW));
     }
     return builder.build();
   }

@@ -1,39 +1,47 @@
 package io.lineal.execution.support;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.util.Collections;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.type.DataType;
 import io.lineal.core.column.DictionaryColumn;
-import io.lineal.core.type.Field;
 import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import io.lineal.core.column.JavaValues;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.lineal.core.column.Page;
 import java.util.Random;
-import io.lineal.core.plan.SortKey;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /** Seeded rows of boxed values, and their pages in random encodings. */
 public final class RandomRows {
   public static final DataType WIDE_DECIMAL = DataType.createDecimal(38, 2);
   public static final DataType NESTED =
       DataType.createStruct(
-          List.of(new Field("ratio", DataType.DOUBLE), new Field("tags", DataType.createArray(DataType.STRING))));
+          List.of(
+              new Field("ratio", DataType.DOUBLE),
+              new Field("tags", DataType.createArray(DataType.STRING))));
   public static final List<DataType> KEY_TYPES =
       List.of(
-          DataType.BIGINT, DataType.INT, DataType.STRING, DataType.STRING, DataType.DOUBLE, WIDE_DECIMAL,
-          DataType.createArray(DataType.INT), NESTED);
+          DataType.BIGINT,
+          DataType.INT,
+          DataType.STRING,
+          DataType.STRING,
+          DataType.DOUBLE,
+          WIDE_DECIMAL,
+          DataType.createArray(DataType.INT),
+          NESTED);
 
   private static final double[] SPECIAL_DOUBLES = {
     0.0, -0.0, Double.NaN, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, Double.MIN_VALUE
@@ -64,11 +72,13 @@ public final class RandomRows {
   }
 
   /**
-   * Returns rows whose column {@code i} has up to {@code cardinalities[i]} values. Some columns have
-   * nulls, and in some, one value has 30% of the rows.
+   * Returns rows whose column {@code i} has up to {@code cardinalities[i]} values. Some columns
+   * have nulls, and in some, one value has 30% of the rows.
    */
-  public List<List<Object>> createRows(List<DataType> types, List<Integer> cardinalities, int rowCount) {
-    List<List<Object>> rows = Stream.<List<Object>>generate(ArrayList::new).limit(rowCount).toList();
+  public List<List<Object>> createRows(
+      List<DataType> types, List<Integer> cardinalities, int rowCount) {
+    List<List<Object>> rows =
+        Stream.<List<Object>>generate(ArrayList::new).limit(rowCount).toList();
     for (int i = 0; i < types.size(); i++) {
       double nullFraction = pick(List.of(0.0, 0.0, 0.1));
       double hotFraction = pick(List.of(0.0, 0.0, 0.3));
@@ -88,12 +98,19 @@ public final class RandomRows {
       case INT -> index - 3L;
       case BIGINT -> index < SPECIAL_LONGS.length ? SPECIAL_LONGS[index] : bits >> (index % 3 * 20);
       case DOUBLE -> index < SPECIAL_DOUBLES.length ? SPECIAL_DOUBLES[index] : bits / 1e9;
-      case DECIMAL -> new BigDecimal(BigInteger.valueOf(bits).shiftLeft(index % 2 * 40), type.scale());
+      case DECIMAL ->
+          new BigDecimal(BigInteger.valueOf(bits).shiftLeft(index % 2 * 40), type.scale());
       case STRING ->
-          STRING_PREFIXES[index % 3] + "0".repeat(index / 3 % 11) + (index < 33 ? "" : Integer.toString(index, 36));
+          STRING_PREFIXES[index % 3]
+              + "0".repeat(index / 3 % 11)
+              + (index < 33 ? "" : Integer.toString(index, 36));
       case ARRAY ->
           IntStream.range(0, index % 4)
-              .mapToObj(i -> (index + i) % 7 == 0 ? null : createValue(type.getElementType(), index / 4 + i))
+              .mapToObj(
+                  i ->
+                      (index + i) % 7 == 0
+                          ? null
+                          : createValue(type.getElementType(), index / 4 + i))
               .toList();
       case STRUCT ->
           Arrays.asList(
@@ -108,13 +125,19 @@ public final class RandomRows {
     int maxPageSize = pick(List.of(Math.max(3, rows.size() / 50), 1000, 6000));
     List<ColumnEncoder> encoders =
         IntStream.range(0, types.size())
-            .mapToObj(i -> new ColumnEncoder(types.get(i), rows.stream().map(row -> row.get(i)).toList()))
+            .mapToObj(
+                i -> new ColumnEncoder(types.get(i), rows.stream().map(row -> row.get(i)).toList()))
             .toList();
     List<Page> pages = new ArrayList<>();
     for (int start = 0; start < rows.size(); start += pages.getLast().rowCount()) {
       int first = start;
       int end = Math.min(rows.size(), start + 1 + random.nextInt(maxPageSize));
-      pages.add(new Page(end - start, encoders.stream().map(encoder -> encoder.encodeRange(first, end)).toArray(Column[]::new)));
+      pages.add(
+          new Page(
+              end - start,
+              encoders.stream()
+                  .map(encoder -> encoder.encodeRange(first, end))
+                  .toArray(Column[]::new)));
     }
     return pages;
   }
@@ -143,7 +166,9 @@ public final class RandomRows {
       }
       return switch (random.nextInt(4) == 0 ? random.nextInt(3) : preferredEncoding) {
         case 0 -> JavaValues.createColumn(type, range);
-        case 1 -> new DictionaryColumn(range.size(), range.stream().mapToInt(entryIds::get).toArray(), sharedDictionary);
+        case 1 ->
+            new DictionaryColumn(
+                range.size(), range.stream().mapToInt(entryIds::get).toArray(), sharedDictionary);
         default ->
             new DictionaryColumn(
                 range.size(),

@@ -1,17 +1,19 @@
 package io.lineal.execution.support;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.plan.SortKey;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.lineal.core.plan.SortKey;
-import java.nio.charset.StandardCharsets;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Collectors;
+
 /** SQL's semantics on boxed values, written for obviousness. */
 public final class Reference {
   private Reference() {}
@@ -28,7 +30,8 @@ public final class Reference {
     return columns.stream().map(column -> normalizeKey(row.get(column))).toList();
   }
 
-  public static Map<List<Object>, List<List<Object>>> groupRows(List<List<Object>> rows, List<Integer> columns) {
+  public static Map<List<Object>, List<List<Object>>> groupRows(
+      List<List<Object>> rows, List<Integer> columns) {
     return rows.stream().collect(Collectors.groupingBy(row -> getKey(row, columns)));
   }
 
@@ -47,8 +50,12 @@ public final class Reference {
       case Double number -> Double.compare(number + 0.0, (Double) right + 0.0);
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case String text ->
-          Arrays.compareUnsigned(text.getBytes(StandardCharsets.UTF_8), ((String) right).getBytes(StandardCharsets.UTF_8));
-      default -> Arrays.compare(((List<?>) left).toArray(), ((List<?>) right).toArray(), Reference::compareValues);
+          Arrays.compareUnsigned(
+              text.getBytes(StandardCharsets.UTF_8),
+              ((String) right).getBytes(StandardCharsets.UTF_8));
+      default ->
+          Arrays.compare(
+              ((List<?>) left).toArray(), ((List<?>) right).toArray(), Reference::compareValues);
     };
   }
 
@@ -61,7 +68,9 @@ public final class Reference {
   public static Comparator<List<Object>> createComparator(List<SortKey> keys) {
     Comparator<List<Object>> comparator = (_, _) -> 0;
     for (SortKey key : keys) {
-      comparator = comparator.thenComparing((left, right) -> compareValues(key, left.get(key.column()), right.get(key.column())));
+      comparator =
+          comparator.thenComparing(
+              (left, right) -> compareValues(key, left.get(key.column()), right.get(key.column())));
     }
     return comparator;
   }

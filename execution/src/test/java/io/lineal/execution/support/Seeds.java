@@ -1,6 +1,7 @@
 package io.lineal.execution.support;
 
 import java.util.stream.IntStream;
+
 /** The seeds of the property tests. {@code -Dlineal.seedFactor=N} runs N times as many. */
 public final class Seeds {
   private Seeds() {}

@@ -1,35 +1,38 @@
 package io.lineal.execution.support;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lineal.core.task.BatchContext;
-import io.lineal.execution.runtime.Columns;
-import io.lineal.core.type.DataType;
-import io.lineal.core.plan.Determinism;
-import io.lineal.functions.Functions;
-import java.util.HashMap;
-import java.util.Iterator;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.JobPlan;
-import java.util.List;
-import java.util.Map;
-import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.column.Page;
-import io.lineal.core.task.PageSink;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
-import java.nio.file.Path;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
-import io.lineal.execution.StageExecutor;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.StageExecutor;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.functions.FunctionRegistry;
+import io.lineal.functions.Functions;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** Runs one stage on in-memory inputs, and checks that each batch releases all its resources. */
 public final class TestStage {
   public static final long UNLIMITED_BYTES = 1L << 40;
@@ -50,7 +53,11 @@ public final class TestStage {
 
   /** The output of a batch. Row {@code i} went to {@code partitions.get(i)}, if any. */
   public record Output(
-      List<Page> pages, List<List<Object>> rows, List<Integer> partitions, TaskResults results, int spillFileCount) {}
+      List<Page> pages,
+      List<List<Object>> rows,
+      List<Integer> partitions,
+      TaskResults results,
+      int spillFileCount) {}
 
   public TestStage(Path directory) {
     this.directory = directory;
@@ -87,17 +94,22 @@ public final class TestStage {
   public PlanNode.ShuffleRead addShuffle(List<DataType> types, List<List<Page>> pagesByTask) {
     taskCount = pagesByTask.size();
     inputs.put(inputs.size() + 2, pagesByTask);
-    return new PlanNode.ShuffleRead(inputs.size() + 1, Columns.createIndexes(0, types.size()), types);
+    return new PlanNode.ShuffleRead(
+        inputs.size() + 1, Columns.createIndexes(0, types.size()), types);
   }
 
   /** Adds a shuffle input with one list of rows per task. */
-  public PlanNode.ShuffleRead addShuffle(RandomRows random, List<DataType> types, List<List<List<Object>>> rowsByTask) {
-    return addShuffle(types, rowsByTask.stream().map(rows -> random.createPages(types, rows)).toList());
+  public PlanNode.ShuffleRead addShuffle(
+      RandomRows random, List<DataType> types, List<List<List<Object>>> rowsByTask) {
+    return addShuffle(
+        types, rowsByTask.stream().map(rows -> random.createPages(types, rows)).toList());
   }
 
-  public PlanNode.BroadcastRead addBroadcast(RandomRows random, List<DataType> types, List<List<Object>> rows) {
+  public PlanNode.BroadcastRead addBroadcast(
+      RandomRows random, List<DataType> types, List<List<Object>> rows) {
     inputs.put(inputs.size() + 2, List.of(random.createPages(types, rows)));
-    return new PlanNode.BroadcastRead(inputs.size() + 1, Columns.createIndexes(0, types.size()), types);
+    return new PlanNode.BroadcastRead(
+        inputs.size() + 1, Columns.createIndexes(0, types.size()), types);
   }
 
   /** Runs all tasks as one batch. */
@@ -112,12 +124,29 @@ public final class TestStage {
   }
 
   public StageExecutor createExecutor(PlanNode root, MemoryBudget broadcastBudget) {
-    StageOutput output = partitioning == null ? new StageOutput.Result(List.of()) : new StageOutput.Shuffle(partitioning);
+    StageOutput output =
+        partitioning == null
+            ? new StageOutput.Result(List.of())
+            : new StageOutput.Shuffle(partitioning);
     StagePlan stage =
         new StagePlan(
-            1, "test", root, taskCount, List.of(), output, 0, Determinism.DETERMINISTIC, Determinism.DETERMINISTIC,
-            List.of(), List.of(), 0);
-    return new StageExecutor(new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()), 1, FUNCTIONS, broadcastBudget);
+            1,
+            "test",
+            root,
+            taskCount,
+            List.of(),
+            output,
+            0,
+            Determinism.DETERMINISTIC,
+            Determinism.DETERMINISTIC,
+            List.of(),
+            List.of(),
+            0);
+    return new StageExecutor(
+        new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()),
+        1,
+        FUNCTIONS,
+        broadcastBudget);
   }
 
   public Output runBatch(StageExecutor executor, PlanNode root, TaskRange tasks) {
@@ -135,7 +164,9 @@ public final class TestStage {
     List<DataType> types = root.outputTypes();
     for (Page page : batch.pages) {
       assertThat(page.rowCount()).isPositive();
-      assertThat(page.columns()).hasSize(types.size()).allMatch(column -> column.rowCount() == page.rowCount());
+      assertThat(page.columns())
+          .hasSize(types.size())
+          .allMatch(column -> column.rowCount() == page.rowCount());
       for (int row = 0; row < page.rowCount(); row++) {
         Object[] values = new Object[types.size()];
         for (int i = 0; i < values.length; i++) {
