@@ -1,13 +1,30 @@
 package io.lineal.table;
 
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.AtomicFiles;
+import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MetadataCatalog;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.apache.iceberg.TableMetadata;
 
-/** Deletes what an ended job wrote and no commit names. Idempotent and thread-safe. */
+/**
+ * Deletes what an ended job wrote and no commit names. It looks only at the job's own directories,
+ * and never at a file's age (F29, F34). Idempotent and thread-safe.
+ */
 public final class JobCleaner {
-  public JobCleaner(Store store) {}
+  private final Store store;
+
+  public JobCleaner(Store store) {
+    this.store = store;
+  }
 
   /**
    * Cleans the job's directories in its tables, and returns the number of deleted objects. The end
@@ -16,11 +33,80 @@ public final class JobCleaner {
    * @param commits every committed intent of the job
    */
   public int cleanTables(String jobId, List<TableTarget> targets, List<TableCommit> commits) {
-    throw new UnsupportedOperationException();
+    // Names are unique within a job and, unlike URIs, have one spelling.
+    Set<String> committedNames = new HashSet<>();
+    for (TableCommit commit : commits) {
+      collectCommittedUris(commit, targets)
+          .forEach(uri -> committedNames.add(Uris.getFileName(uri)));
+    }
+    int deletedCount = 0;
+    for (TableTarget target : targets) {
+      deletedCount += deleteOtherObjects(JobLayout.getDataDirectory(target, jobId), committedNames);
+      deletedCount +=
+          deleteOtherObjects(JobLayout.getMetadataDirectory(target, jobId), committedNames);
+      if (target.catalogUrl() == null) {
+        deletedCount += cleanSharedMetadata(target);
+      }
+    }
+    return deletedCount;
   }
 
   /** Deletes a checkpoint or result directory, and returns the number of deleted objects. */
   public int deleteDirectory(String directoryUri) {
-    throw new UnsupportedOperationException();
+    return deleteOtherObjects(directoryUri, Set.of());
+  }
+
+  /** The record decides, not the current table, so later commits cannot affect the answer. */
+  private Set<String> collectCommittedUris(TableCommit commit, List<TableTarget> targets) {
+    byte[] content = store.readObject(commit.recordUri());
+    if (content == null) {
+      return collectReachableUris(targets);
+    }
+    ConsistencyRecord record = ConsistencyRecord.decodeRecord(commit.recordUri(), content);
+    Set<String> uris = new HashSet<>(record.metadataUris());
+    uris.add(commit.recordUri());
+    record.files().forEach(file -> uris.add(file.uri()));
+    return uris;
+  }
+
+  /** Without a record, which expiry deletes, whatever any snapshot names is kept. */
+  private Set<String> collectReachableUris(List<TableTarget> targets) {
+    Set<String> uris = new HashSet<>();
+    for (TableTarget target : targets) {
+      TableMetadata metadata = MetadataCatalog.openForTarget(store, target).loadMetadata();
+      if (metadata != null) {
+        uris.addAll(new Manifests(store, metadata).collectReachableUris(metadata.snapshots()));
+      }
+    }
+    return uris;
+  }
+
+  /** Repairs what a kill during a publication leaves: a temporary file or a stale hint. */
+  private int cleanSharedMetadata(TableTarget target) {
+    DirectoryCatalog catalog = new DirectoryCatalog(store, target.location());
+    catalog.updateVersionHint();
+    Store.DirectoryListing listing = store.listDirectory(catalog.getMetadataDirectory());
+    List<String> temporaryUris =
+        listing.objects().stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(AtomicFiles::isTemporaryFile)
+            .toList();
+    store.deleteObjects(temporaryUris);
+    if (listing.objects().size() == temporaryUris.size()) {
+      // The job would have created the table.
+      store.deleteEmptyDirectories(target.location());
+    }
+    return temporaryUris.size();
+  }
+
+  private int deleteOtherObjects(String directoryUri, Set<String> keptNames) {
+    List<String> uris =
+        store.listObjects(directoryUri).stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(uri -> !keptNames.contains(Uris.getFileName(uri)))
+            .toList();
+    store.deleteObjects(uris);
+    store.deleteEmptyDirectories(directoryUri);
+    return uris.size();
   }
 }

@@ -3,8 +3,10 @@ package io.lineal.table;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
+import io.lineal.table.files.Globs;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +33,7 @@ public record TableDefinition(String path, Map<String, String> options) {
         if (equalsIndex < 1
             || options.put(
                     option.substring(0, equalsIndex).toLowerCase(Locale.ROOT),
-                    decodeValue(option.substring(equalsIndex + 1)))
+                    decodePercentEscapes(option.substring(equalsIndex + 1)))
                 != null) {
           throw new LinealException(
               ErrorCode.INVALID_ARGUMENT,
@@ -46,12 +48,17 @@ public record TableDefinition(String path, Map<String, String> options) {
   /** Resolves relative paths against this process's working directory; a client calls it. */
   public static String normalizeDefinition(String text) {
     TableDefinition definition = parseDefinition(text);
-    return definition.isCatalogUrl()
+    return isCatalogUrl(definition.path)
         ? text
         : String.join(",", definition.getUris()) + text.substring(findOptionsIndex(text));
   }
 
-  public boolean isCatalogUrl() {
+  /** Returns the URI of a warehouse directory, or a REST catalog's URL unchanged. */
+  public static String normalizeWarehouse(String warehouse) {
+    return isCatalogUrl(warehouse) ? warehouse : Uris.normalizeUri(warehouse);
+  }
+
+  public static boolean isCatalogUrl(String path) {
     return CATALOG_URL.matcher(path).matches();
   }
 
@@ -67,12 +74,21 @@ public record TableDefinition(String path, Map<String, String> options) {
       } else if (character == '{' || character == '}') {
         braceDepth += character == '{' ? 1 : -1;
       } else if (character == ',' && braceDepth <= 0) {
-        uris.add(Uris.normalizeUri(path.substring(startIndex, i).strip()));
+        uris.add(normalizePattern(path.substring(startIndex, i).strip()));
         startIndex = i + 1;
       }
     }
-    uris.add(Uris.normalizeUri(path.substring(startIndex).strip()));
+    uris.add(normalizePattern(path.substring(startIndex).strip()));
     return uris;
+  }
+
+  /** The working directory is literal text, whatever characters it has. */
+  private static String normalizePattern(String pattern) {
+    boolean isRelative = !pattern.isEmpty() && !pattern.matches("([a-zA-Z][a-zA-Z0-9+.-]+:)?/.*");
+    return Uris.normalizeUri(
+        isRelative
+            ? Globs.escapeText(Path.of("").toAbsolutePath().toString()) + "/" + pattern
+            : pattern);
   }
 
   private static int findOptionsIndex(String text) {
@@ -81,7 +97,7 @@ public record TableDefinition(String path, Map<String, String> options) {
   }
 
   /** Decodes %XX. Unlike in a form, + and a % without two hexadecimal digits are literal. */
-  private static String decodeValue(String value) {
+  public static String decodePercentEscapes(String value) {
     return URLDecoder.decode(
         value.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
   }

@@ -1,26 +1,79 @@
 package io.lineal.table;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.TableChanges;
+import io.lineal.table.commit.WritePlanner;
+import io.lineal.table.files.FileLister;
+import io.lineal.table.files.FileLister.ListedFile;
+import io.lineal.table.files.FileTable;
+import io.lineal.table.iceberg.IcebergSchemas;
+import io.lineal.table.iceberg.IcebergTable;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves a table name to its definition, or else to a directory of the warehouse. */
+/** The tables of one job. Each is pinned on first use, under all of its names. Not thread-safe. */
 public final class WarehouseCatalog implements Catalog {
+  private record TableKey(String name, @Nullable Long snapshotId) {}
+
+  private static final Set<String> ICEBERG_OPTIONS =
+      new TreeSet<>(Set.of("data_directory", "exclude_columns", "snapshot", "table", "warehouse"));
+
+  private final Store store;
+  private final TableResolver resolver;
+  private final Settings settings;
+  private final Map<TableKey, Table> tables = new HashMap<>();
+
+  // These are keyed by MetadataCatalog.getAddress().
+  private final Map<String, Optional<TableMetadata>> pinnedMetadata = new HashMap<>();
+  private final Map<String, TableMetadata> plannedMetadata = new HashMap<>();
+  private final Set<String> readAddresses = new HashSet<>();
+
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
-      Store store,
-      Map<String, String> definitions,
-      @Nullable String warehouse,
-      Settings settings) {}
+      Store store, Map<String, String> definitions, @Nullable String warehouse, Settings settings) {
+    this.store = store;
+    this.resolver = new TableResolver(store, definitions, warehouse);
+    this.settings = settings;
+  }
 
   @Override
   public @Nullable Table findTable(String name, @Nullable Long snapshotId) {
-    throw new UnsupportedOperationException();
+    TableDefinition definition = resolver.findDefinition(name);
+    if (definition == null) {
+      return null;
+    }
+    MetadataCatalog catalog = resolver.findCatalog(name, definition);
+    if (catalog != null
+        && snapshotId == null
+        && plannedMetadata.containsKey(catalog.getAddress())) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "Table %s is read after an earlier statement of this job writes it; read a temporary view of the written rows, or use two jobs"
+              .formatted(name));
+    }
+    return tables.computeIfAbsent(
+        new TableKey(name.toLowerCase(Locale.ROOT), snapshotId),
+        _ -> openTable(name, definition, catalog, snapshotId));
   }
 
   @Override
@@ -30,6 +83,120 @@ public final class WarehouseCatalog implements Catalog {
       List<Field> querySchema,
       @Nullable List<String> partitionColumns,
       boolean readByJob) {
-    throw new UnsupportedOperationException();
+    if (settings.getValue(Settings.READ_ONLY)) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A read-only query cannot write table %s; use lineal run".formatted(name));
+    }
+    MetadataCatalog catalog = resolver.getCatalog(name);
+    Map<String, String> options = checkIcebergOptions(name, resolver.getDefinition(name));
+    TableMetadata pinned = pinMetadata(catalog);
+    String location = catalog.resolveWriteLocation(pinned);
+    TableMetadata base = plannedMetadata.getOrDefault(catalog.getAddress(), pinned);
+    WritePlanner planner = new WritePlanner(name, base);
+    Schema schema = planner.planSchema(mode, querySchema);
+    String defaultDataLocation = location + "/data";
+    String dataLocation =
+        options.getOrDefault(
+            "data_directory",
+            pinned == null
+                ? defaultDataLocation
+                : pinned.property(TableProperties.WRITE_DATA_LOCATION, defaultDataLocation));
+    TableTarget target =
+        new TableTarget(
+            name,
+            location,
+            mode,
+            IcebergSchemas.convertSchema(name, schema),
+            IcebergSchemas.getFieldIds(schema),
+            planner.planPartitioning(mode, schema, partitionColumns),
+            pinned == null || pinned.currentSnapshot() == null
+                ? null
+                : pinned.currentSnapshot().snapshotId(),
+            readByJob || readAddresses.contains(catalog.getAddress()),
+            Uris.normalizeUri(dataLocation),
+            catalog instanceof RestCatalog ? catalog.getAddress() : null);
+    plannedMetadata.put(catalog.getAddress(), TableChanges.applyDefinition(base, target));
+    return target;
+  }
+
+  private @Nullable Table openTable(
+      String name,
+      TableDefinition definition,
+      @Nullable MetadataCatalog catalog,
+      @Nullable Long snapshotId) {
+    TableMetadata metadata = catalog == null ? null : pinMetadata(catalog);
+    if (catalog != null && metadata != null) {
+      readAddresses.add(catalog.getAddress());
+      Map<String, String> options = checkIcebergOptions(name, definition);
+      Set<String> excludedColumns =
+          Set.copyOf(List.of(options.getOrDefault("exclude_columns", "").split(",", -1)));
+      return new IcebergTable(
+          store,
+          name,
+          metadata,
+          snapshotId != null ? snapshotId : parseSnapshotId(options.get("snapshot")),
+          excludedColumns);
+    }
+    List<ListedFile> files =
+        catalog instanceof RestCatalog ? List.of() : listFiles(name, definition);
+    if (files.isEmpty()) {
+      return null;
+    }
+    if (snapshotId != null) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "Table %s consists of plain files, so it has no snapshot %d".formatted(name, snapshotId));
+    }
+    return new FileTable(store, name, definition, files, settings.getValue(Settings.TIME_ZONE));
+  }
+
+  /** A file that several elements of a list match is read once. */
+  private List<ListedFile> listFiles(String name, TableDefinition definition) {
+    Map<String, ListedFile> filesByUri = new LinkedHashMap<>();
+    for (String uri : definition.getUris()) {
+      List<ListedFile> files = new FileLister(store).listFiles(uri);
+      if (files.isEmpty() && resolver.isDeclared(name)) {
+        throw new LinealException(
+            ErrorCode.TABLE_NOT_FOUND,
+            "Table %s: no data file or Iceberg table is at %s; names that start with . or _ are skipped"
+                .formatted(name, uri));
+      }
+      files.forEach(file -> filesByUri.putIfAbsent(file.object().uri(), file));
+    }
+    return List.copyOf(filesByUri.values());
+  }
+
+  private @Nullable TableMetadata pinMetadata(MetadataCatalog catalog) {
+    return pinnedMetadata
+        .computeIfAbsent(catalog.getAddress(), _ -> Optional.ofNullable(catalog.loadMetadata()))
+        .orElse(null);
+  }
+
+  private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {
+    definition
+        .options()
+        .forEach(
+            (option, value) -> {
+              if (!ICEBERG_OPTIONS.contains(option)
+                  && !(option.equals("format") && value.equalsIgnoreCase("iceberg"))) {
+                throw new LinealException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Option %s does not apply to the Iceberg table %s; its options are %s"
+                        .formatted(option, name, ICEBERG_OPTIONS));
+              }
+            });
+    return definition.options();
+  }
+
+  private static @Nullable Long parseSnapshotId(@Nullable String option) {
+    try {
+      return option == null ? null : Long.valueOf(option);
+    } catch (NumberFormatException e) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table option snapshot=%s is not a snapshot id".formatted(option),
+          e);
+    }
   }
 }

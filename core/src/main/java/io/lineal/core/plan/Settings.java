@@ -63,6 +63,13 @@ public record Settings(Map<String, String> values) {
   public static final Key<ZoneId> TIME_ZONE =
       defineKey("time_zone", "UTC", ZoneId::of, "Time zone of TIMESTAMP values.");
 
+  public static final Key<Boolean> READ_ONLY =
+      defineKey(
+          "read_only",
+          "false",
+          Settings::parseBoolean,
+          "Whether a statement that writes a table is refused: true or false.");
+
   public static final Settings DEFAULT = new Settings(Map.of());
 
   /** Returns the settings after checking every key and value. */
@@ -112,6 +119,13 @@ public record Settings(Map<String, String> values) {
       throw new IllegalArgumentException(value + " is not positive");
     }
     return value;
+  }
+
+  private static boolean parseBoolean(String text) {
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw new IllegalArgumentException("'" + text + "' is neither true nor false");
+    }
+    return Boolean.parseBoolean(text);
   }
 
   /** Returns 0 for {@code auto}. */

@@ -1,0 +1,127 @@
+package io.lineal.table;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.files.Globs;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Maps table names, in any letter case, to definitions and catalogs. */
+public final class TableResolver {
+  private static final Pattern SAFE_NAME =
+      Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.$-]{0,127}");
+
+  private final Store store;
+  private final Map<String, TableDefinition> definitions =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, TableDefinition> warehouseTables =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final @Nullable String warehouseUri;
+
+  /** {@code definitions} maps NAME to PATH[?options]. */
+  public TableResolver(Store store, Map<String, String> definitions, @Nullable String warehouse) {
+    this.store = store;
+    this.warehouseUri = warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse);
+    definitions.forEach(
+        (name, text) -> {
+          if (this.definitions.put(name, TableDefinition.parseDefinition(text)) != null) {
+            throw new LinealException(
+                ErrorCode.INVALID_ARGUMENT,
+                "Table %s is defined twice; table names ignore letter case".formatted(name));
+          }
+        });
+  }
+
+  /** Returns whether the user gave the table a path, as opposed to leaving it to the warehouse. */
+  boolean isDeclared(String name) {
+    return definitions.containsKey(name);
+  }
+
+  /** Returns null if the name has neither a definition nor a valid directory in a warehouse. */
+  @Nullable TableDefinition findDefinition(String name) {
+    if (isDeclared(name) || warehouseUri == null || !SAFE_NAME.matcher(name).matches()) {
+      return definitions.get(name);
+    }
+    String warehouse = warehouseUri;
+    return warehouseTables.computeIfAbsent(name, _ -> defineWarehouseTable(warehouse, name));
+  }
+
+  TableDefinition getDefinition(String name) {
+    TableDefinition definition = findDefinition(name);
+    if (definition != null) {
+      return definition;
+    }
+    throw new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        warehouseUri == null
+            ? "Table %s has no location; pass --warehouse DIRECTORY or --table %s=DIRECTORY"
+                .formatted(name, name)
+            : "Table name '%s' is invalid: use at most 128 letters, digits and _ . $ -, and start with a letter, digit or _"
+                .formatted(name));
+  }
+
+  /** Returns null for a glob or a list, which cannot be an Iceberg table. */
+  @Nullable MetadataCatalog findCatalog(String name, TableDefinition definition) {
+    if (TableDefinition.isCatalogUrl(definition.path())) {
+      return RestCatalog.connectToTable(
+          store,
+          definition.path(),
+          definition.options().getOrDefault("table", name),
+          definition.options().get("warehouse"));
+    }
+    List<String> uris = definition.getUris();
+    return uris.size() > 1 || Globs.hasWildcard(uris.getFirst())
+        ? null
+        : new DirectoryCatalog(store, Globs.unescapeText(uris.getFirst()));
+  }
+
+  /** Returns the catalog of a table that is written or maintained. */
+  public MetadataCatalog getCatalog(String name) {
+    TableDefinition definition = getDefinition(name);
+    MetadataCatalog catalog = findCatalog(name, definition);
+    if (catalog == null) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "Table %s is the glob or list '%s', but an Iceberg table is one directory"
+              .formatted(name, definition.path()));
+    }
+    return catalog;
+  }
+
+  private TableDefinition defineWarehouseTable(String warehouse, String name) {
+    if (!TableDefinition.isCatalogUrl(warehouse)) {
+      return new TableDefinition(Globs.escapeText(findTableDirectory(warehouse, name)), Map.of());
+    }
+    TableDefinition catalog = TableDefinition.parseDefinition(warehouse);
+    Map<String, String> options = new TreeMap<>(catalog.options());
+    String namespace = Objects.requireNonNullElse(options.remove("namespace"), "default");
+    options.put("table", name.contains(".") ? name : namespace + "." + name);
+    return new TableDefinition(catalog.path(), options);
+  }
+
+  private String findTableDirectory(String directoryUri, String name) {
+    String exactUri = Uris.resolveUri(directoryUri, name);
+    List<String> uris =
+        store.listDirectory(directoryUri).directoryUris().stream()
+            .filter(uri -> Uris.getFileName(uri).equalsIgnoreCase(name))
+            .toList();
+    if (uris.isEmpty() || uris.contains(exactUri)) {
+      return exactUri;
+    }
+    if (uris.size() > 1) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table name %s matches %s; choose one with --table".formatted(name, uris));
+    }
+    return uris.getFirst();
+  }
+}

@@ -1,0 +1,87 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.table.commit.TableChanges.FieldDescription;
+import io.lineal.table.iceberg.IcebergSchemas;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a write can be serialized after every commit that the table has. A write that did
+ * not read the table can, unless the table's definition has changed under it.
+ */
+final class ConflictChecker {
+  private ConflictChecker() {}
+
+  static void checkConflicts(@Nullable TableMetadata base, TableTarget target, String jobId) {
+    if (target.readByJob()
+        && !Objects.equals(findLastForeignSnapshotId(base, jobId), target.baseSnapshotId())) {
+      throw createConflictException(
+          target,
+          "the job read snapshot %s, and another writer has since made snapshot %s current"
+              .formatted(target.baseSnapshotId(), findLastForeignSnapshotId(base, jobId)));
+    }
+    if (base == null) {
+      return;
+    }
+    if (target.mode() == WriteMode.CREATE) {
+      throw createConflictException(target, "another writer has created it");
+    }
+    boolean isCompatible =
+        target.mode() == WriteMode.OVERWRITE
+            ? !reusesFieldId(base, target)
+            : TableChanges.hasDefinition(base, target);
+    if (!isCompatible || base.formatVersion() != TableChanges.FORMAT_VERSION) {
+      throw createConflictException(
+          target, "another writer has changed its schema, partitioning or format version");
+    }
+  }
+
+  static LinealException createConflictException(TableTarget target, String cause) {
+    return new LinealException(
+        ErrorCode.COMMIT_CONFLICT,
+        "Cannot commit to table %s: %s. This write changed nothing; run the job again"
+            .formatted(target.name(), cause));
+  }
+
+  /** Skips the snapshots of the job's own earlier statements. */
+  private static @Nullable Long findLastForeignSnapshotId(
+      @Nullable TableMetadata table, String jobId) {
+    if (table == null || table.currentSnapshot() == null) {
+      return null;
+    }
+    if (!isFromJob(table.currentSnapshot(), jobId)) {
+      return table.currentSnapshot().snapshotId();
+    }
+    for (HistoryEntry entry : table.snapshotLog().reversed()) {
+      if (!isFromJob(table.snapshot(entry.snapshotId()), jobId)) {
+        return entry.snapshotId();
+      }
+    }
+    return null;
+  }
+
+  private static boolean isFromJob(@Nullable Snapshot snapshot, String jobId) {
+    return snapshot != null
+        && snapshot.summary() != null
+        && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
+  }
+
+  /** Returns whether a concurrent schema change gave one of the target's ids to another field. */
+  private static boolean reusesFieldId(TableMetadata table, TableTarget target) {
+    Set<FieldDescription> knownFields =
+        table.schemas().stream()
+            .flatMap(schema -> TableChanges.describeFields(schema).stream())
+            .collect(Collectors.toSet());
+    return TableChanges.describeFields(IcebergSchemas.createSchema(target)).stream()
+        .anyMatch(field -> field.id() <= table.lastColumnId() && !knownFields.contains(field));
+  }
+}

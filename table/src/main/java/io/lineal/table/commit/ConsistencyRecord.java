@@ -1,0 +1,145 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableScan;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.iceberg.IcebergErrors;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one commit was computed from and what it added. It is too large for the snapshot summary,
+ * which holds its totals, its URI and its SHA-256.
+ *
+ * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+ * @param metadataUris the snapshot's manifest list, and those of its manifests that the job wrote
+ */
+public record ConsistencyRecord(
+    int formatVersion,
+    String jobId,
+    long snapshotId,
+    long rowCount,
+    Map<Integer, Long> stageAttemptIds,
+    List<PinnedInput> inputs,
+    List<OutputFile> files,
+    List<String> metadataUris) {
+  /** An Iceberg snapshot, or else the plain files that the job read. */
+  public record PinnedInput(
+      String table, String location, @Nullable Long snapshotId, List<PinnedFile> files) {}
+
+  public record PinnedFile(String uri, long size, @Nullable String version) {}
+
+  /** A data file; {@code crc32c} has 8 hexadecimal digits. */
+  public record OutputFile(String uri, long size, long rowCount, String crc32c) {}
+
+  public static final String JOB_ID_PROPERTY = "lineal.job-id";
+  public static final String URI_PROPERTY = "lineal.record-uri";
+  public static final String DIGEST_PROPERTY = "lineal.record-sha256";
+
+  private static final int FORMAT_VERSION = 1;
+  private static final Pattern FILE_NAME = Pattern.compile("consistency-\\d+\\.json");
+
+  static ConsistencyRecord create(
+      CommitRequest request, long snapshotId, List<String> metadataUris) {
+    List<OutputFile> files =
+        request.files().stream()
+            .map(
+                file ->
+                    new OutputFile(
+                        file.uri(),
+                        file.size(),
+                        file.rowCount(),
+                        HexFormat.of().toHexDigits(file.checksum())))
+            .toList();
+    return new ConsistencyRecord(
+        FORMAT_VERSION,
+        request.jobId(),
+        snapshotId,
+        files.stream().mapToLong(OutputFile::rowCount).sum(),
+        new TreeMap<>(request.stageAttemptIds()),
+        request.inputs().stream().map(ConsistencyRecord::convertScan).distinct().toList(),
+        files,
+        metadataUris);
+  }
+
+  static String formatUri(String metadataDirectory, long snapshotId) {
+    return Uris.resolveUri(metadataDirectory, "consistency-" + snapshotId + ".json");
+  }
+
+  public static boolean isRecordUri(String uri) {
+    return FILE_NAME.matcher(Uris.getFileName(uri)).matches();
+  }
+
+  public static ConsistencyRecord decodeRecord(String uri, byte[] content) {
+    ConsistencyRecord record =
+        IcebergErrors.translateErrors(
+            uri, () -> Serialization.JSON.readValue(content, ConsistencyRecord.class));
+    if (record.formatVersion != FORMAT_VERSION) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "%s has format version %d, but this release reads version %d"
+              .formatted(uri, record.formatVersion, FORMAT_VERSION));
+    }
+    return record;
+  }
+
+  public static String computeDigest(byte[] content) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Stores the record and returns its properties for the snapshot summary. */
+  Map<String, String> writeRecord(Store store, String uri) {
+    byte[] content =
+        IcebergErrors.translateErrors(uri, () -> Serialization.JSON.writeValueAsBytes(this));
+    store.putObject(uri, List.of(ByteBuffer.wrap(content)));
+    return Map.of(
+        JOB_ID_PROPERTY,
+        jobId,
+        URI_PROPERTY,
+        uri,
+        DIGEST_PROPERTY,
+        computeDigest(content),
+        "lineal.row-count",
+        Long.toString(rowCount),
+        "lineal.stage-attempts",
+        stageAttemptIds.entrySet().stream().map(Object::toString).collect(Collectors.joining(",")),
+        "lineal.inputs",
+        inputs.stream().map(ConsistencyRecord::describeInput).collect(Collectors.joining(",")));
+  }
+
+  private static PinnedInput convertScan(TableScan scan) {
+    List<PinnedFile> files =
+        scan.snapshotId() != null
+            ? List.of()
+            : scan.files().stream()
+                .map(file -> new PinnedFile(file.uri(), file.size(), file.version()))
+                .toList();
+    return new PinnedInput(scan.tableName(), scan.location(), scan.snapshotId(), files);
+  }
+
+  private static String describeInput(PinnedInput input) {
+    return input.snapshotId() != null
+        ? input.table() + "=snapshot " + input.snapshotId()
+        : "%s=%s files of %s bytes"
+            .formatted(
+                input.table(),
+                input.files().size(),
+                input.files().stream().mapToLong(PinnedFile::size).sum());
+  }
+}

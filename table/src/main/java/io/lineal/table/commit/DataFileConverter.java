@@ -1,0 +1,98 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.DataFile;
+import io.lineal.table.iceberg.IcebergValues;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Turns written files into manifest entries. */
+final class DataFileConverter {
+  private final String tableName;
+  private final List<Types.NestedField> columns;
+  private final PartitionSpec spec;
+  private final DataFiles.Builder builder;
+  private final PartitionData partition;
+
+  DataFileConverter(String tableName, TableMetadata table) {
+    this.tableName = tableName;
+    this.columns = table.schema().columns();
+    this.spec = table.spec();
+    this.builder = DataFiles.builder(spec).withFormat(org.apache.iceberg.FileFormat.PARQUET);
+    this.partition = new PartitionData(spec.partitionType());
+  }
+
+  org.apache.iceberg.DataFile convertFile(DataFile file) {
+    if (spec.isPartitioned()) {
+      for (int i = 0; i < partition.size(); i++) {
+        partition.set(i, IcebergValues.convertLiteral(file.partitionValues().get(i)));
+      }
+      builder.withPartition(partition);
+    }
+    return builder
+        .withPath(file.uri())
+        .withFileSizeInBytes(file.size())
+        .withMetrics(convertMetrics(file))
+        .build();
+  }
+
+  private Metrics convertMetrics(DataFile file) {
+    Map<Integer, Long> sizes = new HashMap<>();
+    Map<Integer, Long> valueCounts = new HashMap<>();
+    Map<Integer, Long> nullCounts = new HashMap<>();
+    Map<Integer, Long> nanCounts = new HashMap<>();
+    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
+    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
+    for (DataFile.ColumnMetrics metrics : file.metrics()) {
+      Types.NestedField column = columns.get(metrics.column());
+      if (column.type().isNestedType()) {
+        continue;
+      }
+      checkNullability(column, metrics);
+      sizes.put(column.fieldId(), metrics.size());
+      valueCounts.put(column.fieldId(), file.rowCount());
+      nullCounts.put(column.fieldId(), metrics.nullCount());
+      if (column.type().typeId() == Type.TypeID.FLOAT
+          || column.type().typeId() == Type.TypeID.DOUBLE) {
+        nanCounts.put(column.fieldId(), metrics.nanCount());
+      }
+      putBound(lowerBounds, column, metrics.lowerBound());
+      putBound(upperBounds, column, metrics.upperBound());
+    }
+    return new Metrics(
+        file.rowCount(), sizes, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
+  }
+
+  private void checkNullability(Types.NestedField column, DataFile.ColumnMetrics metrics) {
+    if (column.isRequired() && metrics.nullCount() > 0) {
+      throw new LinealException(
+          ErrorCode.INVALID_CAST,
+          "Column %s of table %s is NOT NULL, but the query returned NULL for it; filter or replace those values"
+              .formatted(column.name(), tableName));
+    }
+  }
+
+  private static void putBound(
+      Map<Integer, ByteBuffer> bounds,
+      Types.NestedField column,
+      Expression.@Nullable Literal bound) {
+    if (bound != null && bound.value() != null) {
+      bounds.put(
+          column.fieldId(),
+          Conversions.toByteBuffer(column.type(), IcebergValues.convertLiteral(bound)));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.Store;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MetadataCatalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.ReplacePartitions;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.expressions.Expressions;
+import org.jspecify.annotations.Nullable;
+
+/** Stages one snapshot in the job's own metadata directory. */
+public final class SnapshotWriter {
+  private final Store store;
+  private final CommitRequest request;
+  private final TableTarget target;
+  private final String metadataDirectory;
+  private final long snapshotId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
+
+  public SnapshotWriter(Store store, CommitRequest request) {
+    this.store = store;
+    this.request = request;
+    this.target = request.target();
+    this.metadataDirectory = JobLayout.getMetadataDirectory(target, request.jobId());
+  }
+
+  /** Returns the intent to commit after {@code base}, the current metadata of {@code catalog}. */
+  public CommitIntent writeSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
+    ConflictChecker.checkConflicts(base, target, request.jobId());
+    checkFilesExist();
+    if (target.catalogUrl() == null) {
+      ConditionalWrites.verifyPutIfAbsent(store, metadataDirectory);
+    }
+    TableMetadata table = TableChanges.applyDefinition(base, target);
+    Snapshot snapshot = createUpdate(table).apply();
+
+    ConsistencyRecord record =
+        ConsistencyRecord.create(request, snapshotId, listOwnMetadataUris(table, snapshot));
+    String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
+    TableMetadata updated =
+        TableChanges.addSnapshot(table, snapshot, record.writeRecord(store, recordUri));
+    MetadataCatalog.Proposal proposal = catalog.proposeChange(base, updated);
+    return new CommitIntent(
+        new TableCommit(target.name(), snapshotId, record.rowCount(), recordUri),
+        proposal.key(),
+        proposal.content());
+  }
+
+  private SnapshotUpdate<?> createUpdate(TableMetadata metadata) {
+    Table table = StagingOperations.createTable(store, metadata, metadataDirectory, snapshotId);
+    Stream<org.apache.iceberg.DataFile> files =
+        request.files().stream().map(new DataFileConverter(target.name(), metadata)::convertFile);
+    boolean replacesPartitions = target.mode() == WriteMode.OVERWRITE_PARTITIONS;
+    if (target.mode() == WriteMode.OVERWRITE
+        || (replacesPartitions && metadata.spec().isUnpartitioned())) {
+      OverwriteFiles overwrite =
+          table.newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());
+      files.forEach(overwrite::addFile);
+      return overwrite;
+    }
+    if (replacesPartitions && !request.files().isEmpty()) {
+      checkSinglePartitioning(metadata);
+      ReplacePartitions replace = table.newReplacePartitions();
+      files.forEach(replace::addFile);
+      return replace;
+    }
+    AppendFiles append = table.newAppend();
+    files.forEach(append::appendFile);
+    return append;
+  }
+
+  private List<String> listOwnMetadataUris(TableMetadata table, Snapshot snapshot) {
+    Stream<String> manifestUris =
+        new Manifests(store, table).listManifests(snapshot).stream().map(ManifestFile::path);
+    return Stream.concat(
+            Stream.of(snapshot.manifestListLocation()),
+            manifestUris.filter(uri -> uri.startsWith(metadataDirectory + "/")))
+        .toList();
+  }
+
+  /** Iceberg would keep the rows of a replaced partition that an older partitioning holds. */
+  private void checkSinglePartitioning(TableMetadata metadata) {
+    for (ManifestFile manifest :
+        new Manifests(store, metadata).listLiveManifests(metadata.currentSnapshot())) {
+      if (manifest.partitionSpecId() != metadata.defaultSpecId()) {
+        throw IcebergErrors.createUnsupportedException(
+            target.name(),
+            "has files of an earlier partitioning, so partitions cannot be overwritten; rewrite the table first");
+      }
+    }
+  }
+
+  /** Someone may have deleted the table's directory while the job ran. */
+  private void checkFilesExist() {
+    Map<String, Long> sizesByUri = new HashMap<>();
+    store
+        .listObjects(JobLayout.getDataDirectory(target, request.jobId()))
+        .forEach(object -> sizesByUri.put(object.uri(), object.size()));
+    for (DataFile file : request.files()) {
+      if (!Objects.equals(sizesByUri.remove(file.uri()), file.size())) {
+        throw ConflictChecker.createConflictException(
+            target,
+            "its staged file %s of %d bytes is missing, changed or listed twice"
+                .formatted(file.uri(), file.size()));
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.lineal.table.commit;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.StoreFileIO;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.LocationProvider;
+
+/**
+ * Lets Iceberg derive a change from fixed metadata and write its manifests, but never commit: its
+ * own retry and cleanup logic has deleted committed files (F30, F31).
+ */
+public final class StagingOperations implements TableOperations {
+  private final TableMetadata metadata;
+  private final FileIO io;
+  private final String outputDirectory;
+  private final long snapshotId;
+
+  private StagingOperations(
+      Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
+    this.metadata = metadata;
+    this.io = new StoreFileIO(store);
+    this.outputDirectory = outputDirectory;
+    this.snapshotId = snapshotId;
+  }
+
+  /** Returns a table whose next snapshot has {@code snapshotId}. */
+  public static Table createTable(
+      Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
+    return new BaseTable(
+        new StagingOperations(store, metadata, outputDirectory, snapshotId), metadata.location());
+  }
+
+  @Override
+  public TableMetadata current() {
+    return metadata;
+  }
+
+  @Override
+  public TableMetadata refresh() {
+    return metadata;
+  }
+
+  @Override
+  public void commit(TableMetadata base, TableMetadata updated) {
+    throw new UnsupportedOperationException("A staged change is published by a commit intent");
+  }
+
+  @Override
+  public FileIO io() {
+    return io;
+  }
+
+  @Override
+  public String metadataFileLocation(String fileName) {
+    return Uris.resolveUri(outputDirectory, fileName);
+  }
+
+  @Override
+  public LocationProvider locationProvider() {
+    throw new UnsupportedOperationException("JobLayout names the data files");
+  }
+
+  @Override
+  public long newSnapshotId() {
+    return snapshotId;
+  }
+}

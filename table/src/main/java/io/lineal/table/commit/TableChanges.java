@@ -1,0 +1,127 @@
+package io.lineal.table.commit;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lineal.core.table.TableTarget;
+import io.lineal.table.iceberg.IcebergSchemas;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Derives new table metadata from old, without I/O. */
+public final class TableChanges {
+  static final int FORMAT_VERSION = 2;
+  private static final int LAST_ID_BEFORE_PARTITION_FIELDS = 999;
+
+  private TableChanges() {}
+
+  /**
+   * Returns {@code base} if it has the target's definition, and else an empty table that has it.
+   */
+  public static TableMetadata applyDefinition(@Nullable TableMetadata base, TableTarget target) {
+    if (base != null && hasDefinition(base, target)) {
+      return base;
+    }
+    Schema schema = IcebergSchemas.createSchema(target);
+    TableMetadata.Builder builder =
+        base == null
+            ? TableMetadata.buildFromEmpty(FORMAT_VERSION)
+                .setLocation(target.location())
+                .setProperties(Map.of(TableProperties.PARQUET_COMPRESSION, "zstd"))
+            : startChange(base)
+                .removeRef(SnapshotRef.MAIN_BRANCH)
+                .removeProperties(Set.of(TableProperties.DEFAULT_NAME_MAPPING));
+    return builder
+        .setCurrentSchema(
+            schema, Math.max(schema.highestFieldId(), base == null ? 0 : base.lastColumnId()))
+        .setDefaultPartitionSpec(createSpec(base, schema, target.partitionColumns()))
+        .setDefaultSortOrder(SortOrder.unsorted())
+        .build();
+  }
+
+  /** Returns whether files written for {@code target} fit the table's schema and partitioning. */
+  static boolean hasDefinition(TableMetadata table, TableTarget target) {
+    Schema schema = IcebergSchemas.createSchema(target);
+    List<Integer> sourceIds =
+        target.partitionColumns().stream()
+            .map(column -> schema.columns().get(column).fieldId())
+            .toList();
+    return describeFields(schema).equals(describeFields(table.schema()))
+        && WritePlanner.findUnwritableField(table.schema()) == null
+        && table.spec().fields().stream().allMatch(field -> field.transform().isIdentity())
+        && table.spec().fields().stream().map(PartitionField::sourceId).toList().equals(sourceIds);
+  }
+
+  record FieldDescription(int id, String path, String type) {}
+
+  static List<FieldDescription> describeFields(Schema schema) {
+    return IcebergSchemas.indexFields(schema).entrySet().stream()
+        .map(
+            entry ->
+                new FieldDescription(
+                    entry.getValue().fieldId(),
+                    entry.getKey(),
+                    IcebergSchemas.describeType(entry.getValue().type())))
+        .toList();
+  }
+
+  static TableMetadata addSnapshot(
+      TableMetadata table, Snapshot snapshot, Map<String, String> summary) {
+    ObjectNode json = JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast);
+    json.put("timestamp-ms", Math.max(snapshot.timestampMillis(), table.lastUpdatedMillis()));
+    new TreeMap<>(summary).forEach(json.withObjectProperty("summary")::put);
+    return startChange(table)
+        .setBranchSnapshot(SnapshotParser.fromJson(json.toString()), SnapshotRef.MAIN_BRANCH)
+        .build();
+  }
+
+  /** Iceberg rejects timestamps that go back, so a slow clock reuses the last update's time. */
+  public static TableMetadata.Builder startChange(TableMetadata table) {
+    TableMetadata.Builder builder = TableMetadata.buildFrom(table);
+    return table.lastUpdatedMillis() <= System.currentTimeMillis()
+        ? builder
+        : builder.withMetadataLocation(null).setPreviousFileLocation(table.metadataFileLocation());
+  }
+
+  /** Uses the JSON form because Iceberg's public builder cannot set partition field ids. */
+  private static PartitionSpec createSpec(
+      @Nullable TableMetadata base, Schema schema, List<Integer> columns) {
+    Map<Integer, PartitionField> oldFieldsBySourceId = new HashMap<>();
+    if (base != null) {
+      base.specs().stream()
+          .flatMap(spec -> spec.fields().stream())
+          .filter(field -> field.transform().isIdentity())
+          .forEach(field -> oldFieldsBySourceId.put(field.sourceId(), field));
+    }
+    int lastFieldId =
+        base == null ? LAST_ID_BEFORE_PARTITION_FIELDS : base.lastAssignedPartitionId();
+    ObjectNode spec = JsonUtil.mapper().createObjectNode().put("spec-id", 0);
+    ArrayNode fields = spec.putArray("fields");
+    for (int column : columns) {
+      Types.NestedField source = schema.columns().get(column);
+      PartitionField oldField = oldFieldsBySourceId.get(source.fieldId());
+      fields
+          .addObject()
+          .put("name", source.name())
+          .put("transform", "identity")
+          .put("source-id", source.fieldId())
+          .put("field-id", oldField == null ? ++lastFieldId : oldField.fieldId());
+    }
+    return PartitionSpecParser.fromJson(schema, spec);
+  }
+}

@@ -1,0 +1,101 @@
+package io.lineal.table.files;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+
+/** Expands a file, directory or glob to the data files that it denotes. */
+public final class FileLister {
+  /** A file, with its path below the directory or the glob's literal prefix. */
+  public record ListedFile(Store.ObjectInfo object, String relativePath) {}
+
+  private static final int CONCURRENT_LISTING_COUNT = 16;
+  private static final Pattern JOB_DIRECTORY =
+      Pattern.compile("(^|/)(data|metadata)/" + JobLayout.JOB_DIRECTORY_PREFIX + "[^/]+/");
+  private static final List<String> TABLE_LOG_DIRECTORIES =
+      List.of("/_delta_log/", "/.hoodie/", "/_spark_metadata/");
+
+  private final Store store;
+
+  public FileLister(Store store) {
+    this.store = store;
+  }
+
+  /** Returns the files in URI order, without hidden ones. */
+  public List<ListedFile> listFiles(String pattern) {
+    String literalUri = Globs.unescapeText(pattern);
+    Store.ObjectInfo file = store.findObject(literalUri);
+    if (file != null) {
+      return List.of(new ListedFile(file, Uris.getFileName(literalUri)));
+    }
+    List<String> segments = List.of(pattern.split("/", -1));
+    int literalCount =
+        (int) segments.stream().takeWhile(segment -> !Globs.hasWildcard(segment)).count();
+    String rootUri = Globs.unescapeText(String.join("/", segments.subList(0, literalCount))) + "/";
+    return expandSegments(rootUri, segments.subList(literalCount, segments.size())).stream()
+        .distinct()
+        .sorted(Comparator.comparing(Store.ObjectInfo::uri))
+        .map(object -> new ListedFile(object, object.uri().substring(rootUri.length())))
+        .filter(FileLister::isDataFile)
+        .toList();
+  }
+
+  private List<Store.ObjectInfo> expandSegments(String directoryUri, List<String> segments) {
+    if (segments.isEmpty()) {
+      return store.listObjects(directoryUri);
+    }
+    List<String> remainder = segments.subList(1, segments.size());
+    boolean isRecursive = segments.getFirst().equals("**");
+    if (isRecursive && remainder.isEmpty()) {
+      return store.listObjects(directoryUri);
+    }
+    Store.DirectoryListing listing = store.listDirectory(directoryUri);
+    Predicate<String> matcher = Globs.compileSegment(segments.getFirst());
+    List<Store.ObjectInfo> objects = new ArrayList<>();
+    if (isRecursive) {
+      objects.addAll(expandSegments(directoryUri, remainder));
+    } else if (remainder.isEmpty()) {
+      listing.objects().stream()
+          .filter(object -> matcher.test(Uris.getFileName(object.uri())))
+          .forEach(objects::add);
+    }
+    listing.directoryUris().stream()
+        .filter(uri -> matcher.test(Uris.getFileName(uri)) && !isHiddenName(Uris.getFileName(uri)))
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_LISTING_COUNT,
+                uri -> expandSegments(uri, isRecursive ? segments : remainder)))
+        .forEach(objects::addAll);
+    return objects;
+  }
+
+  private static boolean isDataFile(ListedFile file) {
+    String path = "/" + file.relativePath();
+    if (TABLE_LOG_DIRECTORIES.stream().anyMatch(path::contains)) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "%s belongs to the log of a Delta, Hudi or Spark streaming table, whose directory also holds files that are not part of it; convert it to Iceberg or name the files with a glob"
+              .formatted(file.object().uri()));
+    }
+    // The files of a job are visible only through a commit (P3).
+    return !(path.contains(JobLayout.JOB_DIRECTORY_PREFIX) && JOB_DIRECTORY.matcher(path).find())
+        && Arrays.stream(file.relativePath().split("/", -1)).noneMatch(FileLister::isHiddenName);
+  }
+
+  /** An empty name and the suffix _$folder$ mark a directory in S3. */
+  private static boolean isHiddenName(String name) {
+    return name.isEmpty()
+        || name.startsWith(".")
+        || (name.startsWith("_") && !name.contains("="))
+        || name.endsWith("_$folder$");
+  }
+}

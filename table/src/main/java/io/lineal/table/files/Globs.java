@@ -1,0 +1,45 @@
+package io.lineal.table.files;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/** Glob syntax: {@code * ? [a-z] {a,b}}, a segment of two asterisks, and backslash escapes. */
+public final class Globs {
+  private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\\\\*?\\[\\]{},]");
+  private static final Pattern ESCAPED_CHARACTER = Pattern.compile("\\\\(.)");
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+
+  private Globs() {}
+
+  public static boolean hasWildcard(String pattern) {
+    return WILDCARD.matcher(ESCAPED_CHARACTER.matcher(pattern).replaceAll("")).find();
+  }
+
+  public static String escapeText(String text) {
+    return SPECIAL_CHARACTER.matcher(text).replaceAll("\\\\$0");
+  }
+
+  public static String unescapeText(String pattern) {
+    return ESCAPED_CHARACTER.matcher(pattern).replaceAll("$1");
+  }
+
+  /** Compiles a pattern for one path segment. */
+  static Predicate<String> compileSegment(String segment) {
+    try {
+      PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + segment);
+      return name -> matcher.matches(Path.of(name));
+    } catch (PatternSyntaxException e) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid glob segment '%s': %s; put a backslash before a literal character"
+              .formatted(segment, e.getDescription()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.lineal.table.files;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import io.lineal.table.TableDefinition;
+import io.lineal.table.files.FileLister.ListedFile;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that {@code NAME=VALUE} directories add to a table of plain files. */
+final class HivePartitions {
+  /** The values of the table option {@code partitions}. */
+  enum Mode {
+    INFER,
+    STRING,
+    IGNORE
+  }
+
+  private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
+  private static final List<DataType> INFERRED_TYPES =
+      List.of(DataType.INT, DataType.BIGINT, DataType.DATE);
+
+  private final Mode mode;
+  private final ZoneId timeZone;
+  private final List<String> names = new ArrayList<>();
+  private final Map<String, List<String>> textsByDirectory = new HashMap<>();
+  private final Map<String, Map<String, Expression.Literal>> valuesByDirectory = new HashMap<>();
+
+  HivePartitions(List<ListedFile> files, Mode mode, ZoneId timeZone) {
+    this.mode = mode;
+    this.timeZone = timeZone;
+    for (ListedFile file : files) {
+      if (!textsByDirectory.containsKey(getDirectory(file))) {
+        addDirectory(file, files.getFirst());
+      }
+    }
+  }
+
+  /** Returns the stored columns, then the partition columns that the files do not store. */
+  List<Field> extendSchema(List<Field> storedSchema) {
+    List<Field> schema = new ArrayList<>(storedSchema);
+    for (int i = 0; i < names.size(); i++) {
+      if (findField(storedSchema, names.get(i)) == null) {
+        schema.add(new Field(names.get(i), inferType(i)));
+      }
+    }
+    return List.copyOf(schema);
+  }
+
+  /** Returns a file's values, typed by the result of {@link #extendSchema}. */
+  Map<String, Expression.Literal> getValues(ListedFile file, List<Field> schema) {
+    return valuesByDirectory.computeIfAbsent(
+        getDirectory(file),
+        directory -> {
+          List<String> texts = Objects.requireNonNull(textsByDirectory.get(directory));
+          Map<String, Expression.Literal> values = new HashMap<>();
+          for (int i = 0; i < names.size(); i++) {
+            Field field = Objects.requireNonNull(findField(schema, names.get(i)));
+            Expression.Literal value = parseValue(texts.get(i), field.type());
+            if (value == null) {
+              throw new LinealException(
+                  ErrorCode.CORRUPT_INPUT,
+                  "Partition value '%s' in the path of %s is not a valid %s for column %s"
+                      .formatted(texts.get(i), file.object().uri(), field.type(), field.name()));
+            }
+            values.put(field.name(), value);
+          }
+          return Map.copyOf(values);
+        });
+  }
+
+  private void addDirectory(ListedFile file, ListedFile firstFile) {
+    List<String> directoryNames = new ArrayList<>();
+    List<String> texts = new ArrayList<>();
+    for (String segment : getDirectory(file).split("/", -1)) {
+      int equalsIndex = segment.indexOf('=');
+      if (equalsIndex > 0 && mode != Mode.IGNORE) {
+        directoryNames.add(TableDefinition.decodePercentEscapes(segment.substring(0, equalsIndex)));
+        texts.add(TableDefinition.decodePercentEscapes(segment.substring(equalsIndex + 1)));
+      }
+    }
+    if (textsByDirectory.isEmpty()) {
+      names.addAll(directoryNames);
+    }
+    List<String> lowerCaseNames = convertToLowerCase(directoryNames);
+    if (!lowerCaseNames.equals(convertToLowerCase(names))
+        || Set.copyOf(lowerCaseNames).size() < names.size()) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "Partition columns are inconsistent or repeated: %s has %s, and %s has %s; narrow the path or add the table option partitions=ignore"
+              .formatted(firstFile.object().uri(), names, file.object().uri(), directoryNames));
+    }
+    textsByDirectory.put(getDirectory(file), texts);
+  }
+
+  private DataType inferType(int index) {
+    Set<String> texts =
+        textsByDirectory.values().stream()
+            .map(values -> values.get(index))
+            .filter(text -> !text.equals(NULL_TEXT))
+            .collect(Collectors.toSet());
+    if (mode == Mode.STRING || texts.isEmpty()) {
+      return DataType.STRING;
+    }
+    return INFERRED_TYPES.stream()
+        .filter(type -> texts.stream().allMatch(text -> parseValue(text, type) != null))
+        .findFirst()
+        .orElse(DataType.STRING);
+  }
+
+  /** Returns null if the text is not a value of the type. */
+  private Expression.@Nullable Literal parseValue(String text, DataType type) {
+    // Hive and Spark write the first spelling, and DuckDB writes the second.
+    if (text.equals(NULL_TEXT) || (text.equals("NULL") && type.kind() != TypeKind.STRING)) {
+      return new Expression.Literal(null, type);
+    }
+    try {
+      Object value =
+          switch (type.kind()) {
+            case STRING -> text;
+            case BOOLEAN -> Map.of("true", true, "false", false).get(text.toLowerCase(Locale.ROOT));
+            case TINYINT -> Byte.valueOf(text);
+            case SMALLINT -> Short.valueOf(text);
+            case INT -> Integer.valueOf(text);
+            case BIGINT -> Long.valueOf(text);
+            case FLOAT, DOUBLE -> Double.valueOf(text);
+            case DECIMAL -> {
+              BigDecimal decimal = new BigDecimal(text).setScale(type.scale());
+              yield decimal.precision() <= type.precision() ? decimal : null;
+            }
+            case DATE -> LocalDate.parse(text);
+            case TIMESTAMP_NTZ -> LocalDateTime.parse(text.replace(' ', 'T'));
+            case TIMESTAMP ->
+                LocalDateTime.parse(text.replace(' ', 'T')).atZone(timeZone).toInstant();
+            default -> null;
+          };
+      return value == null ? null : JavaValues.createLiteral(type, value);
+    } catch (NumberFormatException | ArithmeticException | DateTimeException e) {
+      return null;
+    }
+  }
+
+  private static String getDirectory(ListedFile file) {
+    return file.relativePath().substring(0, file.relativePath().lastIndexOf('/') + 1);
+  }
+
+  private static @Nullable Field findField(List<Field> schema, String name) {
+    return schema.stream()
+        .filter(field -> field.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static List<String> convertToLowerCase(List<String> texts) {
+    return texts.stream().map(text -> text.toLowerCase(Locale.ROOT)).toList();
+  }
+}

@@ -1,0 +1,213 @@
+package io.lineal.table.iceberg;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.Field;
+import io.lineal.format.FileSample;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.jspecify.annotations.Nullable;
+
+/** One snapshot of an Iceberg table. */
+public final class IcebergTable implements Catalog.Table {
+  private final Store store;
+  private final String name;
+  private final TableMetadata metadata;
+  private final @Nullable Snapshot snapshot;
+  private final List<Field> schema;
+  private final Map<String, Integer> fieldIds;
+  private final Manifests manifests;
+  private final List<ManifestFile> liveManifests;
+  private final FilePruner pruner;
+  private @Nullable Long rowCount;
+  private @Nullable FileSample sample;
+
+  /**
+   * Pins a snapshot.
+   *
+   * @param snapshotId null selects the current snapshot and schema
+   * @param excludedColumns top-level columns that the table does not show
+   */
+  public IcebergTable(
+      Store store,
+      String name,
+      TableMetadata metadata,
+      @Nullable Long snapshotId,
+      Set<String> excludedColumns) {
+    this.store = store;
+    this.name = name;
+    this.metadata = metadata;
+    this.snapshot =
+        snapshotId == null ? metadata.currentSnapshot() : getSnapshot(name, metadata, snapshotId);
+    Schema fullSchema =
+        snapshotId == null || snapshot == null || snapshot.schemaId() == null
+            ? metadata.schema()
+            : Objects.requireNonNull(metadata.schemasById().get(snapshot.schemaId()));
+    Schema visibleSchema =
+        new Schema(
+            fullSchema.columns().stream()
+                .filter(column -> !excludedColumns.contains(column.name()))
+                .toList());
+    this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
+    this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
+    this.manifests = new Manifests(store, metadata, fullSchema);
+    this.liveManifests = manifests.listLiveManifests(snapshot);
+    this.pruner = new FilePruner(schema, visibleSchema.columns(), metadata.specsById());
+    checkFeatures(visibleSchema);
+  }
+
+  public static Snapshot getSnapshot(String name, TableMetadata metadata, long snapshotId) {
+    Snapshot snapshot = metadata.snapshot(snapshotId);
+    if (snapshot == null) {
+      throw new LinealException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "Table %s has no snapshot %d; its history lists the snapshots that have not expired"
+              .formatted(name, snapshotId));
+    }
+    return snapshot;
+  }
+
+  @Override
+  public List<Field> getSchema() {
+    return schema;
+  }
+
+  @Override
+  public long estimateRowCount() {
+    if (rowCount == null) {
+      rowCount = liveManifests.stream().mapToLong(this::countRows).sum();
+    }
+    return rowCount;
+  }
+
+  @Override
+  public Catalog.ColumnStatistics estimateStatistics(int column) {
+    Field field = schema.get(column);
+    FileSample fileSample = getSample();
+    int index = fileSample.schema().indexOf(field);
+    if (index < 0 || fileSample.rowCount() == 0) {
+      return new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
+    }
+    Catalog.ColumnStatistics sampled = fileSample.statistics().get(index);
+    double scale = (double) estimateRowCount() / fileSample.rowCount();
+    return new Catalog.ColumnStatistics(
+        (long) (sampled.uncompressedBytes() * scale),
+        sampled.distinctCount(),
+        sampled.minimum(),
+        sampled.maximum());
+  }
+
+  @Override
+  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+    List<ManifestFile> matchingManifests =
+        liveManifests.stream()
+            .filter(manifest -> pruner.mayMatchManifest(pruningPredicate, manifest))
+            .toList();
+    List<InputFile> files =
+        manifests.mapDataFiles(
+            matchingManifests,
+            file -> pruner.mayMatchFile(pruningPredicate, file) ? convertFile(file) : null);
+    return new TableScan(
+        name,
+        Uris.normalizeUri(metadata.location()),
+        snapshot == null ? null : snapshot.snapshotId(),
+        FileFormat.PARQUET,
+        Map.of(),
+        schema,
+        fieldIds,
+        files,
+        columns,
+        pruningPredicate);
+  }
+
+  /** Format version 1 does not require the counts of a manifest. */
+  private long countRows(ManifestFile manifest) {
+    if (manifest.addedRowsCount() != null && manifest.existingRowsCount() != null) {
+      return manifest.addedRowsCount() + manifest.existingRowsCount();
+    }
+    return manifests.mapDataFiles(List.of(manifest), DataFile::recordCount).stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  /** Samples footers, which unlike manifests give uncompressed sizes and distinct counts. */
+  private FileSample getSample() {
+    if (sample == null) {
+      // Samples match columns by name, so after a schema change only the newest file is used.
+      boolean hasOneSchema = metadata.schemas().size() == 1;
+      List<ManifestFile> sampledManifests =
+          hasOneSchema ? liveManifests : liveManifests.stream().limit(1).toList();
+      List<InputFile> files = manifests.mapDataFiles(sampledManifests, this::convertFile);
+      sample =
+          files.isEmpty()
+              ? new FileSample(List.of(), Map.of(), 0, List.of())
+              : FileSample.read(
+                  store,
+                  FileFormat.PARQUET,
+                  Map.of(),
+                  hasOneSchema ? files : files.subList(0, 1),
+                  ZoneOffset.UTC);
+    }
+    return sample;
+  }
+
+  private InputFile convertFile(DataFile file) {
+    if (file.format() != org.apache.iceberg.FileFormat.PARQUET || file.keyMetadata() != null) {
+      throw IcebergErrors.createUnsupportedException(
+          name,
+          "has the data file %s, which is encrypted or not Parquet; rewrite it as plain Parquet"
+              .formatted(file.location()));
+    }
+    return new InputFile(
+        Uris.normalizeUri(file.location()),
+        file.fileSizeInBytes(),
+        null,
+        pruner.getPartitionValues(file));
+  }
+
+  private void checkFeatures(Schema visibleSchema) {
+    if (liveManifests.stream()
+        .anyMatch(manifest -> manifest.content() == ManifestContent.DELETES)) {
+      throw IcebergErrors.createUnsupportedException(
+          name,
+          "has delete files, which are not supported; compact the table with the engine that wrote them");
+    }
+    String mappingJson = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    if (mappingJson == null) {
+      return;
+    }
+    // Imported files have no field ids and are matched by current name, which a rename breaks.
+    NameMapping mapping = NameMappingParser.fromJson(mappingJson);
+    IcebergSchemas.indexFields(visibleSchema)
+        .forEach(
+            (path, field) -> {
+              MappedField mapped = mapping.find(field.fieldId());
+              if (mapped != null && !mapped.names().equals(Set.of(field.name()))) {
+                throw IcebergErrors.createUnsupportedException(
+                    name,
+                    "maps column %s of imported files to the names %s; rewrite those files and remove the property %s"
+                        .formatted(path, mapped.names(), TableProperties.DEFAULT_NAME_MAPPING));
+              }
+            });
+  }
+}

@@ -1,0 +1,101 @@
+package io.lineal.table.iceberg;
+
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends single requests to a REST catalog. It never retries, so callers see each outcome (F31). */
+final class RestClient {
+  record Response(String url, int status, String body) {
+    boolean isSuccess() {
+      return status / 100 == 2;
+    }
+
+    String getSuccessBody() {
+      if (!isSuccess()) {
+        throw createException();
+      }
+      return body;
+    }
+
+    LinealException createException() {
+      ErrorCode code =
+          switch (status) {
+            case 401, 403, 419 -> ErrorCode.ACCESS_DENIED;
+            case 404 -> ErrorCode.TABLE_NOT_FOUND;
+            case 408, 409, 429 -> ErrorCode.STORE_UNAVAILABLE;
+            default -> status >= 500 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.TABLE_UNSUPPORTED;
+          };
+      String remedy =
+          code == ErrorCode.ACCESS_DENIED
+              ? "; set %s and %s".formatted(URL_VARIABLE, TOKEN_VARIABLE)
+              : "";
+      return new LinealException(
+          code,
+          "Catalog request %s returned HTTP %d%s%s"
+              .formatted(url, status, extractMessage(), remedy));
+    }
+
+    /** Only a catalog's error message is shown, not the reply of an arbitrary server. */
+    private String extractMessage() {
+      try {
+        return ": " + Serialization.JSON.readTree(body).at("/error/message").asText("no message");
+      } catch (IOException e) {
+        return "";
+      }
+    }
+  }
+
+  private static final String URL_VARIABLE = "LINEAL_CATALOG_URL";
+  private static final String TOKEN_VARIABLE = "LINEAL_CATALOG_TOKEN";
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+
+  private RestClient() {}
+
+  /** Sends a GET, or a POST if {@code body} is not null. */
+  static Response sendRequest(String url, byte @Nullable [] body) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url))
+            .timeout(TIMEOUT)
+            .header("Accept", "application/json");
+    if (body != null) {
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    }
+    String token = findToken(url, System.getenv());
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    try {
+      HttpResponse<String> response =
+          CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      return new Response(url, response.statusCode(), response.body());
+    } catch (IOException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE, "Catalog request %s failed: %s".formatted(url, e), e);
+    }
+  }
+
+  /** A job chooses its URLs, so the token goes only to the catalog that the operator named. */
+  static @Nullable String findToken(String url, Map<String, String> environment) {
+    String trustedUrl = environment.get(URL_VARIABLE);
+    return trustedUrl != null && url.startsWith(Uris.resolveUri(trustedUrl, "v1/"))
+        ? environment.get(TOKEN_VARIABLE)
+        : null;
+  }
+}

@@ -1,0 +1,130 @@
+package io.lineal.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.storage.Store;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A warehouse whose data files are opaque bytes, for tests of metadata alone. */
+class TestWarehouse {
+  static final List<Field> SCHEMA =
+      List.of(new Field("id", DataType.BIGINT), new Field("region", DataType.STRING));
+  private static final AtomicInteger LAST_FILE_NUMBER = new AtomicInteger();
+
+  final Store store;
+  final String location;
+  final TableCommitter committer;
+
+  TestWarehouse(Store store, String location) {
+    this.store = store;
+    this.location = location;
+    this.committer = new TableCommitter(store);
+  }
+
+  WarehouseCatalog createCatalog() {
+    return new WarehouseCatalog(store, Map.of(), location, Settings.DEFAULT);
+  }
+
+  TableTarget planWrite(WriteMode mode, String... partitionColumns) {
+    return createCatalog()
+        .planWrite(
+            "t",
+            mode,
+            SCHEMA,
+            partitionColumns.length == 0 ? null : List.of(partitionColumns),
+            false);
+  }
+
+  /** Stages a file with one row, whose first column is {@code id}. */
+  DataFile stageFile(TableTarget target, String jobId, long id, String... partitionValues) {
+    String uri =
+        JobLayout.getDataDirectory(target, jobId)
+            + "/"
+            + LAST_FILE_NUMBER.incrementAndGet()
+            + ".parquet";
+    byte[] content = Long.toString(id).getBytes(StandardCharsets.UTF_8);
+    store.putObject(uri, List.of(ByteBuffer.wrap(content)));
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    Expression.Literal bound =
+        new Expression.Literal(Long.toString(id), target.schema().getFirst().type());
+    return new DataFile(
+        uri,
+        content.length,
+        1,
+        (int) checksum.getValue(),
+        Arrays.stream(partitionValues)
+            .map(value -> new Expression.Literal(value, DataType.STRING))
+            .toList(),
+        List.of(new DataFile.ColumnMetrics(0, content.length, 0, 0, bound, bound)));
+  }
+
+  CommitIntent prepareCommit(TableTarget target, String jobId, DataFile... files) {
+    return committer.prepareCommit(
+        new CommitRequest(jobId, target, List.of(files), List.of(), Map.of(2, 77L)));
+  }
+
+  TableCommit commitFiles(TableTarget target, String jobId, DataFile... files) {
+    while (true) {
+      CommitIntent intent = prepareCommit(target, jobId, files);
+      if (committer.publishCommit(intent)) {
+        return intent.commit();
+      }
+    }
+  }
+
+  TableCommit commitRow(WriteMode mode, String jobId, long id) {
+    TableTarget target = planWrite(mode);
+    return commitFiles(target, jobId, stageFile(target, jobId, id));
+  }
+
+  List<Long> readIds() {
+    return readIds(null, null);
+  }
+
+  List<Long> readIds(@Nullable Long snapshotId, @Nullable Expression predicate) {
+    return createCatalog()
+        .findTable("t", snapshotId)
+        .planScan(List.of(0), predicate)
+        .files()
+        .stream()
+        .map(file -> Long.valueOf(new String(store.readObject(file.uri()), StandardCharsets.UTF_8)))
+        .sorted()
+        .toList();
+  }
+
+  static Expression createComparison(String operator, int column, DataType type, String value) {
+    return new Expression.Call(
+        operator,
+        List.of(new Expression.ColumnReference(column, type), new Expression.Literal(value, type)),
+        DataType.BOOLEAN,
+        null);
+  }
+
+  static void assertFailure(ErrorCode code, String messagePart, Runnable action) {
+    assertThatThrownBy(action::run)
+        .hasMessageContaining(messagePart)
+        .isInstanceOfSatisfying(
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(code));
+  }
+}
