@@ -7,7 +7,14 @@ import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.scheduler.cluster.Worker;
+import io.lineal.scheduler.leader.Leader;
+import io.lineal.scheduler.state.DurableJob;
+import io.lineal.scheduler.state.JobTable;
+import io.lineal.scheduler.status.JobStatusFactory;
+import io.lineal.scheduler.status.StageActivity;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,62 +27,116 @@ import org.jspecify.annotations.Nullable;
  * A fenced leader discards the instance.
  */
 public final class Scheduler {
-  public Scheduler(SchedulerConfig config) {}
+  private final SchedulerConfig config;
+  private final JobTable jobTable = new JobTable();
+  private @Nullable Leader leader;
+
+  public Scheduler(SchedulerConfig config) {
+    this.config = config;
+  }
 
   /** Applies a record of the log or of a snapshot, as a standby. */
-  public void replayRecord(LogRecord record) {}
+  public void replayRecord(LogRecord record) {
+    checkStandby();
+    jobTable.applyRecord(record);
+  }
 
   /**
    * Starts to lead, after the whole log has been replayed.
    *
    * @param nowMillis Unix time that never decreases within this process
    */
-  public void becomeLeader(long epoch, long nowMillis) {}
+  public void becomeLeader(long epoch, long nowMillis) {
+    checkStandby();
+    leader = new Leader(config, jobTable, epoch, nowMillis);
+  }
 
-  public void handleEvent(Event event, long nowMillis) {}
+  public void handleEvent(Event event, long nowMillis) {
+    getLeader().handleEvent(event, nowMillis);
+  }
 
   /** Returns the records emitted since the last call. */
   public List<LogRecord> takeLogRecords() {
-    return List.of();
+    return getLeader().takeLogRecords();
   }
 
   /** Returns the commands released since the last call. */
   public List<Command> takeCommands() {
-    return List.of();
+    return getLeader().takeCommands();
   }
 
   /**
    * Returns records whose replay is equivalent to that of all records replayed or emitted so far.
    */
   public List<LogRecord> createSnapshot() {
-    return List.of();
+    return jobTable.createSnapshot();
   }
 
   /** Returns null for an unknown job. A terminal state is shown only once it is durable. */
   public @Nullable JobStatus findJobStatus(String jobId, long nowMillis) {
-    return null;
+    EndedJob ended = findEndedJob(jobId);
+    if (ended != null) {
+      return ended.status();
+    }
+    if (leader != null) {
+      return leader.findRunningStatus(jobId, nowMillis);
+    }
+    DurableJob job = jobTable.findRunningJob(jobId);
+    return job == null
+        ? null
+        : new JobStatusFactory(job, _ -> StageActivity.NONE).createRunningStatus(nowMillis);
   }
 
   /** Returns null unless the job's end is durable and the job is still retained. */
   public @Nullable EndedJob findEndedJob(String jobId) {
-    return null;
+    LogRecord.JobEnded record = jobTable.findEndedJob(jobId);
+    return record == null || (leader != null && leader.isEnding(jobId)) ? null : record.job();
   }
 
+  /** Returns the attachment of a running or retained job, or null. */
+  public @Nullable String findAttachment(String jobId) {
+    DurableJob job = jobTable.findRunningJob(jobId);
+    if (job != null) {
+      return job.getSubmission().attachment();
+    }
+    LogRecord.JobEnded ended = jobTable.findEndedJob(jobId);
+    return ended == null ? null : ended.job().attachment();
+  }
+
+  /** The job may not be durable yet: only a {@link Command.Reply} acknowledges a submission. */
   public @Nullable String findJobIdByKey(String submissionKey) {
-    return null;
+    return jobTable.findJobIdByKey(submissionKey);
   }
 
   /** Returns the running and the retained ended jobs. */
   public List<String> getJobIds() {
-    return List.of();
+    return Stream.concat(
+            jobTable.getRunningJobs().stream().map(DurableJob::getId),
+            jobTable.getEndedJobs().stream().map(LogRecord::jobId))
+        .toList();
   }
 
   public List<ClusterStatus.WorkerStatus> getWorkerStatuses() {
-    return List.of();
+    return leader == null
+        ? List.of()
+        : leader.getWorkers().getWorkers().stream().map(Worker::createStatus).toList();
   }
 
-  /** Returns the slots of all registered workers. */
+  /** Returns the slots of all connected workers. */
   public int getSlotCount() {
-    return 0;
+    return leader == null ? 0 : leader.getWorkers().getSlotCount();
+  }
+
+  private Leader getLeader() {
+    if (leader == null) {
+      throw new IllegalStateException("The scheduler is a standby; call becomeLeader first");
+    }
+    return leader;
+  }
+
+  private void checkStandby() {
+    if (leader != null) {
+      throw new IllegalStateException("The scheduler is already the leader");
+    }
   }
 }

@@ -66,8 +66,12 @@ public sealed interface LogRecord {
 
   record TimelineExtended(String jobId, TimelineEvent event) implements LogRecord {}
 
-  /** Replaces all earlier records of the job. */
-  record JobEnded(String jobId, EndedJob job) implements LogRecord {}
+  /**
+   * Replaces all earlier records of the job.
+   *
+   * @param lateWritesPossible whether some process may still write into the job's directories
+   */
+  record JobEnded(String jobId, EndedJob job, boolean lateWritesPossible) implements LogRecord {}
 
   /** The last cleanup pass has succeeded. */
   record JobCleaned(String jobId) implements LogRecord {}

@@ -1,0 +1,27 @@
+package io.lineal.scheduler.cluster;
+
+/** Estimates the rate at which one worker is lost, from an exponentially weighted history. */
+public final class LossRate {
+  private static final double DEFAULT_LOSSES_PER_SECOND = 0.03 / 3600;
+  private static final double MEMORY_SECONDS = 1800;
+
+  private double lossCount;
+  private double workerSeconds;
+
+  /** Accounts for {@code workerCount} workers that ran for an interval. */
+  public void addInterval(long intervalMillis, int workerCount) {
+    double seconds = intervalMillis / 1000.0;
+    double decay = StrictMath.exp(-seconds / MEMORY_SECONDS);
+    lossCount *= decay;
+    workerSeconds = workerSeconds * decay + seconds * workerCount;
+  }
+
+  public void addLoss() {
+    lossCount++;
+  }
+
+  /** Returns the observed losses per worker and second, and at least 3% per hour. */
+  public double getLossesPerSecond() {
+    return Math.max(DEFAULT_LOSSES_PER_SECOND, lossCount / Math.max(1, workerSeconds));
+  }
+}

@@ -1,0 +1,129 @@
+package io.lineal.scheduler.cluster;
+
+import io.lineal.client.ClusterStatus;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.task.ExecutionId;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The leader's view of one registration of a worker. {@link WorkerPool} makes all changes of load.
+ */
+public final class Worker {
+  /** A reason for which a worker gets no new batch. */
+  public enum Condition {
+    DISCONNECTED(false),
+    /** It has sent nothing for the suspicion timeout. */
+    SILENT(false),
+    /** Its peers cannot fetch from it. */
+    UNREACHABLE(false),
+    /** Its recent batches have failed. */
+    BACKING_OFF(true),
+    DRAINING(true),
+    /** It has finished draining and was told to exit. */
+    DRAINED(true);
+
+    private final boolean serving;
+
+    Condition(boolean serving) {
+      this.serving = serving;
+    }
+  }
+
+  private final long connectionId;
+  private final WorkerAddress address;
+  private final long pid;
+  private final int slotCount;
+  private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
+  private final Set<BatchId> segments = new LinkedHashSet<>();
+  private final Set<BatchId> pendingCopies = new HashSet<>();
+  final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
+  int slotBatchCount;
+  int immediateBatchCount;
+
+  public Worker(long connectionId, WorkerMessage.Register registration) {
+    this.connectionId = connectionId;
+    this.address = registration.address();
+    this.pid = registration.pid();
+    this.slotCount = Math.max(1, registration.slotCount());
+  }
+
+  public String getId() {
+    return address.workerId();
+  }
+
+  public long getConnectionId() {
+    return connectionId;
+  }
+
+  public WorkerAddress getAddress() {
+    return address;
+  }
+
+  public int getSlotCount() {
+    return slotCount;
+  }
+
+  public boolean hasCondition(Condition condition) {
+    return conditions.contains(condition);
+  }
+
+  /** Returns whether readers can be expected to fetch its segments. */
+  public boolean isServing() {
+    for (Condition condition : conditions) {
+      if (!condition.serving) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean hasFreeSlot() {
+    return slotBatchCount < slotCount;
+  }
+
+  /** Returns whether a batch may wait on it, ready for the next free slot. */
+  public boolean hasQueueCapacity() {
+    return slotBatchCount < slotCount + Math.ceilDiv(slotCount, 4);
+  }
+
+  /**
+   * Immediate batches use memory beyond the slots' budgets, so they are limited to half as many.
+   */
+  boolean hasImmediateCapacity() {
+    return immediateBatchCount < Math.ceilDiv(slotCount, 2);
+  }
+
+  /** Returns the executions that are running, queued or waiting for their checkpoint. */
+  public Map<ExecutionId, Execution> getExecutions() {
+    return executions;
+  }
+
+  /** Returns the accepted segments that it holds. */
+  public Set<BatchId> getSegments() {
+    return segments;
+  }
+
+  /** Returns the accepted segments that it was asked to checkpoint and has not answered for. */
+  public Set<BatchId> getPendingCopies() {
+    return pendingCopies;
+  }
+
+  public ClusterStatus.WorkerStatus createStatus() {
+    String state =
+        !isServing() ? "SUSPECTED" : hasCondition(Condition.DRAINING) ? "DRAINING" : "ACTIVE";
+    return new ClusterStatus.WorkerStatus(
+        getId(),
+        address.host() + ":" + address.port(),
+        pid,
+        state,
+        slotCount,
+        Math.min(slotBatchCount, slotCount) + immediateBatchCount);
+  }
+}

@@ -1,0 +1,147 @@
+package io.lineal.scheduler.cluster;
+
+import io.lineal.core.message.WorkerMessage;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The workers, indexed by load so that every operation takes at most logarithmic time. */
+public final class WorkerPool {
+  /** {@code sequence} breaks ties, so that equally loaded workers take turns. */
+  private record Rank(double load, long sequence, int freeSlotCount) implements Comparable<Rank> {
+    @Override
+    public int compareTo(Rank other) {
+      int order = Double.compare(load, other.load);
+      return order != 0 ? order : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  private final Map<String, Worker> workersById = new LinkedHashMap<>();
+  private final Map<Long, Worker> workersByConnection = new HashMap<>();
+  private final Map<Worker, Rank> ranks = new HashMap<>();
+  private final NavigableMap<Rank, Worker> eligibleWorkers = new TreeMap<>();
+  private final Set<Worker> immediateWorkers = new LinkedHashSet<>();
+  private long nextSequence;
+  private int slotCount;
+  private int freeSlotCount;
+
+  public void addWorker(Worker worker) {
+    workersById.put(worker.getId(), worker);
+    workersByConnection.put(worker.getConnectionId(), worker);
+    slotCount += worker.getSlotCount();
+    updateRank(worker);
+  }
+
+  /** Stops the worker's messages and assignments. It stays known until {@link #removeWorker}. */
+  public void disconnectWorker(Worker worker) {
+    workersByConnection.remove(worker.getConnectionId());
+    slotCount -= worker.getSlotCount();
+    setCondition(worker, Worker.Condition.DISCONNECTED, true);
+  }
+
+  public void removeWorker(Worker worker) {
+    workersById.remove(worker.getId());
+  }
+
+  public void setCondition(Worker worker, Worker.Condition condition, boolean present) {
+    if (present ? worker.conditions.add(condition) : worker.conditions.remove(condition)) {
+      updateRank(worker);
+    }
+  }
+
+  public void addExecution(Execution execution) {
+    execution.getWorker().getExecutions().put(execution.getBatch().executionId(), execution);
+    changeLoad(execution, 1);
+  }
+
+  /** Frees the slot of an execution that has succeeded and now waits for its checkpoint. */
+  public void holdReport(Execution execution, WorkerMessage.BatchSucceeded report) {
+    execution.setReport(report);
+    changeLoad(execution, -1);
+  }
+
+  public void removeExecution(Execution execution) {
+    execution.getWorker().getExecutions().remove(execution.getBatch().executionId());
+    if (execution.findReport() == null) {
+      changeLoad(execution, -1);
+    }
+  }
+
+  private void changeLoad(Execution execution, int change) {
+    Worker worker = execution.getWorker();
+    if (execution.isImmediate()) {
+      worker.immediateBatchCount += change;
+    } else {
+      worker.slotBatchCount += change;
+    }
+    updateRank(worker);
+  }
+
+  private void updateRank(Worker worker) {
+    Rank oldRank = ranks.remove(worker);
+    if (oldRank != null) {
+      eligibleWorkers.remove(oldRank);
+      immediateWorkers.remove(worker);
+      freeSlotCount -= oldRank.freeSlotCount();
+    }
+    if (worker.conditions.isEmpty()) {
+      Rank rank =
+          new Rank(
+              (double) worker.slotBatchCount / worker.getSlotCount(),
+              nextSequence++,
+              Math.max(0, worker.getSlotCount() - worker.slotBatchCount));
+      ranks.put(worker, rank);
+      eligibleWorkers.put(rank, worker);
+      freeSlotCount += rank.freeSlotCount();
+      if (worker.hasImmediateCapacity()) {
+        immediateWorkers.add(worker);
+      }
+    }
+  }
+
+  /** Returns the least loaded worker that may get batches and passes the filter, or null. */
+  public @Nullable Worker findLeastLoadedWorker(Predicate<Worker> filter) {
+    for (Worker worker : eligibleWorkers.values()) {
+      if (filter.test(worker)) {
+        return worker;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable Worker findImmediateWorker() {
+    return immediateWorkers.isEmpty() ? null : immediateWorkers.iterator().next();
+  }
+
+  public @Nullable Worker findWorker(String workerId) {
+    return workersById.get(workerId);
+  }
+
+  public @Nullable Worker findConnectedWorker(long connectionId) {
+    return workersByConnection.get(connectionId);
+  }
+
+  public Collection<Worker> getWorkers() {
+    return workersById.values();
+  }
+
+  public int getConnectedWorkerCount() {
+    return workersByConnection.size();
+  }
+
+  /** Returns the slots of all connected workers. */
+  public int getSlotCount() {
+    return slotCount;
+  }
+
+  public int getFreeSlotCount() {
+    return freeSlotCount;
+  }
+}

@@ -1,0 +1,140 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.Protection;
+import io.lineal.scheduler.cluster.Execution;
+import io.lineal.scheduler.cluster.Worker;
+import io.lineal.scheduler.state.Segment;
+import java.util.Objects;
+
+/** Accepts or discards successful batches. A batch is accepted or rejected whole. */
+final class BatchAcceptance {
+  private final LeaderContext context;
+  private final JobLifecycle lifecycle;
+  private final Checkpoints checkpoints;
+  private final Rollbacks rollbacks;
+
+  BatchAcceptance(
+      LeaderContext context, JobLifecycle lifecycle, Checkpoints checkpoints, Rollbacks rollbacks) {
+    this.context = context;
+    this.lifecycle = lifecycle;
+    this.checkpoints = checkpoints;
+    this.rollbacks = rollbacks;
+  }
+
+  /** Handles the first terminal report of a running execution. */
+  void handleSuccess(Execution execution, WorkerMessage.BatchSucceeded report) {
+    BatchId batch = execution.getBatch();
+    StageRun run = context.findCurrentRun(batch.stage());
+    if (run == null || execution.isCancelled() || !run.claims.tryClaim(execution)) {
+      discardExecution(context, execution, report.metrics());
+    } else if (!hasAllResults(report, batch.tasks())) {
+      discardExecution(context, execution, report.metrics());
+      lifecycle.stopJob(
+          run.job,
+          ErrorCode.INTERNAL,
+          "Worker %s reported %s without a row count and a fingerprint for each task. Run the same version on all processes."
+              .formatted(execution.getWorker().getId(), batch));
+    } else if (checkpoints.isRequiredBeforeAcceptance(run)) {
+      context.workers.holdReport(execution, report);
+      Checkpoints.sendRequest(run, batch, execution.getWorker());
+    } else {
+      acceptBatch(run, execution, report, false);
+    }
+  }
+
+  /** A missing fingerprint must never compare as equal (F11). */
+  private static boolean hasAllResults(WorkerMessage.BatchSucceeded report, TaskRange tasks) {
+    return report.results().rowCounts().length == tasks.getTaskCount()
+        && report.results().fingerprints().length == tasks.getTaskCount();
+  }
+
+  /** Accepts the batch that waited for this checkpoint. */
+  void handleCheckpoint(Execution execution, WorkerMessage.BatchSucceeded report) {
+    acceptBatch(context.getHeldRun(execution.getBatch()), execution, report, true);
+  }
+
+  private void acceptBatch(
+      StageRun run,
+      Execution execution,
+      WorkerMessage.BatchSucceeded report,
+      boolean checkpointed) {
+    JobRun job = run.job;
+    Worker worker = execution.getWorker();
+    TaskRange tasks = execution.getBatch().tasks();
+    Segment replaced = run.attempt.findSegment(tasks.start());
+    int mismatchedTask = replaced == null ? -1 : findMismatchedTask(run, tasks, report.results());
+    if (replaced != null && mismatchedTask >= 0) {
+      discardExecution(context, execution, report.metrics());
+      rollbacks.rollBackMismatchedStage(run, mismatchedTask, replaced.workerId());
+      return;
+    }
+    context.workers.removeExecution(execution);
+    context.outbox.emitRecord(
+        new LogRecord.BatchAccepted(job.getId(), report, worker.getId(), context.getNowMillis()));
+    run.claims.completeClaim(execution);
+    run.addMeasurement(tasks, report.metrics().wallNanos());
+    run.failureCounts.resetCounts(tasks);
+    run.crashCounts.resetCounts(tasks);
+    if (replaced == null) {
+      job.markProgress();
+    } else {
+      run.locations.splitSegment(replaced, tasks);
+    }
+    if (run.stage.isShuffle()) {
+      Segment segment = Objects.requireNonNull(run.attempt.findSegment(tasks.start()));
+      run.locations.addHolder(segment, worker);
+      if (checkpointed) {
+        checkpoints.handleSuccess(worker, segment.id());
+      } else {
+        checkpoints.copyIfRequired(run, segment);
+      }
+    }
+    if (replaced == null && run.attempt.isSealed()) {
+      sealAttempt(run);
+    }
+  }
+
+  private int findMismatchedTask(StageRun run, TaskRange tasks, TaskResults results) {
+    return context.config.isEnabled(Protection.FINGERPRINT_CHECK)
+            && context.config.isEnabled(Protection.ROLLBACK)
+        ? run.attempt.findMismatchedTask(tasks, results)
+        : -1;
+  }
+
+  private void sealAttempt(StageRun run) {
+    run.job.channel.addBarrier();
+    run.job.markChanged();
+    if (!run.attempt.isCoveredExactlyOnce()) {
+      lifecycle.stopJob(
+          run.job,
+          ErrorCode.INTERNAL,
+          "The segments of %s do not cover each task exactly once. Run the job again, and report this defect."
+              .formatted(run.getId()));
+    }
+  }
+
+  /**
+   * Removes an execution that is not accepted. Its tasks are pending unless a duplicate is live.
+   */
+  static void discardExecution(LeaderContext context, Execution execution, BatchMetrics metrics) {
+    StageAttempt attempt = execution.getBatch().stage();
+    context.workers.removeExecution(execution);
+    StageRun run = context.findCurrentRun(attempt);
+    if (run != null) {
+      run.claims.releaseClaim(execution);
+    }
+    JobRun job = context.jobs.get(attempt.jobId());
+    if (job != null) {
+      job.addDiscardedMetrics(attempt.stageId(), metrics);
+      job.lateWritesPossible = true;
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.cluster.Execution;
+import io.lineal.scheduler.cluster.Worker;
+import io.lineal.scheduler.state.Segment;
+import java.util.List;
+
+/** Decides between a retry and the job's failure, and drops the copies that readers cannot read. */
+final class BatchFailures {
+  private static final int MAX_FAILURE_COUNT = 4;
+
+  private final LeaderContext context;
+  private final JobLifecycle lifecycle;
+  private final Checkpoints checkpoints;
+  private final Membership membership;
+  private final WorkerHealth health;
+
+  BatchFailures(
+      LeaderContext context,
+      JobLifecycle lifecycle,
+      Checkpoints checkpoints,
+      Membership membership,
+      WorkerHealth health) {
+    this.context = context;
+    this.lifecycle = lifecycle;
+    this.checkpoints = checkpoints;
+    this.membership = membership;
+    this.health = health;
+  }
+
+  void handleFailure(Execution execution, ErrorCode code, String message, BatchMetrics metrics) {
+    BatchAcceptance.discardExecution(context, execution, metrics);
+    BatchId batch = execution.getBatch();
+    StageRun run = context.findCurrentRun(batch.stage());
+    // A failure that the repair of an input explains is nobody's fault.
+    if (run == null
+        || execution.isCancelled()
+        || code == ErrorCode.CANCELLED
+        || (code == ErrorCode.SEGMENT_UNAVAILABLE && !run.areInputsReadable())) {
+      return;
+    }
+    if (code.getCategory() != ErrorCode.Category.TRANSIENT) {
+      lifecycle.stopJob(run.job, code, message);
+      return;
+    }
+    Worker worker = execution.getWorker();
+    String description =
+        "tasks %d to %d of stage %d failed on worker %s with %s: %s"
+            .formatted(
+                batch.tasks().start(),
+                batch.tasks().end() - 1,
+                run.stage.getId(),
+                worker.getId(),
+                code,
+                message);
+    run.job.lastError = description;
+    run.job.addTimelineEvent(
+        TimelineKind.BATCH_FAILED, run.stage.getId(), "A retry follows: " + description);
+    health.startBackoff(worker);
+    switch (code) {
+      case SEGMENT_UNAVAILABLE ->
+          health.recordAccusation(worker, execution.findUnreachableWorkerId());
+      case DISK_FULL -> SegmentRetention.evictSegments(context, checkpoints, worker);
+      case STORE_UNAVAILABLE -> {}
+      default -> countFailure(run, batch.tasks(), code, description);
+    }
+  }
+
+  private void countFailure(StageRun run, TaskRange tasks, ErrorCode code, String description) {
+    if (run.failureCounts.incrementCounts(tasks) >= MAX_FAILURE_COUNT) {
+      String remedy =
+          code == ErrorCode.OUT_OF_MEMORY
+              ? "Give the workers more memory per core, or raise shuffle.partitions."
+              : "The worker's log has the stack trace.";
+      lifecycle.stopJob(
+          run.job,
+          ErrorCode.TASK_RETRY_LIMIT_EXCEEDED,
+          "A task failed %d times; the last time, %s. %s"
+              .formatted(MAX_FAILURE_COUNT, description, remedy));
+    }
+  }
+
+  /** Runs a batch again, preferably elsewhere, because the checkpoint that it waited for failed. */
+  void handleCheckpointFailure(
+      Execution execution, BatchMetrics metrics, WorkerMessage.CheckpointFailed failure) {
+    BatchId batch = execution.getBatch();
+    context
+        .getHeldRun(batch)
+        .job
+        .channel
+        .sendMessage(execution.getWorker(), new CoordinatorMessage.CancelBatch(batch));
+    handleFailure(execution, failure.code(), failure.message(), metrics);
+  }
+
+  void handleFetchFailure(Worker reader, WorkerMessage.FetchFailed failure) {
+    String sourceId = failure.sourceWorkerId();
+    if (failure.error() == WorkerMessage.FetchError.WORKER_UNREACHABLE && sourceId != null) {
+      Execution execution = reader.getExecutions().get(failure.reader().executionId());
+      if (execution != null) {
+        execution.setUnreachableWorkerId(sourceId);
+      }
+      membership.confirmLossIfDisconnected(sourceId);
+      return;
+    }
+    StageRun run = context.findCurrentRun(failure.segment().stage());
+    Segment segment = run == null ? null : run.locations.findAcceptedSegment(failure.segment());
+    if (run == null || segment == null) {
+      return;
+    }
+    Worker holder = run.locations.findHolder(segment);
+    if (failure.error() == WorkerMessage.FetchError.CHECKPOINT_DAMAGED && segment.checkpointed()) {
+      reportDamage(run, segment, "in the store");
+      checkpoints.dropCheckpoint(run, segment);
+    } else if (holder != null && holder.getId().equals(sourceId)) {
+      reportDamage(run, segment, "on worker " + sourceId);
+      run.locations.freeSegments(List.of(segment));
+    }
+  }
+
+  private static void reportDamage(StageRun run, Segment segment, String location) {
+    run.job.addTimelineEvent(
+        TimelineKind.COPY_DAMAGED,
+        run.stage.getId(),
+        "The copy of segment "
+            + segment.id().executionId()
+            + " "
+            + location
+            + " is missing or corrupt.");
+  }
+}

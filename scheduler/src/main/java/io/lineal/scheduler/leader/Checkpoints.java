@@ -1,0 +1,145 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Settings;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.cluster.Worker;
+import io.lineal.scheduler.state.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Has accepted segments copied to the store, and records which copies are readable. */
+final class Checkpoints {
+  private static final long RETRY_DELAY_MILLIS = 1000;
+
+  private final LeaderContext context;
+
+  Checkpoints(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Applies the rule of {@code checkpoint=auto} to the current loss rate. */
+  void evaluatePolicy(JobRun job) {
+    if (canEnableCheckpointing(job)) {
+      String reason = CheckpointPolicy.findReasonToCheckpoint(context, job);
+      if (reason != null) {
+        enableCheckpointing(job, reason);
+      }
+    }
+  }
+
+  private static boolean canEnableCheckpointing(JobRun job) {
+    return job.checkpointMode == Settings.CheckpointMode.AUTO
+        && !job.state.isCheckpointingEnabled();
+  }
+
+  /** Makes {@code checkpoint=auto} copy the job's existing and future segments. */
+  void enableCheckpointing(JobRun job, String reason) {
+    if (!canEnableCheckpointing(job)) {
+      return;
+    }
+    job.emitDecision(new LogRecord.CheckpointingEnabled(job.getId()));
+    job.addTimelineEvent(
+        TimelineKind.CHECKPOINT, null, "Enabled checkpoints because " + reason + ".");
+    for (StageRun run : job.getRuns()) {
+      // An unneeded deterministic stage serves only repairs, which lineage covers.
+      if (run.needed || !run.stage.isDeterministic()) {
+        run.attempt.getSegments().forEach(segment -> copyIfRequired(run, segment));
+      }
+    }
+  }
+
+  /** Returns whether a batch is accepted only once its copy is durable. */
+  boolean isRequiredBeforeAcceptance(StageRun run) {
+    return !run.stage.isDeterministic() && CheckpointPolicy.isCheckpointed(context.config, run);
+  }
+
+  /** Requests a copy if the policy asks for one, or if the holder is about to exit. */
+  void copyIfRequired(StageRun run, Segment segment) {
+    Worker holder = run.locations.findHolder(segment);
+    if (holder != null
+        && (holder.hasCondition(Worker.Condition.DRAINING)
+            || CheckpointPolicy.isCheckpointed(context.config, run))) {
+      requestCopy(run, segment, holder);
+    }
+  }
+
+  /** Copies everything that a worker holds, nondeterministic and then needed segments first. */
+  void copyAllSegments(Worker worker) {
+    List<BatchId> ids = new ArrayList<>(worker.getSegments());
+    ids.sort(Comparator.comparing(id -> !context.getHeldRun(id).needed));
+    for (BatchId id : ids) {
+      StageRun run = context.getHeldRun(id);
+      requestCopy(run, Objects.requireNonNull(run.locations.findAcceptedSegment(id)), worker);
+    }
+  }
+
+  private static void requestCopy(StageRun run, Segment segment, Worker holder) {
+    if (run.job.checkpointMode != Settings.CheckpointMode.NEVER
+        && !segment.checkpointed()
+        && holder.getPendingCopies().add(segment.id())) {
+      sendRequest(run, segment.id(), holder);
+    }
+  }
+
+  static void sendRequest(StageRun run, BatchId segment, Worker holder) {
+    run.job.lateWritesPossible = true;
+    run.job.channel.sendMessage(
+        holder,
+        new CoordinatorMessage.CheckpointSegments(List.of(segment), !run.stage.isDeterministic()));
+  }
+
+  void handleSuccess(Worker worker, BatchId id) {
+    worker.getPendingCopies().remove(id);
+    StageRun run = context.findCurrentRun(id.stage());
+    Segment segment = run == null ? null : run.locations.findAcceptedSegment(id);
+    if (run != null && segment != null && !segment.checkpointed()) {
+      changeCheckpoint(run, segment, true);
+      if (run.attempt.isFullyCheckpointed()) {
+        run.job.markChanged();
+      }
+    }
+  }
+
+  void handleFailure(Worker worker, WorkerMessage.CheckpointFailed failure) {
+    BatchId id = failure.segment();
+    if (!worker.getPendingCopies().contains(id)) {
+      return;
+    }
+    StageRun run = context.getHeldRun(id);
+    run.job.lastError =
+        "a checkpoint on worker " + worker.getId() + " failed: " + failure.message();
+    if (failure.code() == ErrorCode.SEGMENT_UNAVAILABLE) {
+      run.locations.freeSegments(
+          List.of(Objects.requireNonNull(run.locations.findAcceptedSegment(id))));
+      return;
+    }
+    // An unavailable store is retried, and is never a loss.
+    context.timers.scheduleAction(
+        RETRY_DELAY_MILLIS,
+        () -> {
+          if (worker.getPendingCopies().contains(id)) {
+            sendRequest(run, id, worker);
+          }
+        });
+  }
+
+  /** Drops a damaged copy, and makes another if the segment still has a holder. */
+  void dropCheckpoint(StageRun run, Segment segment) {
+    copyIfRequired(run, changeCheckpoint(run, segment, false));
+    run.job.markChanged();
+  }
+
+  private Segment changeCheckpoint(StageRun run, Segment segment, boolean readable) {
+    context.outbox.emitRecord(
+        new LogRecord.CheckpointChanged(run.job.getId(), segment.id(), readable));
+    Segment changed = Objects.requireNonNull(run.attempt.findSegment(segment.getTasks().start()));
+    run.locations.updateAvailability(changed);
+    return changed;
+  }
+}

@@ -1,0 +1,134 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.EndedJob;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.Protection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Schedules the cleanup passes of ended jobs, and forgets the jobs afterwards. A job stays in the
+ * log until its last pass has succeeded, so the next leader continues.
+ */
+final class Cleanup {
+  private static final long FIRST_REPEAT_MILLIS = 2_000;
+  private static final long MAX_REPEAT_MILLIS = 60_000;
+
+  /** How long passes repeat for a paused process. One that registers later starts them again. */
+  private static final long LATE_WRITE_WINDOW_MILLIS = 3_600_000;
+
+  private static final long JOB_RETENTION_MILLIS = 24 * 3_600_000;
+  private static final int MAX_RETAINED_JOB_COUNT = 1000;
+
+  /** The passes of one job, at doubling intervals. */
+  private static final class Schedule {
+    final EndedJob job;
+    long repeatUntilMillis;
+    long intervalMillis;
+    long passTimeMillis;
+    boolean passRunning;
+    long timerId;
+
+    Schedule(EndedJob job) {
+      this.job = job;
+    }
+  }
+
+  private final LeaderContext context;
+  private final Map<String, Schedule> schedules = new HashMap<>();
+
+  Cleanup(LeaderContext context) {
+    this.context = context;
+  }
+
+  void resumeCleanup(LogRecord.JobEnded record) {
+    if (!context.jobTable.getCleanedJobIds().contains(record.jobId())) {
+      context.outbox.issueNow(new Command.AnnounceJobEnd(record.job()));
+      startCleanup(record, record.lateWritesPossible());
+    }
+  }
+
+  /** Starts a pass now, followed by more if {@code lateWritesPossible}. */
+  void startCleanup(LogRecord.JobEnded record, boolean lateWritesPossible) {
+    Schedule schedule = schedules.computeIfAbsent(record.jobId(), _ -> new Schedule(record.job()));
+    schedule.intervalMillis = FIRST_REPEAT_MILLIS;
+    if (lateWritesPossible && context.config.isEnabled(Protection.REPEATED_CLEANUP)) {
+      schedule.repeatUntilMillis =
+          Math.max(
+              record.job().endTimeMillis() + LATE_WRITE_WINDOW_MILLIS,
+              context.getNowMillis() + MAX_REPEAT_MILLIS);
+    }
+    if (!schedule.passRunning) {
+      startPass(schedule);
+    }
+  }
+
+  private void startPass(Schedule schedule) {
+    schedule.passRunning = true;
+    schedule.timerId = 0;
+    schedule.passTimeMillis = context.getNowMillis();
+    context
+        .outbox
+        .getDurableChannel()
+        .issueCommand(
+            new Command.CleanJob(
+                schedule.job, schedule.passTimeMillis >= getResultExpiryMillis(schedule.job)));
+  }
+
+  private long getResultExpiryMillis(EndedJob job) {
+    return job.resultFiles().isEmpty()
+        ? 0
+        : job.endTimeMillis() + context.config.resultRetentionMillis();
+  }
+
+  void handleFinishedPass(Event.CleanupFinished event) {
+    Schedule schedule = schedules.get(event.jobId());
+    if (schedule == null || !schedule.passRunning) {
+      return;
+    }
+    schedule.passRunning = false;
+    long resultExpiryMillis = getResultExpiryMillis(schedule.job);
+    if (!event.succeeded() || schedule.passTimeMillis < schedule.repeatUntilMillis) {
+      schedulePass(schedule, schedule.intervalMillis);
+      schedule.intervalMillis = Math.min(2 * schedule.intervalMillis, MAX_REPEAT_MILLIS);
+    } else if (schedule.passTimeMillis < resultExpiryMillis) {
+      schedulePass(schedule, resultExpiryMillis - schedule.passTimeMillis);
+    } else {
+      schedules.remove(event.jobId());
+      if (context.jobTable.containsJob(event.jobId())) {
+        context.outbox.emitRecord(new LogRecord.JobCleaned(event.jobId()));
+      }
+    }
+  }
+
+  private void schedulePass(Schedule schedule, long delayMillis) {
+    long timerId = context.allocateSequence();
+    schedule.timerId = timerId;
+    context.timers.scheduleAction(
+        delayMillis,
+        () -> {
+          if (schedule.timerId == timerId) {
+            startPass(schedule);
+          }
+        });
+  }
+
+  /** Forgets the oldest cleaned jobs, and with them their submission keys. */
+  void forgetExpiredJobs() {
+    Set<String> jobIds = context.jobTable.getCleanedJobIds();
+    while (!jobIds.isEmpty()) {
+      String jobId = jobIds.iterator().next();
+      long endTimeMillis =
+          Objects.requireNonNull(context.jobTable.findEndedJob(jobId)).job().endTimeMillis();
+      if (jobIds.size() <= MAX_RETAINED_JOB_COUNT
+          && context.getNowMillis() - endTimeMillis < JOB_RETENTION_MILLIS) {
+        return;
+      }
+      context.outbox.emitRecord(new LogRecord.JobForgotten(jobId));
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.SplitPartition;
+import io.lineal.scheduler.batching.SkewPlanner;
+import io.lineal.scheduler.state.StageState;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** Derives a job's next steps from its state, after each event that changed its structure. */
+final class JobReconciler {
+  /** A stage below this weight runs before larger ones, since it delays them little. */
+  private static final long SMALL_STAGE_BYTES = 8L << 20;
+
+  private static final Comparator<StageRun> URGENCY_ORDER =
+      Comparator.<StageRun, Boolean>comparing(run -> !run.attempt.isSealed())
+          .thenComparing(run -> run.weights.getTotalWeight() > SMALL_STAGE_BYTES)
+          .thenComparingDouble(
+              run -> -run.job.state.getGraph().getCriticalPathBytes(run.stage.getId()));
+
+  private final LeaderContext context;
+  private final JobLifecycle lifecycle;
+  private final Rollbacks rollbacks;
+  private final Commits commits;
+
+  JobReconciler(
+      LeaderContext context, JobLifecycle lifecycle, Rollbacks rollbacks, Commits commits) {
+    this.lifecycle = lifecycle;
+    this.context = context;
+    this.rollbacks = rollbacks;
+    this.commits = commits;
+  }
+
+  void reconcileChangedJobs() {
+    while (!context.changedJobs.isEmpty()) {
+      JobRun job = context.changedJobs.iterator().next();
+      context.changedJobs.remove(job);
+      try {
+        if (job.isRunning()) {
+          reconcileJob(job);
+        }
+      } catch (RuntimeException e) {
+        // Every leader would derive the same failure, such as from a malformed plan, and stop.
+        if (job.state.findUnresolvedIntent() != null) {
+          throw e;
+        }
+        lifecycle.stopJob(
+            job,
+            ErrorCode.INTERNAL,
+            "The job cannot be scheduled: "
+                + e
+                + " in "
+                + Arrays.stream(e.getStackTrace()).limit(3).toList()
+                + ". Report this defect.");
+      }
+    }
+  }
+
+  private void reconcileJob(JobRun job) {
+    job.runnableStages.clear();
+    StageNeeds needs = new StageNeeds(job);
+    if (!needs.rollbackRoots.isEmpty()) {
+      rollbacks.rollBackLostStages(job, needs.rollbackRoots);
+      return;
+    }
+    for (StageState stage : job.state.getStages()) {
+      boolean active = needs.active.get(stage.getId());
+      if (active && stage.findAttempt() == null && areInputsSealed(job, stage)) {
+        startAttempt(job, stage);
+      }
+      StageRun run = job.findRun(stage.getId());
+      if (run != null) {
+        updateRun(run, needs.needed.get(stage.getId()), active);
+      }
+    }
+    job.runnableStages.sort(URGENCY_ORDER);
+    commits.advanceCommit(job);
+    if (job.isRunning() && !job.state.isPublishing()) {
+      SegmentRetention.freeDispensableStages(job);
+    }
+  }
+
+  private static boolean areInputsSealed(JobRun job, StageState stage) {
+    for (StageInput input : stage.getPlan().inputs()) {
+      if (!job.state.getStage(input.stageId()).isSealed()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void startAttempt(JobRun job, StageState stage) {
+    List<StageAttempt> inputs =
+        job.state.getGraph().getProducers(stage.getId()).stream()
+            .mapToObj(producerId -> job.state.getStage(producerId).getAttempt().getId())
+            .toList();
+    List<SplitPartition> splits =
+        SkewPlanner.planSplits(
+            job.state, stage.getPlan(), context.getSlotCount(), context.config.minSkewSplitBytes());
+    job.emitDecision(
+        new LogRecord.AttemptStarted(
+            job.getId(), stage.getId(), inputs, splits, context.getNowMillis()));
+    job.setRun(stage.getId(), new StageRun(context, job, stage));
+    if (!splits.isEmpty()) {
+      int partCount = stage.getAttempt().getSkewSplits().size();
+      job.addTimelineEvent(
+          TimelineKind.SKEW_SPLIT,
+          stage.getId(),
+          "Split " + splits.size() + " oversized partitions into " + partCount + " tasks.");
+    }
+  }
+
+  private static void updateRun(StageRun run, boolean needed, boolean active) {
+    JobRun job = run.job;
+    if (!active) {
+      run.repairAnnounced = false;
+      run.claims.cancelClaims(new TaskRange(0, run.attempt.getTaskCount()));
+      if (!run.executingWorkers.isEmpty()) {
+        job.channel.multicastMessage(
+            run.executingWorkers, new CoordinatorMessage.ReleaseStageAttempt(run.getId()));
+        run.executingWorkers.clear();
+      }
+    }
+    if (!needed) {
+      run.publisher.removeSubscribers();
+    }
+    run.needed = needed;
+    run.active = active;
+    boolean awaitingWorkers =
+        job.awaitingAdoption
+            || (job.awaitingRegistrations && run.locations.hasUnreadableSegments());
+    if (active && !awaitingWorkers && run.areInputsReadable()) {
+      job.runnableStages.add(run);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.TableCommit;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.Protection;
+import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.state.StageGraph;
+import io.lineal.scheduler.state.StageState;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts new attempts of a nondeterministic stage and all its transitive consumers, within limits.
+ */
+final class Rollbacks {
+  /** Rollbacks within this time of a charged one belong to the same loss event (F13). */
+  private static final long LOSS_EVENT_MILLIS = 1000;
+
+  /** A job's limit, as a multiple of a stage's. */
+  private static final int JOB_LIMIT_FACTOR = 3;
+
+  private final LeaderContext context;
+  private final JobLifecycle lifecycle;
+  private final Checkpoints checkpoints;
+
+  Rollbacks(LeaderContext context, JobLifecycle lifecycle, Checkpoints checkpoints) {
+    this.context = context;
+    this.lifecycle = lifecycle;
+    this.checkpoints = checkpoints;
+  }
+
+  void rollBackLostStages(JobRun job, BitSet rootIds) {
+    StringJoiner cause = new StringJoiner("; ");
+    for (int stageId : rootIds.stream().toArray()) {
+      StageRun run = Objects.requireNonNull(job.findRun(stageId));
+      Segment lost = Objects.requireNonNull(run.locations.findLostSegment());
+      cause.add(
+          "stage %d is %s (%s) and its output on worker %s was lost"
+              .formatted(
+                  stageId,
+                  run.stage.getDeterminism(),
+                  describeOrigins(run.stage),
+                  lost.workerId()));
+    }
+    rollBack(job, rootIds, null, cause.toString());
+  }
+
+  /** Reclassifies a stage whose recomputed task differs from the original. */
+  void rollBackMismatchedStage(StageRun run, int taskIndex, String lostWorkerId) {
+    int stageId = run.stage.getId();
+    BitSet rootIds = new BitSet();
+    rootIds.set(stageId);
+    rollBack(
+        run.job,
+        rootIds,
+        stageId,
+        ("stage %d is labelled DETERMINISTIC, but task %d, recomputed after the loss of its output on worker %s,"
+                + " has another fingerprint, so the stage is reclassified as RANDOM"
+                + " (check the declared class of its user functions)")
+            .formatted(stageId, taskIndex, lostWorkerId));
+  }
+
+  private static String describeOrigins(StageState stage) {
+    if (stage.getPlan().origins().isEmpty()) {
+      return "found by a fingerprint mismatch";
+    }
+    return stage.getPlan().origins().stream()
+        .map(origin -> origin.expression() + " at " + origin.position())
+        .collect(Collectors.joining(", "));
+  }
+
+  private void rollBack(
+      JobRun job, BitSet rootIds, @Nullable Integer reclassifiedStageId, String cause) {
+    List<StageRun> runs = findAffectedRuns(job, rootIds);
+    boolean charged = job.lastChargedRollbackMillis + LOSS_EVENT_MILLIS <= context.getNowMillis();
+    if (failIfPublished(job, runs, cause) || (charged && failIfOverLimit(job, rootIds, cause))) {
+      return;
+    }
+    if (charged) {
+      job.lastChargedRollbackMillis = context.getNowMillis();
+    }
+    List<Integer> stageIds = runs.stream().map(run -> run.stage.getId()).toList();
+    job.addTimelineEvent(
+        TimelineKind.ROLLBACK,
+        rootIds.nextSetBit(0),
+        String.format(
+            Locale.ROOT,
+            "Rolled back stages %s because %s. Discarded %d tasks and %.1f CPU seconds.",
+            stageIds,
+            cause,
+            runs.stream().mapToLong(run -> run.attempt.getAcceptedTaskCount()).sum(),
+            runs.stream().mapToLong(run -> run.attempt.getMetrics().cpuNanos()).sum() / 1e9));
+    job.emitDecision(
+        new LogRecord.RolledBack(
+            job.getId(),
+            stageIds,
+            charged ? rootIds.stream().boxed().toList() : List.of(),
+            reclassifiedStageId));
+    for (StageRun run : runs) {
+      run.discardRun();
+      job.setRun(run.stage.getId(), null);
+      job.channel.multicastMessage(
+          job.workers, new CoordinatorMessage.DropStageAttempt(run.getId()));
+    }
+    job.lateWritesPossible = true;
+    if (context.config.isEnabled(Protection.STALE_COMMIT_CHECK)) {
+      job.commitRequestId = 0;
+    }
+    checkpoints.enableCheckpointing(job, "a stage was rolled back");
+  }
+
+  /** A consumer that has not started has read nothing, and keeps its attempt number. */
+  private List<StageRun> findAffectedRuns(JobRun job, BitSet rootIds) {
+    StageGraph graph = job.state.getGraph();
+    boolean transitive = context.config.isEnabled(Protection.TRANSITIVE_ROLLBACK);
+    BitSet stageIds = (BitSet) rootIds.clone();
+    rootIds.stream()
+        .forEach(
+            rootId ->
+                stageIds.or(
+                    transitive ? graph.getDescendants(rootId) : graph.getConsumers(rootId)));
+    return job.getRuns().stream().filter(run -> stageIds.get(run.stage.getId())).toList();
+  }
+
+  private boolean failIfPublished(JobRun job, List<StageRun> runs, String cause) {
+    for (StageRun run : runs) {
+      TableCommit commit = run.stage.findCommit();
+      if (commit != null && context.config.isEnabled(Protection.PUBLISHED_CONSUMER_CHECK)) {
+        lifecycle.stopJob(
+            job,
+            ErrorCode.CONSUMER_ALREADY_COMMITTED,
+            ("A later statement needs a rollback because %s, but snapshot %d of table %s was already published"
+                    + " from that output. Run the job again with checkpoint=auto or always, or remove the COMMIT"
+                    + " between the statements that share the stage.")
+                .formatted(cause, commit.snapshotId(), commit.tableName()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean failIfOverLimit(JobRun job, BitSet rootIds, String cause) {
+    long limit = Integer.toUnsignedLong(job.state.getSetting(Settings.ROLLBACK_LIMIT));
+    OptionalInt stageId =
+        rootIds.stream()
+            .filter(rootId -> job.state.getStage(rootId).getChargedRollbackCount() >= limit)
+            .findFirst();
+    if (stageId.isEmpty() && job.state.getChargedRollbackCount() < JOB_LIMIT_FACTOR * limit) {
+      return false;
+    }
+    String excess =
+        stageId.isPresent()
+            ? "Stage %d has reached rollback.limit=%d".formatted(stageId.getAsInt(), limit)
+            : "The job has reached %d rollbacks, %d times rollback.limit=%d"
+                .formatted(JOB_LIMIT_FACTOR * limit, JOB_LIMIT_FACTOR, limit);
+    lifecycle.stopJob(
+        job,
+        ErrorCode.ROLLBACK_LIMIT_EXCEEDED,
+        "%s, and needs another rollback because %s. Run the job with checkpoint=always, or raise rollback.limit."
+            .formatted(excess, cause));
+    return true;
+  }
+}

@@ -1,0 +1,62 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.message.BatchId;
+import io.lineal.scheduler.cluster.Worker;
+import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.state.StageGraph;
+import io.lineal.scheduler.state.StageState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Decides when local segments are deleted before the end of their job. */
+final class SegmentRetention {
+  private SegmentRetention() {}
+
+  /** Frees the stages whose local segments neither a consumer nor a repair can need. */
+  static void freeDispensableStages(JobRun job) {
+    StageGraph graph = job.state.getGraph();
+    // The stages that may still run tasks, now or after a loss, and the outputs still to publish.
+    BitSet unsettled = new BitSet();
+    BitSet unpublished = new BitSet();
+    for (StageState stage : job.state.getStages().reversed()) {
+      int stageId = stage.getId();
+      StageRun run = job.findRun(stageId);
+      if (!stage.isShuffle()) {
+        unpublished.set(stageId, stage.findCommit() == null);
+        unsettled.set(stageId, stage.findCommit() == null);
+      } else if (run == null || !run.attempt.isSealed()) {
+        unsettled.set(stageId);
+      } else {
+        boolean mayBeRead =
+            graph.getConsumers(stageId).intersects(unsettled)
+                || (!stage.isDeterministic()
+                    && graph.getDescendants(stageId).intersects(unpublished));
+        unsettled.set(stageId, mayBeRead && !run.attempt.isFullyCheckpointed());
+        if (!run.needed && !unsettled.get(stageId) && run.locations.hasHolders()) {
+          run.locations.freeSegments(run.attempt.getSegments());
+        }
+      }
+    }
+  }
+
+  /**
+   * Makes room on a worker's disk. It frees the segments that have a checkpoint, or that are not
+   * needed and can be recomputed, and has the others copied so that the next call frees them.
+   */
+  static void evictSegments(LeaderContext context, Checkpoints checkpoints, Worker worker) {
+    Map<StageRun, List<Segment>> evictedSegments = new LinkedHashMap<>();
+    for (BatchId id : worker.getSegments()) {
+      StageRun run = context.getHeldRun(id);
+      Segment segment = Objects.requireNonNull(run.locations.findAcceptedSegment(id));
+      if (segment.checkpointed() || (!run.needed && run.isRecomputable())) {
+        evictedSegments.computeIfAbsent(run, _ -> new ArrayList<>()).add(segment);
+      }
+    }
+    evictedSegments.forEach((run, segments) -> run.locations.freeSegments(segments));
+    checkpoints.copyAllSegments(worker);
+  }
+}

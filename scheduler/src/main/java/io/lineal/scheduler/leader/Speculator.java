@@ -1,0 +1,71 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.scheduler.cluster.Execution;
+import io.lineal.scheduler.cluster.Worker;
+import java.util.List;
+
+/**
+ * Duplicates the batches that keep a stage from ending: stragglers, and those on suspected workers.
+ * The first success of a claim is accepted and the others are cancelled.
+ */
+final class Speculator {
+  /** Bytes predict CPU time poorly for a skewed join, and such a duplicate only wastes a core. */
+  private static final int SLOWDOWN_FACTOR = 4;
+
+  private final LeaderContext context;
+  private final Dispatcher dispatcher;
+
+  Speculator(LeaderContext context, Dispatcher dispatcher) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+  }
+
+  void duplicateSlowBatches(JobRun job) {
+    for (StageRun run : job.runnableStages) {
+      if (run.claims.pending.getCount() > 0) {
+        continue;
+      }
+      for (TaskClaims.Claim claim : run.claims.getClaims()) {
+        List<Execution> healthy =
+            claim.executions().stream()
+                .filter(execution -> execution.getWorker().isServing())
+                .toList();
+        if (healthy.isEmpty()) {
+          duplicateClaim(run, claim, "is suspected");
+        } else if (healthy.size() == 1 && isStraggler(run, healthy.getFirst())) {
+          duplicateClaim(run, claim, "is slow");
+        }
+      }
+    }
+  }
+
+  private boolean isStraggler(StageRun run, Execution execution) {
+    long expectedMillis = run.estimateMillis(execution.getBatch().tasks());
+    long ageMillis = context.getNowMillis() - execution.getAssignTimeMillis();
+    return execution.findReport() == null
+        && expectedMillis >= 0
+        && ageMillis > context.config.speculationDelayMillis() + SLOWDOWN_FACTOR * expectedMillis;
+  }
+
+  private void duplicateClaim(StageRun run, TaskClaims.Claim claim, String reason) {
+    List<Worker> busyWorkers = claim.executions().stream().map(Execution::getWorker).toList();
+    Worker worker =
+        context.workers.findLeastLoadedWorker(candidate -> !busyWorkers.contains(candidate));
+    // Other jobs keep every queue full, so with them a duplicate cannot wait for a free slot.
+    if (worker == null || !(worker.hasQueueCapacity() || context.jobs.size() > 1)) {
+      return;
+    }
+    dispatcher.assignBatch(run, claim.tasks(), worker, false);
+    run.job.countSpeculativeBatch(run.stage.getId());
+    run.job.addTimelineEvent(
+        TimelineKind.SPECULATION,
+        run.stage.getId(),
+        "Duplicated tasks %d to %d on worker %s, because worker %s %s."
+            .formatted(
+                claim.tasks().start(),
+                claim.tasks().end() - 1,
+                worker.getId(),
+                busyWorkers.getLast().getId(),
+                reason));
+  }
+}

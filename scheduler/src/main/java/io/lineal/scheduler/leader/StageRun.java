@@ -1,0 +1,136 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.api.Protection;
+import io.lineal.scheduler.batching.BatchSizer;
+import io.lineal.scheduler.batching.PendingTasks;
+import io.lineal.scheduler.batching.RetryCounts;
+import io.lineal.scheduler.batching.TaskWeights;
+import io.lineal.scheduler.cluster.Worker;
+import io.lineal.scheduler.state.AttemptState;
+import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.state.StageState;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader knows about a started stage attempt beyond its durable state. A rollback discards
+ * the whole object, so nothing of an old attempt can count for the new one (F6, F7).
+ */
+final class StageRun {
+  final JobRun job;
+  final StageState stage;
+  final AttemptState attempt;
+  final TaskWeights weights;
+  final BatchSizer sizer;
+  final TaskClaims claims;
+  final SegmentLocations locations;
+  final SegmentPublisher publisher;
+  final RetryCounts failureCounts;
+  final RetryCounts crashCounts;
+
+  /** The workers that may cache the attempt's operators. */
+  final Set<Worker> executingWorkers = new LinkedHashSet<>();
+
+  /** Whether unfinished tasks will read its output. */
+  boolean needed;
+
+  /** Whether it is needed and has tasks to run. */
+  boolean active;
+
+  /** Whether the timeline already shows the current recomputation. */
+  boolean repairAnnounced;
+
+  private final LeaderContext context;
+  private long measuredNanos;
+  private long measuredWeight;
+
+  /** Derives the pending tasks from the durable state. No holder of a segment is known yet. */
+  StageRun(LeaderContext context, JobRun job, StageState stage) {
+    this.context = context;
+    this.job = job;
+    this.stage = stage;
+    this.attempt = stage.getAttempt();
+    this.weights = TaskWeights.estimateWeights(job.state, stage);
+    this.sizer = new BatchSizer(weights.getTotalWeight(), context.config.minSliceBytes());
+    this.failureCounts = new RetryCounts(attempt.getTaskCount());
+    this.crashCounts = new RetryCounts(attempt.getTaskCount());
+    this.claims = new TaskClaims(context, job, attempt, weights);
+    this.publisher = new SegmentPublisher(context, job, attempt, this::findHolder);
+    this.locations =
+        new SegmentLocations(context.config, job, attempt, claims, publisher, isRecomputable());
+    if (stage.isShuffle()) {
+      attempt.getSegments().forEach(locations::updateAvailability);
+    }
+  }
+
+  private @Nullable Worker findHolder(Segment segment) {
+    return locations.findHolder(segment);
+  }
+
+  StageAttempt getId() {
+    return attempt.getId();
+  }
+
+  /** Returns whether a lost task may be run again within the attempt. */
+  boolean isRecomputable() {
+    return stage.isDeterministic() || !context.config.isEnabled(Protection.ROLLBACK);
+  }
+
+  /** Returns whether a consumer can read all of its output now. */
+  boolean isReadable() {
+    return attempt.isSealed() && !locations.hasUnreadableSegments();
+  }
+
+  boolean areInputsReadable() {
+    for (StageAttempt input : attempt.getInputs()) {
+      StageRun producer = job.findRun(input.stageId());
+      if (producer == null || !producer.isReadable()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  int getMissingTaskCount() {
+    int unacceptedCount = attempt.getTaskCount() - attempt.getAcceptedTaskCount();
+    return active ? claims.pending.getCount() + claims.getClaimedTaskCount() - unacceptedCount : 0;
+  }
+
+  /** Chooses the tasks of the next batch; some task must be pending. */
+  TaskRange selectBatch() {
+    PendingTasks pending = claims.pending;
+    int slotCount = context.getSlotCount();
+    int heavyTask = pending.findHeavyTask(sizer.getMinWeight(slotCount));
+    if (heavyTask >= 0) {
+      return new TaskRange(heavyTask, heavyTask + 1);
+    }
+    long targetWeight =
+        sizer.getTargetWeight(
+            pending.getWeight(), slotCount, context.workers.getFreeSlotCount(), attempt.isSealed());
+    int start = pending.getFirstTask();
+    // Halving after repeated failures narrows down the task that causes them.
+    int halvingCount = failureCounts.getCount(start) + Math.max(0, crashCounts.getCount(start) - 1);
+    return pending.selectRange(start, attempt.getBatchLimit(start), targetWeight >> halvingCount);
+  }
+
+  void addMeasurement(TaskRange tasks, long wallNanos) {
+    measuredNanos += wallNanos;
+    measuredWeight += weights.getWeight(tasks);
+  }
+
+  /** Returns the duration that the attempt's finished batches predict, or -1 if there are none. */
+  long estimateMillis(TaskRange tasks) {
+    return measuredWeight == 0
+        ? -1
+        : (long) (measuredNanos / 1e6 * weights.getWeight(tasks) / measuredWeight);
+  }
+
+  /** Releases the attempt's share of all workers' state, at a rollback or at the job's end. */
+  void discardRun() {
+    claims.abandonClaims();
+    locations.forgetHolders();
+  }
+}

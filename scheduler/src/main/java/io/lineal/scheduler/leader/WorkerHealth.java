@@ -1,0 +1,137 @@
+package io.lineal.scheduler.leader;
+
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.scheduler.cluster.Worker;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Handles workers that are connected and yet fail: their batches fail, or their peers cannot fetch
+ * from them. A failed fetch first counts against the reader, so one worker that cannot reach its
+ * peers does not get them declared dead.
+ */
+final class WorkerHealth {
+  private static final long FIRST_BACKOFF_MILLIS = 100;
+  private static final long MAX_BACKOFF_MILLIS = 10_000;
+  private static final long ACCUSATION_MILLIS = 60_000;
+  private static final long FIRST_QUARANTINE_MILLIS = 3_000;
+  private static final long MAX_QUARANTINE_MILLIS = 300_000;
+
+  /** A reader's latest failure to fetch from a worker that the leader could still reach. */
+  private record Accusation(Worker source, long timeMillis) {}
+
+  private record Quarantine(long durationMillis, long endTimeMillis) {}
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final Checkpoints checkpoints;
+  private final Map<Worker, Long> backoffMillis = new HashMap<>();
+  private final Map<Worker, Accusation> accusations = new LinkedHashMap<>();
+  private final Map<Worker, Quarantine> quarantines = new HashMap<>();
+
+  WorkerHealth(LeaderContext context, Membership membership, Checkpoints checkpoints) {
+    this.context = context;
+    this.membership = membership;
+    this.checkpoints = checkpoints;
+  }
+
+  /** Assigns nothing to the worker for a time that doubles until one of its batches succeeds. */
+  void startBackoff(Worker worker) {
+    if (!worker.hasCondition(Worker.Condition.BACKING_OFF)) {
+      long delayMillis =
+          backoffMillis.merge(
+              worker,
+              FIRST_BACKOFF_MILLIS,
+              (previous, _) -> Math.min(2 * previous, MAX_BACKOFF_MILLIS));
+      context.workers.setCondition(worker, Worker.Condition.BACKING_OFF, true);
+      context.timers.scheduleAction(delayMillis, () -> endBackoff(worker));
+    }
+  }
+
+  private void endBackoff(Worker worker) {
+    context.workers.setCondition(worker, Worker.Condition.BACKING_OFF, false);
+  }
+
+  void recordSuccess(Worker worker, BatchMetrics metrics) {
+    backoffMillis.remove(worker);
+    if (metrics.shuffleReadBytes() > 0) {
+      accusations.remove(worker);
+    }
+  }
+
+  /** Quarantines the source if several readers agree, or if no reader without a failure is left. */
+  void recordAccusation(Worker reader, @Nullable String sourceId) {
+    Worker source = sourceId == null ? null : context.workers.findWorker(sourceId);
+    if (source == null || !source.isServing()) {
+      return;
+    }
+    accusations.put(reader, new Accusation(source, context.getNowMillis()));
+    List<Worker> accusers =
+        accusations.entrySet().stream()
+            .filter(entry -> entry.getValue().source().equals(source))
+            .map(Map.Entry::getKey)
+            .toList();
+    int workerCount = context.workers.getConnectedWorkerCount();
+    if (accusers.size() >= Math.clamp(workerCount / 4, 2, 5) || accusations.size() >= workerCount) {
+      for (Worker accuser : accusers) {
+        accusations.remove(accuser);
+        backoffMillis.remove(accuser);
+        endBackoff(accuser);
+      }
+      quarantineWorker(source, accusers.size());
+    }
+  }
+
+  /**
+   * The first quarantine only suspects the worker, which may be merely overloaded, and has its
+   * segments copied. A repeated one gives up its segments, and lasts longer each time.
+   */
+  private void quarantineWorker(Worker worker, int accuserCount) {
+    Quarantine previous = quarantines.get(worker);
+    long durationMillis =
+        previous == null
+            ? FIRST_QUARANTINE_MILLIS
+            : Math.min(4 * previous.durationMillis(), MAX_QUARANTINE_MILLIS);
+    quarantines.put(
+        worker, new Quarantine(durationMillis, context.getNowMillis() + durationMillis));
+    membership.setCondition(worker, Worker.Condition.UNREACHABLE, true);
+    for (JobRun job : context.jobs.values()) {
+      job.addTimelineEvent(
+          TimelineKind.WORKER_UNREACHABLE,
+          null,
+          accuserCount + " readers cannot fetch from worker " + worker.getAddress() + ".");
+    }
+    if (previous == null) {
+      checkpoints.copyAllSegments(worker);
+    } else {
+      context
+          .jobs
+          .values()
+          .forEach(job -> checkpoints.enableCheckpointing(job, "a worker is unreachable"));
+      membership.forEachSegment(
+          worker, (locations, segment) -> locations.freeSegments(List.of(segment)));
+    }
+    context.timers.scheduleAction(
+        durationMillis, () -> membership.setCondition(worker, Worker.Condition.UNREACHABLE, false));
+  }
+
+  void removeExpiredEntries() {
+    long expiryMillis = context.getNowMillis() - ACCUSATION_MILLIS;
+    backoffMillis.keySet().removeIf(WorkerHealth::isGone);
+    quarantines.values().removeIf(quarantine -> quarantine.endTimeMillis() < expiryMillis);
+    accusations
+        .entrySet()
+        .removeIf(
+            entry ->
+                isGone(entry.getKey())
+                    || isGone(entry.getValue().source())
+                    || entry.getValue().timeMillis() < expiryMillis);
+  }
+
+  private static boolean isGone(Worker worker) {
+    return worker.hasCondition(Worker.Condition.DISCONNECTED);
+  }
+}

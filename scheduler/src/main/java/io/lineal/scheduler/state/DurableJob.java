@@ -1,0 +1,174 @@
+package io.lineal.scheduler.state;
+
+import io.lineal.client.TimelineEvent;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.Settings;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.api.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a running job that its log records determine. Only records change it. */
+public final class DurableJob {
+  private final JobSubmission submission;
+  private final StageGraph graph;
+  private final List<StageState> stages;
+  private final long firstStageAttemptId;
+  private final List<LogRecord> records = new ArrayList<>();
+  private final List<TimelineEvent> timeline = new ArrayList<>();
+  private int rollbackCount;
+  private int chargedRollbackCount;
+  private boolean checkpointingEnabled;
+  private LogRecord.@Nullable IntentLogged unresolvedIntent;
+  private LogRecord.@Nullable StopRequested stopRequest;
+
+  DurableJob(LogRecord.JobSubmitted record) {
+    this.submission = record.submission();
+    this.graph = new StageGraph(submission.plan());
+    this.stages =
+        submission.plan().stages().stream().map(plan -> new StageState(getId(), plan)).toList();
+    this.firstStageAttemptId = hashJobId(getId());
+    records.add(record);
+  }
+
+  /** Returns a positive 62-bit FNV-1a hash, with room above it for the job's attempt ids. */
+  private static long hashJobId(String jobId) {
+    long hash = 0xcbf29ce484222325L;
+    for (int index = 0; index < jobId.length(); index++) {
+      hash = (hash ^ jobId.charAt(index)) * 0x100000001b3L;
+    }
+    return hash >>> 2;
+  }
+
+  void applyRecord(LogRecord record) {
+    records.add(record);
+    switch (record) {
+      case LogRecord.AttemptStarted started -> getStage(started.stageId()).startAttempt(started);
+      case LogRecord.BatchAccepted accepted ->
+          getStage(accepted.report().batch().stage().stageId()).acceptBatch(accepted);
+      case LogRecord.CheckpointChanged changed ->
+          getStage(changed.segment().stage().stageId())
+              .getAttempt()
+              .setCheckpoint(changed.segment().tasks(), changed.readable());
+      case LogRecord.CheckpointingEnabled _ -> checkpointingEnabled = true;
+      case LogRecord.RolledBack rollback -> rollBack(rollback);
+      case LogRecord.IntentLogged intent -> unresolvedIntent = intent;
+      case LogRecord.IntentResolved resolved -> resolveIntent(resolved.committed());
+      case LogRecord.StopRequested request -> stopRequest = request;
+      case LogRecord.TimelineExtended extended -> timeline.add(extended.event());
+      case LogRecord.JobSubmitted _,
+          LogRecord.JobEnded _,
+          LogRecord.JobCleaned _,
+          LogRecord.JobForgotten _ ->
+          throw new IllegalArgumentException(
+              "%s does not apply to running job %s".formatted(record.getClass(), getId()));
+    }
+  }
+
+  private void rollBack(LogRecord.RolledBack record) {
+    record.stageIds().forEach(stageId -> getStage(stageId).rollBack(record));
+    rollbackCount++;
+    if (!record.chargedStageIds().isEmpty()) {
+      chargedRollbackCount++;
+    }
+  }
+
+  private void resolveIntent(boolean committed) {
+    LogRecord.IntentLogged intent = Objects.requireNonNull(unresolvedIntent);
+    if (committed) {
+      getStage(intent.stageId()).setCommit(intent.intent().commit());
+    }
+    unresolvedIntent = null;
+  }
+
+  /** Returns the stage of the next table to publish, or null if every table is published. */
+  public @Nullable StageState findNextTableStage() {
+    StageState next = null;
+    for (StageState stage : stages) {
+      if (stage.findTarget() != null
+          && stage.findCommit() == null
+          && (next == null || stage.getPlan().commitGroup() < next.getPlan().commitGroup())) {
+        next = stage;
+      }
+    }
+    return next;
+  }
+
+  /** Returns the last commit group whose stages may run. */
+  public int getCommitGroup() {
+    StageState next = findNextTableStage();
+    return next == null ? Integer.MAX_VALUE : next.getPlan().commitGroup();
+  }
+
+  /**
+   * Returns whether the current commit group has begun to publish, and so is no longer revocable.
+   */
+  public boolean isPublishing() {
+    int commitGroup = getCommitGroup();
+    for (StageState stage : stages) {
+      if (stage.findCommit() != null && stage.getPlan().commitGroup() == commitGroup) {
+        return true;
+      }
+    }
+    return unresolvedIntent != null;
+  }
+
+  /** Returns the value of STAGE_ATTEMPT_ID(), which a new leader derives identically (F19). */
+  public long getStageAttemptId(StageAttempt attempt) {
+    return firstStageAttemptId + (long) (attempt.attempt() - 1) * stages.size() + attempt.stageId();
+  }
+
+  public String getId() {
+    return submission.jobId();
+  }
+
+  public JobSubmission getSubmission() {
+    return submission;
+  }
+
+  public <T> T getSetting(Settings.Key<T> key) {
+    return submission.plan().settings().getValue(key);
+  }
+
+  public StageGraph getGraph() {
+    return graph;
+  }
+
+  public List<StageState> getStages() {
+    return stages;
+  }
+
+  public StageState getStage(int stageId) {
+    return stages.get(stageId - 1);
+  }
+
+  public List<TimelineEvent> getTimeline() {
+    return timeline;
+  }
+
+  public int getRollbackCount() {
+    return rollbackCount;
+  }
+
+  public int getChargedRollbackCount() {
+    return chargedRollbackCount;
+  }
+
+  public boolean isCheckpointingEnabled() {
+    return checkpointingEnabled;
+  }
+
+  public LogRecord.@Nullable IntentLogged findUnresolvedIntent() {
+    return unresolvedIntent;
+  }
+
+  public LogRecord.@Nullable StopRequested findStopRequest() {
+    return stopRequest;
+  }
+
+  List<LogRecord> getRecords() {
+    return records;
+  }
+}

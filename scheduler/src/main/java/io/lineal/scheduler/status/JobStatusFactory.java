@@ -1,0 +1,133 @@
+package io.lineal.scheduler.status;
+
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.client.StageStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.Field;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.state.AttemptState;
+import io.lineal.scheduler.state.DurableJob;
+import io.lineal.scheduler.state.StageState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the status of a job, in time that does not depend on its task count. */
+public final class JobStatusFactory {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final DurableJob job;
+  private final IntFunction<StageActivity> activities;
+
+  /** {@code activities} maps a stage id to the leader's counters. */
+  public JobStatusFactory(DurableJob job, IntFunction<StageActivity> activities) {
+    this.job = job;
+    this.activities = activities;
+  }
+
+  public JobStatus createRunningStatus(long nowMillis) {
+    return createStatus(
+        job.isPublishing() ? JobState.COMMITTING : JobState.RUNNING, null, null, nowMillis);
+  }
+
+  public JobStatus createStatus(
+      JobState state,
+      @Nullable ErrorCode errorCode,
+      @Nullable String errorMessage,
+      long nowMillis) {
+    List<StageStatus> stages = new ArrayList<>();
+    List<JobStatus.Output> outputs = new ArrayList<>();
+    List<Field> resultSchema = null;
+    long processCpuNanos = 0;
+    for (StageState stage : job.getStages()) {
+      StageActivity activity = activities.apply(stage.getId());
+      BatchMetrics metrics = stage.getMetrics().add(activity.discardedMetrics());
+      processCpuNanos += metrics.processCpuNanos();
+      stages.add(createStageStatus(stage, activity, metrics));
+      TableCommit commit = stage.findCommit();
+      TableTarget target = stage.findTarget();
+      if (commit != null && target != null) {
+        outputs.add(
+            new JobStatus.Output(
+                target.name(), target.location(), commit.snapshotId(), commit.rowCount()));
+      }
+      if (stage.getPlan().output() instanceof StageOutput.Result result) {
+        resultSchema = result.fields();
+      }
+    }
+    JobSubmission submission = job.getSubmission();
+    return new JobStatus(
+        job.getId(),
+        state,
+        errorCode,
+        errorMessage,
+        submission.plan().sql(),
+        submission.submissionKey(),
+        submission.submitTimeMillis(),
+        getElapsedSeconds(job, nowMillis),
+        processCpuNanos / NANOS_PER_SECOND,
+        job.getRollbackCount(),
+        stages,
+        List.copyOf(job.getTimeline()),
+        outputs,
+        resultSchema);
+  }
+
+  /** Returns the seconds since submit, which a new leader's clock cannot make negative. */
+  public static double getElapsedSeconds(DurableJob job, long timeMillis) {
+    return Math.max(0, timeMillis - job.getSubmission().submitTimeMillis()) / 1000.0;
+  }
+
+  private StageStatus createStageStatus(
+      StageState stage, StageActivity activity, BatchMetrics metrics) {
+    StagePlan plan = stage.getPlan();
+    AttemptState attempt = stage.findAttempt();
+    boolean started = attempt != null;
+    int splitCount = started ? attempt.getTaskCount() - plan.taskCount() : 0;
+    int completedCount = started ? attempt.getAcceptedTaskCount() - activity.missingTaskCount() : 0;
+    return new StageStatus(
+        plan.id(),
+        plan.description(),
+        job.getGraph().getProducers(plan.id()).stream().boxed().toList(),
+        stage.getDeterminism(),
+        getEffectiveDeterminism(stage),
+        plan.origins(),
+        plan.inheritedOrigins(),
+        plan.taskCount(),
+        Math.max(0, completedCount - splitCount),
+        activity.runningTaskCount(),
+        stage.getAttemptNumber(),
+        stage.getRecomputedTaskCount(),
+        started && attempt.getCheckpointedTaskCount() > 0,
+        started ? attempt.getRowCount() : 0,
+        started ? attempt.getMetrics().outputBytes() : 0,
+        metrics.shuffleReadBytes(),
+        metrics.spilledBytes(),
+        metrics.checkpointReadCount(),
+        started ? attempt.getSegments().size() : 0,
+        activity.speculativeBatchCount(),
+        splitCount,
+        metrics.cpuNanos() / NANOS_PER_SECOND,
+        started ? getElapsedSeconds(job, attempt.getStartTimeMillis()) : null,
+        started && attempt.isSealed() ? getElapsedSeconds(job, attempt.getSealTimeMillis()) : null,
+        started ? attempt.getTaskNanos().getQuantiles(NANOS_PER_SECOND) : null,
+        started ? attempt.getTaskRowCounts().getQuantiles(1) : null);
+  }
+
+  /** Differs from the planned class once the stage or an ancestor is reclassified. */
+  private Determinism getEffectiveDeterminism(StageState stage) {
+    return job.getGraph().getAncestors(stage.getId()).stream()
+        .mapToObj(stageId -> job.getStage(stageId).getDeterminism())
+        .reduce(
+            stage.getPlan().effectiveDeterminism().getWorst(stage.getDeterminism()),
+            Determinism::getWorst);
+  }
+}
