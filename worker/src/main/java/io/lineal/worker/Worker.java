@@ -61,18 +61,6 @@ public final class Worker implements AutoCloseable {
     return worker;
   }
 
-  /**
-   * Runs a worker as the only work of this process: until the leader stops it, or it has drained
-   * after SIGTERM.
-   */
-  public static void runProcess(WorkerConfig config) throws InterruptedException {
-    try (Stores store = Stores.create();
-        Worker worker = startWorker(config, store)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(worker::drainAndClose, "drain"));
-      worker.awaitShutdown();
-    }
-  }
-
   public String getWorkerId() {
     return workerId;
   }

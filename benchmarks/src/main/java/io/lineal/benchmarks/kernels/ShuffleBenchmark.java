@@ -1,0 +1,133 @@
+package io.lineal.benchmarks.kernels;
+
+import java.util.ArrayList;
+import io.lineal.core.message.BatchId;
+import io.lineal.shuffle.memory.BlockPool;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.task.ExecutionId;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.column.Page;
+import java.nio.file.Path;
+import java.util.Random;
+import io.lineal.shuffle.read.ReadEnvironment;
+import io.lineal.shuffle.read.ReadRequest;
+import io.lineal.shuffle.read.SegmentList;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.shuffle.write.SegmentWriter;
+import io.lineal.shuffle.network.ShuffleClient;
+import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.shuffle.write.ShuffleOutput;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.storage.Stores;
+import java.util.stream.Stream;
+import io.lineal.core.task.TaskRange;
+import java.util.concurrent.TimeUnit;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.core.message.WorkerAddress;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
+import org.openjdk.jmh.infra.Blackhole;
+/** Nanoseconds per click row to write a segment, and to fetch and decode one batch from local segments. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+@Warmup(iterations = 2, time = 1)
+@Measurement(iterations = 4, time = 1)
+@Fork(1)
+@OperationsPerInvocation(ShuffleBenchmark.BATCH_ROW_COUNT)
+public class ShuffleBenchmark {
+  static final int BATCH_ROW_COUNT = 1 << 20;
+  private static final int SEGMENT_COUNT = 50;
+  private static final int DISTINCT_PAGE_COUNT = 8;
+  private static final long MEMORY_BYTES = 1 << 30;
+  private static final StageAttempt STAGE = new StageAttempt("job", 1, 1);
+  private static final WorkerAddress SELF = new WorkerAddress("worker", "127.0.0.1", 0);
+
+  @Param({"2000", "60000"})
+  public int partitionCount;
+
+  private final Random random = new Random(1);
+  private final List<Page> pages = Stream.generate(() -> ClickPages.createPage(random)).limit(DISTINCT_PAGE_COUNT).toList();
+  private final BlockPool pool = new BlockPool(MEMORY_BYTES);
+  private final SegmentList segmentList = new SegmentList();
+  private LocalSegments segments;
+  private ShuffleOutput output;
+  private List<int[]> partitions;
+
+  @Setup
+  @SuppressWarnings("NullAway.Init")
+  public void writeSegments() throws IOException {
+    segments = new LocalSegments(Files.createTempDirectory("shuffle-benchmark"));
+    output = new ShuffleOutput(ClickPages.TYPES, partitionCount, SEGMENT_COUNT);
+    partitions = Stream.generate(() -> random.ints(Page.TARGET_ROW_COUNT, 0, partitionCount).toArray()).limit(BATCH_ROW_COUNT / Page.TARGET_ROW_COUNT).toList();
+    List<SegmentSource.Segment> listed = new ArrayList<>();
+    for (int task = 0; task < SEGMENT_COUNT; task++) {
+      BatchId id = createId(task);
+      segments.addOriginal(writePages(id));
+      listed.add(new SegmentSource.Segment(id.executionId(), id.tasks(), false));
+    }
+    segmentList.applyUpdate(new CoordinatorMessage.UpdateSegments(STAGE, SEGMENT_COUNT, true, List.of(new SegmentSource(SELF, listed))));
+    System.out.printf("%.2f bytes per row%n", (double) segments.sumOriginalBytes() / SEGMENT_COUNT / BATCH_ROW_COUNT);
+  }
+
+  @TearDown
+  public void deleteSegments() throws IOException {
+    try (Stream<Path> files = Files.list(segments.getDirectory())) {
+      files.forEach(LocalSegments::deleteFile);
+    }
+    Files.delete(segments.getDirectory());
+  }
+
+  @Benchmark
+  public void writeSegment() throws IOException {
+    Files.delete(writePages(createId(0)).getFile());
+  }
+
+  @Benchmark
+  public void readBatch(Blackhole blackhole) {
+    int taskCount = partitionCount / SEGMENT_COUNT;
+    int firstTask = random.nextInt(SEGMENT_COUNT) * taskCount;
+    ReadEnvironment environment = new ReadEnvironment(SELF, segments, new ShuffleClient(TransportSecurity.NONE), pool, new MemoryBudget(MEMORY_BYTES), blackhole::consume);
+    List<Integer> columns = IntStream.range(0, ClickPages.TYPES.size()).boxed().toList();
+    Checkpoints checkpoints = new Checkpoints(Stores.create(), List.of());
+    ReadRequest request = new ReadRequest(createId(0), segmentList, checkpoints, segmentList.getAllTasks(), new TaskRange(firstTask, firstTask + taskCount), columns, ClickPages.TYPES);
+    try (ShuffleInput input = new ShuffleInput(environment, request, () -> {})) {
+      for (int task = firstTask; task < firstTask + taskCount; task++) {
+        for (Page page = input.readPage(task); page != null; page = input.readPage(task)) {
+          blackhole.consume(page);
+        }
+      }
+    }
+  }
+
+  private LocalSegment writePages(BatchId id) {
+    try (SegmentWriter writer = new SegmentWriter(id, output, segments, pool, MEMORY_BYTES)) {
+      for (int page = 0; page < partitions.size(); page++) {
+        writer.addPage(pages.get(page % DISTINCT_PAGE_COUNT), partitions.get(page));
+      }
+      return writer.finishSegment().segment();
+    }
+  }
+
+  private static BatchId createId(int task) {
+    return new BatchId(STAGE, new ExecutionId(1, task), new TaskRange(task, task + 1));
+  }
+}
