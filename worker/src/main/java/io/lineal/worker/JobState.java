@@ -6,6 +6,7 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.execution.StageExecutor;
+import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import io.lineal.shuffle.checkpoint.Checkpoints;
 import io.lineal.shuffle.read.SegmentList;
@@ -92,7 +93,8 @@ final class JobState {
     synchronized (functionsLock) {
       if (functions == null) {
         try {
-          throw new UnsupportedOperationException("FunctionRegistry.create: " + downloadJars());
+          functions =
+              FunctionRegistry.create(plan.jarUris().isEmpty() ? List.of() : downloadJars());
         } finally {
           deleteJarsIfEnded();
         }

@@ -8,7 +8,6 @@ import io.lineal.shuffle.network.ShuffleClient;
 import io.lineal.shuffle.network.ShuffleServer;
 import io.lineal.shuffle.segment.LocalSegments;
 import io.lineal.storage.Store;
-import io.lineal.storage.Stores;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HexFormat;

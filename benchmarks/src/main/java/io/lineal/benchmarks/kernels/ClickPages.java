@@ -80,7 +80,7 @@ final class ClickPages {
           new SplittableRandom(firstVisitor + random.nextInt(visitorCount)).nextLong() >>> 1;
       numbers[1][i] = drawZipf(random, 20_000);
       numbers[2][i] = random.nextLong(2_000_000);
-      numbers[3][i] = random.nextLong(MONTH_MICROS);
+      numbers[3][i] = 1000 * random.nextLong(MONTH_MICROS / 1000);
       channels[i] = drawZipf(random, CHANNELS.rowCount());
       countries[i] = drawZipf(random, COUNTRIES.rowCount());
       urls.appendString(

@@ -1,36 +1,36 @@
 package io.lineal.benchmarks.kernels;
 
-import java.util.ArrayList;
-import io.lineal.core.message.BatchId;
-import io.lineal.shuffle.memory.BlockPool;
-import io.lineal.shuffle.checkpoint.Checkpoints;
-import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.task.ExecutionId;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lineal.shuffle.segment.LocalSegment;
-import io.lineal.shuffle.segment.LocalSegments;
-import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.column.Page;
-import java.nio.file.Path;
-import java.util.Random;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.TaskRange;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.shuffle.checkpoint.Checkpoints;
+import io.lineal.shuffle.memory.BlockPool;
+import io.lineal.shuffle.network.ShuffleClient;
 import io.lineal.shuffle.read.ReadEnvironment;
 import io.lineal.shuffle.read.ReadRequest;
 import io.lineal.shuffle.read.SegmentList;
-import io.lineal.core.message.SegmentSource;
-import io.lineal.shuffle.write.SegmentWriter;
-import io.lineal.shuffle.network.ShuffleClient;
 import io.lineal.shuffle.read.ShuffleInput;
+import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
+import io.lineal.shuffle.write.SegmentWriter;
 import io.lineal.shuffle.write.ShuffleOutput;
-import io.lineal.core.message.StageAttempt;
 import io.lineal.storage.Stores;
-import java.util.stream.Stream;
-import io.lineal.core.task.TaskRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import io.lineal.protocol.TransportSecurity;
-import io.lineal.core.message.WorkerAddress;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -45,7 +45,11 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 import org.openjdk.jmh.infra.Blackhole;
-/** Nanoseconds per click row to write a segment, and to fetch and decode one batch from local segments. */
+
+/**
+ * Nanoseconds per click row to write a segment, and to fetch and decode one batch from local
+ * segments.
+ */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
@@ -65,7 +69,8 @@ public class ShuffleBenchmark {
   public int partitionCount;
 
   private final Random random = new Random(1);
-  private final List<Page> pages = Stream.generate(() -> ClickPages.createPage(random)).limit(DISTINCT_PAGE_COUNT).toList();
+  private final List<Page> pages =
+      ClickPages.createTasks(1, 1, DISTINCT_PAGE_COUNT * Page.TARGET_ROW_COUNT, 1_000_000).getFirst();
   private final BlockPool pool = new BlockPool(MEMORY_BYTES);
   private final SegmentList segmentList = new SegmentList();
   private LocalSegments segments;
@@ -77,15 +82,22 @@ public class ShuffleBenchmark {
   public void writeSegments() throws IOException {
     segments = new LocalSegments(Files.createTempDirectory("shuffle-benchmark"));
     output = new ShuffleOutput(ClickPages.TYPES, partitionCount, SEGMENT_COUNT);
-    partitions = Stream.generate(() -> random.ints(Page.TARGET_ROW_COUNT, 0, partitionCount).toArray()).limit(BATCH_ROW_COUNT / Page.TARGET_ROW_COUNT).toList();
+    partitions =
+        Stream.generate(() -> random.ints(Page.TARGET_ROW_COUNT, 0, partitionCount).toArray())
+            .limit(BATCH_ROW_COUNT / Page.TARGET_ROW_COUNT)
+            .toList();
     List<SegmentSource.Segment> listed = new ArrayList<>();
     for (int task = 0; task < SEGMENT_COUNT; task++) {
       BatchId id = createId(task);
       segments.addOriginal(writePages(id));
       listed.add(new SegmentSource.Segment(id.executionId(), id.tasks(), false));
     }
-    segmentList.applyUpdate(new CoordinatorMessage.UpdateSegments(STAGE, SEGMENT_COUNT, true, List.of(new SegmentSource(SELF, listed))));
-    System.out.printf("%.2f bytes per row%n", (double) segments.sumOriginalBytes() / SEGMENT_COUNT / BATCH_ROW_COUNT);
+    segmentList.applyUpdate(
+        new CoordinatorMessage.UpdateSegments(
+            STAGE, SEGMENT_COUNT, true, List.of(new SegmentSource(SELF, listed))));
+    System.out.printf(
+        "%.2f bytes per row%n",
+        (double) segments.sumOriginalBytes() / SEGMENT_COUNT / BATCH_ROW_COUNT);
   }
 
   @TearDown
@@ -105,10 +117,25 @@ public class ShuffleBenchmark {
   public void readBatch(Blackhole blackhole) {
     int taskCount = partitionCount / SEGMENT_COUNT;
     int firstTask = random.nextInt(SEGMENT_COUNT) * taskCount;
-    ReadEnvironment environment = new ReadEnvironment(SELF, segments, new ShuffleClient(TransportSecurity.NONE), pool, new MemoryBudget(MEMORY_BYTES), blackhole::consume);
+    ReadEnvironment environment =
+        new ReadEnvironment(
+            SELF,
+            segments,
+            new ShuffleClient(TransportSecurity.NONE),
+            pool,
+            new MemoryBudget(MEMORY_BYTES),
+            blackhole::consume);
     List<Integer> columns = IntStream.range(0, ClickPages.TYPES.size()).boxed().toList();
     Checkpoints checkpoints = new Checkpoints(Stores.create(), List.of());
-    ReadRequest request = new ReadRequest(createId(0), segmentList, checkpoints, segmentList.getAllTasks(), new TaskRange(firstTask, firstTask + taskCount), columns, ClickPages.TYPES);
+    ReadRequest request =
+        new ReadRequest(
+            createId(0),
+            segmentList,
+            checkpoints,
+            segmentList.getAllTasks(),
+            new TaskRange(firstTask, firstTask + taskCount),
+            columns,
+            ClickPages.TYPES);
     try (ShuffleInput input = new ShuffleInput(environment, request, () -> {})) {
       for (int task = firstTask; task < firstTask + taskCount; task++) {
         for (Page page = input.readPage(task); page != null; page = input.readPage(task)) {

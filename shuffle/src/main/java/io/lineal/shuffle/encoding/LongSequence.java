@@ -5,6 +5,7 @@ import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.ByteRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** An append-only sequence of longs in an arena. */
 final class LongSequence {
@@ -25,26 +26,26 @@ final class LongSequence {
     }
   }
 
-  /** Replaces each value by the element of {@code mapping} at that index. */
-  void mapLongs(long[] mapping) {
+  /** Passes all values, which must fit in ints, to {@code action} in consecutive parts. */
+  void forEachRange(Consumer<int[]> action) {
     for (ByteRange range : ranges) {
-      for (int offset = range.offset();
-          offset < range.offset() + range.length();
-          offset += Long.BYTES) {
-        LittleEndian.putLong(
-            range.bytes(), offset, mapping[(int) LittleEndian.getLong(range.bytes(), offset)]);
+      int[] values = new int[range.length() / Long.BYTES];
+      for (int i = 0; i < values.length; i++) {
+        values[i] = (int) LittleEndian.getLong(range.bytes(), range.offset() + i * Long.BYTES);
       }
+      action.accept(values);
     }
   }
 
-  /** Returns the scratch array of {@code order}, filled with the values in sorted order. */
-  long[] sortLongs(RunOrder order) {
+  /** Returns a scratch array of {@code order}, filled with the values in sorted order. */
+  long[] sortLongs(RunOrder order, int scratchIndex) {
+    long[] sorted = order.getScratchArray(scratchIndex);
     int row = 0;
     for (ByteRange range : ranges) {
-      scatterLongs(range, order.positions(), row, order.scratch());
+      scatterLongs(range, order.getPositions(), row, sorted);
       row += range.length() / Long.BYTES;
     }
-    return order.scratch();
+    return sorted;
   }
 
   /** Counts one range object and one list element per range. */

@@ -30,13 +30,13 @@ final class NestedEncoder implements ColumnEncoder {
     FlatColumn column = builder.build();
     int[] sortedRows = new int[column.rowCount()];
     for (int row = 0; row < sortedRows.length; row++) {
-      sortedRows[order.positions()[row]] = row;
+      sortedRows[order.getPositions()[row]] = row;
     }
-    int[] pageStarts = order.pageStarts();
+
     for (int page = 0; page < order.getPageCount(); page++) {
-      int rowCount = pageStarts[page + 1] - pageStarts[page];
+      int rowCount = order.getPageStart(page + 1) - order.getPageStart(page);
       ColumnCodec.writeColumn(
-          column.gatherRows(sortedRows, pageStarts[page], rowCount), chunks.getOutput());
+          column.gatherRows(sortedRows, order.getPageStart(page), rowCount), chunks.getOutput());
       chunks.endChunk();
     }
   }

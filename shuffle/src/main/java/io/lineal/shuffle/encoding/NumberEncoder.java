@@ -50,16 +50,13 @@ final class NumberEncoder implements ColumnEncoder {
     chunks.endChunk();
     BitSet nullPositions = new BitSet();
     for (int row = nullRows.nextSetBit(0); row >= 0; row = nullRows.nextSetBit(row + 1)) {
-      nullPositions.set(order.positions()[row]);
+      nullPositions.set(order.getPositions()[row]);
     }
     long[][] sortedWords = new long[words.length][];
-    for (int word = 0; word < words.length; word++) {
-      long[] sorted = words[word].sortLongs(order);
-      sortedWords[word] = word < words.length - 1 ? Arrays.copyOf(sorted, rowCount) : sorted;
-    }
+    Arrays.setAll(sortedWords, word -> words[word].sortLongs(order, word));
     for (int page = 0; page < order.getPageCount(); page++) {
-      int start = order.pageStarts()[page];
-      int end = order.pageStarts()[page + 1];
+      int start = order.getPageStart(page);
+      int end = order.getPageStart(page + 1);
       writeChunk(sortedWords, start, end, nullPositions.get(start, end), chunks.getOutput());
       chunks.endChunk();
     }

@@ -1,18 +1,40 @@
 package io.lineal.shuffle.encoding;
 
-/**
- * The sorted order of the rows of one run, and its division into pages.
- *
- * @param positions the sorted position of each row, by arrival order
- * @param pageStarts the position of each page's first row, followed by the row count
- * @param scratch one long per row, which each column overwrites in turn
- */
-public record RunOrder(int[] positions, int[] pageStarts, long[] scratch) {
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sorted order of the rows of one run, and its division into pages. */
+public final class RunOrder {
+  private final int[] positions;
+  private final int[] pageStarts;
+  private final List<long[]> scratchArrays = new ArrayList<>();
+
+  /**
+   * @param positions the sorted position of each row, by arrival order
+   * @param pageStarts the position of each page's first row, followed by the row count
+   */
+  public RunOrder(int[] positions, int[] pageStarts) {
+    this.positions = positions;
+    this.pageStarts = pageStarts;
+  }
+
   public int getPageCount() {
     return pageStarts.length - 1;
   }
 
-  public int getRowCount() {
-    return pageStarts[getPageCount()];
+  int getPageStart(int page) {
+    return pageStarts[page];
+  }
+
+  int[] getPositions() {
+    return positions;
+  }
+
+  /** Returns an array of one long per row, which each column overwrites in turn. */
+  long[] getScratchArray(int index) {
+    while (scratchArrays.size() <= index) {
+      scratchArrays.add(new long[pageStarts[getPageCount()]]);
+    }
+    return scratchArrays.get(index);
   }
 }

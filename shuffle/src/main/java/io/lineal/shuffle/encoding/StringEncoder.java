@@ -1,6 +1,5 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.core.column.BytesColumn;
@@ -9,13 +8,12 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.shuffle.memory.BlockArena;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Buffers each string as one long: a dictionary id while the run has few distinct values, and a
- * {@link StringHeap} reference afterwards. The abandoned dictionary is the sample from which the
- * heap's symbol table is learned.
+ * Buffers dictionary ids while a run has few distinct strings, and the strings themselves
+ * afterwards. The abandoned dictionary is the sample from which their symbol table is learned.
  */
 final class StringEncoder implements ColumnEncoder {
   private static final int MAX_DICTIONARY_BYTES = 64 << 10;
@@ -23,145 +21,149 @@ final class StringEncoder implements ColumnEncoder {
   /** Smaller samples give poor symbol tables, and are too little data to matter. */
   private static final int MIN_SAMPLE_BYTES = 4 << 10;
 
-  private static final long UNKNOWN = -1;
-
   private final BlockArena arena;
   private final SymbolEncoderCache symbols;
-  private final LongSequence values;
   private final StringDictionary dictionary = new StringDictionary();
-  private @Nullable StringHeap heap;
-  private long[] pageValues = new long[0];
+  private final LongSequence ids;
+  private @Nullable StringSequence strings;
+  private long[] pageIds = new long[0];
+  private int[] allRows = new int[0];
 
   /**
-   * The dictionary of the previous input page, and the values of its entries, if they are cached.
+   * The dictionary of the latest input pages, their row count, and its entries once they are
+   * converted.
    */
-  private @Nullable FlatColumn inputDictionary;
+  private @Nullable BytesColumn inputEntries;
 
-  private long @Nullable [] entryValues;
-
-  /** The bytes that rows add to the encoded run by referring to a string that is already stored. */
-  private long sharedByteCount;
+  private long inputRowCount;
+  private int @Nullable [] entryIds;
+  private StringSequence.@Nullable Words entryWords;
 
   StringEncoder(BlockArena arena, SymbolEncoderCache symbols) {
     this.arena = arena;
     this.symbols = symbols;
-    values = new LongSequence(arena);
+    ids = new LongSequence(arena);
   }
 
   @Override
   public void appendColumn(Column column) {
     int rowCount = column.rowCount();
-    if (pageValues.length < rowCount) {
-      pageValues = new long[rowCount];
-    }
     switch (column) {
-      case FlatColumn flat -> convertFlatRows((BytesColumn) flat);
-      case DictionaryColumn encoded -> convertDictionaryRows(encoded);
+      case FlatColumn flat -> appendRows((BytesColumn) flat, listAllRows(rowCount), rowCount);
+      case DictionaryColumn encoded ->
+          appendEntries((BytesColumn) encoded.dictionary(), encoded.ids(), rowCount);
       case ConstantColumn constant ->
-          convertDictionaryRows(
-              new DictionaryColumn(rowCount, new int[rowCount], constant.value()));
+          appendEntries((BytesColumn) constant.value(), new int[rowCount], rowCount);
     }
-    values.appendLongs(pageValues, rowCount);
-    if (heap == null && dictionary.getByteCount() > MAX_DICTIONARY_BYTES) {
+    if (strings == null && dictionary.getByteCount() > MAX_DICTIONARY_BYTES) {
       abandonDictionary();
     }
   }
 
   @Override
   public long getRetainedBytes() {
-    return values.getRetainedBytes() + dictionary.getByteCount() + sharedByteCount;
+    return ids.getRetainedBytes()
+        + dictionary.getByteCount()
+        + (strings == null ? 0 : strings.getRetainedBytes());
   }
 
   @Override
   public void encodeRun(RunOrder order, int maxHeaderBytes, ChunkList chunks) {
-    if (heap == null && dictionary.getByteCount() > maxHeaderBytes) {
+    if (strings == null && dictionary.getByteCount() > maxHeaderBytes) {
       abandonDictionary();
     }
-    ByteWriter output = chunks.getOutput();
-    if (heap == null) {
-      output.writeByte(StringEncoding.DICTIONARY);
-      ColumnCodec.writeColumn(dictionary.getEntries(), output);
-    } else {
-      heap.writeHeader(output);
+    if (strings != null) {
+      strings.encodeRun(order, chunks);
+      return;
     }
+    chunks.getOutput().writeByte(StringEncoding.DICTIONARY);
+    ColumnCodec.writeColumn(dictionary.getEntries(), chunks.getOutput());
     chunks.endChunk();
-    long[] sorted = values.sortLongs(order);
+    long[] sorted = ids.sortLongs(order, 0);
     for (int page = 0; page < order.getPageCount(); page++) {
-      writeChunk(sorted, order.pageStarts()[page], order.pageStarts()[page + 1], output);
+      PackedLongWriter.writeLongs(
+          sorted, order.getPageStart(page), order.getPageStart(page + 1), chunks.getOutput());
       chunks.endChunk();
     }
   }
 
-  private void writeChunk(long[] sorted, int start, int end, ByteWriter output) {
-    if (heap == null) {
-      PackedLongWriter.writeLongs(sorted, start, end, output);
+  private void appendRows(BytesColumn source, int[] rows, int count) {
+    if (strings != null) {
+      strings.appendRows(source, rows, count);
       return;
     }
-    if (pageValues.length < end - start) {
-      pageValues = new long[2 * (end - start)];
+    long[] target = reservePageIds(count);
+    for (int i = 0; i < count; i++) {
+      target[i] = dictionary.findOrAddId(source, rows[i]);
     }
-    heap.writeChunk(sorted, start, end, pageValues, output);
+    ids.appendLongs(target, count);
   }
 
-  private long convertRow(BytesColumn source, int row) {
-    return heap == null ? dictionary.findOrAddId(source, row) : heap.addString(source, row);
-  }
-
-  private void convertFlatRows(BytesColumn source) {
-    for (int row = 0; row < source.rowCount(); row++) {
-      pageValues[row] = convertRow(source, row);
-    }
-  }
-
-  private void convertDictionaryRows(DictionaryColumn column) {
-    BytesColumn entries = (BytesColumn) column.dictionary();
-    int[] ids = column.ids();
-    long[] cache = findEntryValues(column);
-    if (cache == null) {
-      for (int row = 0; row < column.rowCount(); row++) {
-        pageValues[row] = convertRow(entries, ids[row]);
-      }
-      return;
-    }
-    for (int row = 0; row < column.rowCount(); row++) {
-      long value = cache[ids[row]];
-      if (value == UNKNOWN) {
-        value = convertRow(entries, ids[row]);
-        cache[ids[row]] = value;
-      }
-      pageValues[row] = value;
-    }
-    for (int row = 0; heap != null && row < column.rowCount(); row++) {
-      sharedByteCount += StringHeap.getStoredLength(pageValues[row]);
-    }
-  }
-
-  /** Returns null for a view of selected rows, in which entries are unlikely to repeat. */
+  /**
+   * An input dictionary may be a mere view of selected rows. Its entries are converted, once each,
+   * only after more rows than entries have referred to it, which at worst doubles the work.
+   */
   @SuppressWarnings("ReferenceEquality") // Comparing content would cost more than the cache saves.
-  private long @Nullable [] findEntryValues(DictionaryColumn column) {
-    boolean isRepeated = column.dictionary() == inputDictionary;
-    if (!isRepeated) {
-      inputDictionary = column.dictionary();
-      entryValues = null;
+  private void appendEntries(BytesColumn entries, int[] entryIndexes, int count) {
+    if (entries != inputEntries) {
+      inputEntries = entries;
+      inputRowCount = 0;
+      entryIds = null;
+      entryWords = null;
     }
-    int entryCount = column.dictionary().rowCount();
-    if (entryValues == null
-        && entryCount <= (isRepeated ? 32L * column.rowCount() : column.rowCount() / 2)) {
-      entryValues = new long[entryCount];
-      Arrays.fill(entryValues, UNKNOWN);
+    inputRowCount += count;
+    if (inputRowCount < 2L * entries.rowCount()) {
+      appendRows(entries, entryIndexes, count);
+    } else if (strings == null) {
+      appendEntryIds(entries, entryIndexes, count);
+    } else {
+      if (entryWords == null) {
+        entryWords = strings.storeEntries(entries);
+      }
+      strings.appendEntries(entryWords, entryIndexes, count);
     }
-    return entryValues;
+  }
+
+  /**
+   * Caches each id plus one, and only for entries that occur, to keep the run's dictionary small.
+   */
+  private void appendEntryIds(BytesColumn entries, int[] entryIndexes, int count) {
+    if (entryIds == null) {
+      entryIds = new int[entries.rowCount()];
+    }
+    int[] cache = entryIds;
+    long[] target = reservePageIds(count);
+    for (int i = 0; i < count; i++) {
+      int entry = entryIndexes[i];
+      if (cache[entry] == 0) {
+        cache[entry] = dictionary.findOrAddId(entries, entry) + 1;
+      }
+      target[i] = cache[entry] - 1L;
+    }
+    ids.appendLongs(target, count);
   }
 
   private void abandonDictionary() {
     BytesColumn entries = dictionary.getEntries();
     boolean hasSample = dictionary.getByteCount() >= MIN_SAMPLE_BYTES;
-    heap = new StringHeap(arena, hasSample ? symbols.findEncoder(entries) : null);
-    long[] references = new long[entries.rowCount()];
-    for (int id = 0; id < references.length; id++) {
-      references[id] = heap.addString(entries, id);
+    StringSequence sequence =
+        new StringSequence(arena, hasSample ? symbols.findEncoder(entries) : null);
+    StringSequence.Words words = sequence.storeEntries(entries);
+    ids.forEachRange(rangeIds -> sequence.appendEntries(words, rangeIds, rangeIds.length));
+    strings = sequence;
+  }
+
+  private long[] reservePageIds(int count) {
+    if (pageIds.length < count) {
+      pageIds = new long[Math.max(count, 2 * pageIds.length)];
     }
-    values.mapLongs(references);
-    entryValues = null;
+    return pageIds;
+  }
+
+  private int[] listAllRows(int count) {
+    if (allRows.length < count) {
+      allRows = IntStream.range(0, Math.max(count, 2 * allRows.length)).toArray();
+    }
+    return allRows;
   }
 }

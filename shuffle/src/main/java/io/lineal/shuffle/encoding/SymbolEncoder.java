@@ -1,7 +1,6 @@
 package io.lineal.shuffle.encoding;
 
 import io.lineal.core.codec.LittleEndian;
-import io.lineal.shuffle.encoding.SymbolTable.Symbol;
 import java.util.Arrays;
 
 /** Compresses strings with a {@link SymbolTable} by greedy matching. Immutable. */
@@ -12,71 +11,74 @@ final class SymbolEncoder {
   static final int HASHED_LENGTH = 3;
 
   /** A match holds the number of input bytes that it covers above its 8-bit code. */
-  private static final char NO_MATCH = (1 << Byte.SIZE) | SymbolTable.ESCAPE_CODE;
+  private static final char NO_MATCH = 1 << Byte.SIZE | SymbolTable.ESCAPE_CODE;
+
+  private static final int ONE_BYTE_START = 1 << 16;
 
   private final SymbolTable table;
-  private final long[] hashedBits = new long[HASH_SLOT_COUNT];
-  private final long[] hashedMasks = new long[HASH_SLOT_COUNT];
+
+  /** Four words per slot: the symbol's two words and their masks. */
+  private final long[] hashedWords = new long[4 * HASH_SLOT_COUNT];
+
   private final char[] hashedMatches = new char[HASH_SLOT_COUNT];
-  private final char[] twoByteMatches = new char[1 << 16];
-  private final char[] oneByteMatches = new char[1 << 8];
+
+  /** Indexed by the next two bytes or, from ONE_BYTE_START, by the last byte of a string. */
+  private final char[] shortMatches = new char[ONE_BYTE_START + 256];
 
   /** No two hashed symbols of {@code table} may have the same {@link #getHashSlot slot}. */
   SymbolEncoder(SymbolTable table) {
     this.table = table;
-    Arrays.fill(hashedBits, -1L);
-    Arrays.fill(oneByteMatches, NO_MATCH);
-    addSymbols(1, 1);
-    for (int start = 0; start < twoByteMatches.length; start += oneByteMatches.length) {
-      System.arraycopy(oneByteMatches, 0, twoByteMatches, start, oneByteMatches.length);
+    for (int slot = 0; slot < HASH_SLOT_COUNT; slot++) {
+      hashedWords[4 * slot] = -1;
     }
-    addSymbols(2, SymbolTable.MAX_SYMBOL_LENGTH);
+    Arrays.fill(shortMatches, ONE_BYTE_START, shortMatches.length, NO_MATCH);
+    addSymbols(1, 1);
+    for (int start = 0; start < ONE_BYTE_START; start += 256) {
+      System.arraycopy(shortMatches, ONE_BYTE_START, shortMatches, start, 256);
+    }
+    addSymbols(2, Symbol.MAX_LENGTH);
   }
 
   static int getHashSlot(long word) {
-    return (((int) word << Byte.SIZE) * 0x9E3779B1 >>> 22) & (HASH_SLOT_COUNT - 1);
+    return ((int) word * 0x3779B100) >>> 22;
   }
 
   SymbolTable getTable() {
     return table;
   }
 
-  /** Writes at most {@code 2 * (end - start)} bytes, and returns the offset after the last. */
+  /**
+   * Writes at most {@code 2 * (end - start)} bytes, and returns the offset after the last. The
+   * source must have {@link Symbol#MAX_LENGTH} readable bytes after {@code end}.
+   */
   int encodeString(byte[] source, int start, int end, byte[] target, int targetOffset) {
+    long[] words = hashedWords;
     int position = start;
     int output = targetOffset;
     while (position < end) {
-      long word = loadWord(source, position);
-      int match = findMatch(word, end - position);
+      long low = LittleEndian.getLong(source, position);
+      int slot = getHashSlot(low);
+      int match = hashedMatches[slot];
+      if ((low & words[4 * slot + 1]) != words[4 * slot]
+          || (LittleEndian.getLong(source, position + Long.BYTES) & words[4 * slot + 3])
+              != words[4 * slot + 2]
+          || match >>> Byte.SIZE > end - position) {
+        match =
+            shortMatches[
+                end - position > 1 ? (int) low & 0xFFFF : ONE_BYTE_START + ((int) low & 0xFF)];
+      }
       target[output++] = (byte) match;
       if (match == NO_MATCH) {
-        target[output++] = (byte) word;
+        target[output++] = (byte) low;
       }
       position += match >>> Byte.SIZE;
     }
     return output;
   }
 
-  private int findMatch(long word, int remainingLength) {
-    int slot = getHashSlot(word);
-    int match = hashedMatches[slot];
-    if ((word & hashedMasks[slot]) == hashedBits[slot] && match >>> Byte.SIZE <= remainingLength) {
-      return match;
-    }
-    return remainingLength > 1
-        ? twoByteMatches[(int) word & 0xFFFF]
-        : oneByteMatches[(int) word & 0xFF];
-  }
-
-  private static long loadWord(byte[] source, int position) {
-    return position <= source.length - Long.BYTES
-        ? LittleEndian.getLong(source, position)
-        : LittleEndian.getLong(Arrays.copyOfRange(source, position, position + Long.BYTES), 0);
-  }
-
   private void addSymbols(int minLength, int maxLength) {
-    for (int code = 0; code < table.getSymbolCount(); code++) {
-      Symbol symbol = table.getSymbol(code);
+    for (int code = 0; code < table.getSymbols().size(); code++) {
+      Symbol symbol = table.getSymbols().get(code);
       if (symbol.length() >= minLength && symbol.length() <= maxLength) {
         addSymbol(symbol, (char) (symbol.length() << Byte.SIZE | code));
       }
@@ -85,12 +87,14 @@ final class SymbolEncoder {
 
   private void addSymbol(Symbol symbol, char match) {
     switch (symbol.length()) {
-      case 1 -> oneByteMatches[(int) symbol.bits()] = match;
-      case 2 -> twoByteMatches[(int) symbol.bits()] = match;
+      case 1 -> shortMatches[ONE_BYTE_START + (int) symbol.low()] = match;
+      case 2 -> shortMatches[(int) symbol.low()] = match;
       default -> {
-        int slot = getHashSlot(symbol.bits());
-        hashedBits[slot] = symbol.bits();
-        hashedMasks[slot] = SymbolTable.getMask(symbol.length());
+        int slot = getHashSlot(symbol.low());
+        hashedWords[4 * slot] = symbol.low();
+        hashedWords[4 * slot + 1] = symbol.getMask(0);
+        hashedWords[4 * slot + 2] = symbol.high();
+        hashedWords[4 * slot + 3] = symbol.getMask(Long.BYTES);
         hashedMatches[slot] = match;
       }
     }

@@ -8,25 +8,22 @@ import java.util.List;
 
 /**
  * A static code for short strings, after FSST (Boncz, Neumann and Leis, VLDB 2020): each of up to
- * 255 one-byte codes stands for 1 to 8 bytes, and an escape code precedes any other byte. Strings
- * are coded independently, so they can be compressed before they are sorted by partition.
+ * 255 one-byte codes stands for a symbol, and an escape code precedes any other byte. Strings are
+ * coded independently, so they can be compressed before they are sorted by partition.
  */
 final class SymbolTable {
   static final int MAX_SYMBOL_COUNT = 255;
-  static final int MAX_SYMBOL_LENGTH = Long.BYTES;
   static final int ESCAPE_CODE = 255;
 
-  /** The bytes of a symbol, first byte in the lowest bits. */
-  record Symbol(long bits, int length) {}
-
-  private final long[] symbolBits = new long[256];
+  private final List<Symbol> symbols;
+  private final long[] symbolWords = new long[2 * 256];
   private final byte[] symbolLengths = new byte[256];
-  private final int symbolCount;
 
   SymbolTable(List<Symbol> symbols) {
-    symbolCount = symbols.size();
-    for (int code = 0; code < symbolCount; code++) {
-      symbolBits[code] = symbols.get(code).bits();
+    this.symbols = symbols;
+    for (int code = 0; code < symbols.size(); code++) {
+      symbolWords[2 * code] = symbols.get(code).low();
+      symbolWords[2 * code + 1] = symbols.get(code).high();
       symbolLengths[code] = (byte) symbols.get(code).length();
     }
   }
@@ -35,31 +32,22 @@ final class SymbolTable {
     Symbol[] symbols = new Symbol[input.readByte()];
     for (int code = 0; code < symbols.length; code++) {
       int length = input.readByte();
-      long word = LittleEndian.getLong(input.getBytes(), input.skipBytes(length));
-      symbols[code] = new Symbol(word & getMask(length), length);
+      symbols[code] = Symbol.readSymbol(input.getBytes(), input.skipBytes(length), length);
     }
     return new SymbolTable(Arrays.asList(symbols));
   }
 
-  /** Returns the bits of the first {@code length} bytes of a word, for lengths 1 to 8. */
-  static long getMask(int length) {
-    return -1L >>> (Long.SIZE - Byte.SIZE * length);
-  }
-
-  int getSymbolCount() {
-    return symbolCount;
-  }
-
-  Symbol getSymbol(int code) {
-    return new Symbol(symbolBits[code], symbolLengths[code]);
+  /** Returns the symbols in the order of their codes. */
+  List<Symbol> getSymbols() {
+    return symbols;
   }
 
   void writeTable(ByteWriter output) {
-    output.writeByte(symbolCount);
-    for (int code = 0; code < symbolCount; code++) {
-      output.writeByte(symbolLengths[code]);
-      LittleEndian.putLong(output.reserveBytes(Long.BYTES), output.getSize(), symbolBits[code]);
-      output.setSize(output.getSize() + symbolLengths[code]);
+    output.writeByte(symbols.size());
+    for (Symbol symbol : symbols) {
+      output.writeByte(symbol.length());
+      symbol.writeBytes(output.reserveBytes(Symbol.MAX_LENGTH), output.getSize());
+      output.setSize(output.getSize() + symbol.length());
     }
   }
 
@@ -71,16 +59,20 @@ final class SymbolTable {
    *     {@code offset + i}, for i up to {@code length}
    */
   void decodeStrings(byte[] codes, int offset, int length, ByteWriter output, int[] outputOffsets) {
-    byte[] target = output.reserveBytes((long) length * MAX_SYMBOL_LENGTH);
+    byte[] target = output.reserveBytes((long) length * Symbol.MAX_LENGTH);
     int position = output.getSize();
-    int index = 0;
-    while (index < length) {
-      outputOffsets[index] = position;
-      int code = codes[offset + index++] & 0xFF;
-      if (code == ESCAPE_CODE) {
-        target[position++] = codes[offset + index++];
+    boolean isEscaped = false;
+    for (int i = 0; i < length; i++) {
+      outputOffsets[i] = position;
+      int code = codes[offset + i] & 0xFF;
+      if (isEscaped) {
+        target[position++] = (byte) code;
+        isEscaped = false;
+      } else if (code == ESCAPE_CODE) {
+        isEscaped = true;
       } else {
-        LittleEndian.putLong(target, position, symbolBits[code]);
+        LittleEndian.putLong(target, position + Long.BYTES, symbolWords[2 * code + 1]);
+        LittleEndian.putLong(target, position, symbolWords[2 * code]);
         position += symbolLengths[code];
       }
     }

@@ -1,20 +1,20 @@
 package io.lineal.shuffle.encoding;
 
 import io.lineal.core.column.BytesColumn;
-import io.lineal.shuffle.encoding.SymbolTable.Symbol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Learns a symbol table from a sample. Each round encodes the sample with the previous table, then
  * keeps the symbols, and concatenations of adjacent symbols, that cover the most bytes.
  */
 final class SymbolTrainer {
-  private static final int ROUND_COUNT = 6;
+  private static final int ROUND_COUNT = 7;
   private static final int MAX_SAMPLE_BYTES = 32 << 10;
   private static final int MIN_OCCURRENCE_COUNT = 2;
 
@@ -33,14 +33,17 @@ final class SymbolTrainer {
 
   private SymbolTrainer(SymbolEncoder encoder, BytesColumn sample) {
     this.encoder = encoder;
-    byte[] codes = new byte[2 * MAX_SAMPLE_BYTES];
-    for (int row = 0; row < sample.rowCount() && sampleByteCount < MAX_SAMPLE_BYTES; row++) {
-      int start = sample.offsets()[row];
-      int length = Math.min(sample.getLength(row), MAX_SAMPLE_BYTES - sampleByteCount);
-      int codeLength = encoder.encodeString(sample.bytes(), start, start + length, codes, 0);
-      countTokens(codes, codeLength);
-      sampleByteCount += length;
-      codeByteCount += codeLength;
+    int[] rows = IntStream.range(0, sample.rowCount()).toArray();
+    StringBlock block = new StringBlock();
+    for (int offset = 0;
+        offset < rows.length && sampleByteCount < MAX_SAMPLE_BYTES;
+        offset += StringBlock.CAPACITY) {
+      block.loadRows(sample, rows, offset, Math.min(rows.length - offset, StringBlock.CAPACITY));
+      truncateStrings(block);
+      block.encodeStrings(encoder);
+      for (int i = 0; i < block.count; i++) {
+        countTokens(block.bytes, block.starts[i], block.ends[i]);
+      }
     }
   }
 
@@ -59,10 +62,19 @@ final class SymbolTrainer {
     return (double) trainer.codeByteCount / Math.max(1, trainer.sampleByteCount);
   }
 
-  private void countTokens(byte[] codes, int length) {
+  private void truncateStrings(StringBlock block) {
+    for (int i = 0; i < block.count; i++) {
+      int length = Math.min(block.ends[i] - block.starts[i], MAX_SAMPLE_BYTES - sampleByteCount);
+      block.ends[i] = block.starts[i] + length;
+      sampleByteCount += length;
+    }
+  }
+
+  private void countTokens(byte[] codes, int start, int end) {
+    codeByteCount += end - start;
     int previous = -1;
-    int index = 0;
-    while (index < length) {
+    int index = start;
+    while (index < end) {
       int code = codes[index++] & 0xFF;
       int token = code == SymbolTable.ESCAPE_CODE ? 256 + (codes[index++] & 0xFF) : code;
       tokenCounts[token]++;
@@ -89,7 +101,7 @@ final class SymbolTrainer {
     BitSet usedSlots = new BitSet(SymbolEncoder.HASH_SLOT_COUNT);
     for (int i = 0; i < candidates.size() && symbols.size() < SymbolTable.MAX_SYMBOL_COUNT; i++) {
       Symbol symbol = candidates.get(i).getKey();
-      int slot = SymbolEncoder.getHashSlot(symbol.bits());
+      int slot = SymbolEncoder.getHashSlot(symbol.low());
       if (symbol.length() < SymbolEncoder.HASHED_LENGTH) {
         symbols.add(symbol);
       } else if (!usedSlots.get(slot)) {
@@ -120,10 +132,8 @@ final class SymbolTrainer {
 
   private static void addPairGain(
       Map<Symbol, Integer> gains, Symbol first, Symbol second, int occurrenceCount) {
-    if (first.length() < SymbolTable.MAX_SYMBOL_LENGTH) {
-      long bits = first.bits() | second.bits() << (Byte.SIZE * first.length());
-      int length = Math.min(first.length() + second.length(), SymbolTable.MAX_SYMBOL_LENGTH);
-      addGain(gains, new Symbol(bits, length), occurrenceCount);
+    if (first.length() < Symbol.MAX_LENGTH) {
+      addGain(gains, first.appendSymbol(second), occurrenceCount);
     }
   }
 
@@ -133,6 +143,6 @@ final class SymbolTrainer {
   }
 
   private Symbol getSymbol(int token) {
-    return token < 256 ? encoder.getTable().getSymbol(token) : new Symbol(token - 256, 1);
+    return token < 256 ? encoder.getTable().getSymbols().get(token) : new Symbol(token - 256, 0, 1);
   }
 }

@@ -16,9 +16,10 @@ import java.util.List;
 /** The rows of one run in arrival order, and their conversion to sorted pages. */
 final class RunBuffer {
   /**
-   * Sorting needs a position and a scratch word per row, and the position array grows by doubling.
+   * Sorting needs a position and two scratch words per row, and the position array grows by
+   * doubling.
    */
-  private static final int SORT_BYTES_PER_ROW = 16;
+  private static final int SORT_BYTES_PER_ROW = 24;
 
   private final ShuffleOutput shuffle;
   private final BlockArena arena;

@@ -50,7 +50,7 @@ final class RunLayout {
     for (int page = 0; page < pages.size(); page++) {
       pageStarts[page + 1] = pageStarts[page] + pages.get(page).rowCount();
     }
-    order = new RunOrder(partitions, pageStarts, new long[rowCount]);
+    order = new RunOrder(partitions, pageStarts);
   }
 
   RunOrder getOrder() {
