@@ -70,7 +70,8 @@ public class ShuffleBenchmark {
 
   private final Random random = new Random(1);
   private final List<Page> pages =
-      ClickPages.createTasks(1, 1, DISTINCT_PAGE_COUNT * Page.TARGET_ROW_COUNT, 1_000_000).getFirst();
+      ClickPages.createTasks(1, 1, DISTINCT_PAGE_COUNT * Page.TARGET_ROW_COUNT, 1_000_000)
+          .getFirst();
   private final BlockPool pool = new BlockPool(MEMORY_BYTES);
   private final SegmentList segmentList = new SegmentList();
   private LocalSegments segments;

@@ -1,0 +1,281 @@
+package io.lineal.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.message.WorkerMessage.BatchFailed;
+import io.lineal.core.message.WorkerMessage.BatchSucceeded;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.DataType;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class WorkerTest {
+  private static final int TASK_COUNT = 4;
+  private static final int ROW_COUNT = 10_000;
+  private static final List<DataType> TYPES = List.of(DataType.BIGINT);
+  private static final StageAttempt PRODUCER = new StageAttempt("job", 1, 1);
+  private static final StageAttempt CONSUMER = new StageAttempt("job", 2, 1);
+  private static final StageAttempt ENDLESS = new StageAttempt("job", 3, 1);
+
+  @TempDir Path directory;
+  private final FakeLeader leader = new FakeLeader();
+  private final FakeLeader standby = new FakeLeader();
+  private Path dataDirectory;
+  private Worker worker;
+  private WorkerAddress address;
+  private long nextSequence;
+
+  @BeforeEach
+  void startWorker() throws InterruptedException {
+    dataDirectory = directory.resolve("data");
+    worker =
+        Worker.startWorker(
+            WorkerConfig.createLocal(
+                List.of(leader.getAddress(), standby.getAddress()),
+                dataDirectory,
+                1,
+                256 << 20,
+                TransportSecurity.NONE),
+            Stores.create());
+    address = leader.becomeLeader(1).address();
+    leader.sendMessage(
+        new CoordinatorMessage.StartJob(
+            "job",
+            createPlan(),
+            List.of(Uris.normalizeUri(directory.resolve("store").toString()))));
+  }
+
+  @AfterEach
+  void stopWorker() {
+    worker.close();
+    leader.close();
+    standby.close();
+  }
+
+  @Test
+  void shufflesBetweenStagesAndClearsItsDiskAtTheJobsEnd() throws Exception {
+    listSegment(runProducer(), address, false);
+    startBatch(CONSUMER, false);
+    BatchSucceeded report = leader.receiveMessage(BatchSucceeded.class);
+    assertThat(LongStream.of(report.results().rowCounts()).sum()).isEqualTo(ROW_COUNT);
+    assertThat(report.metrics().inputRowCount()).isEqualTo(ROW_COUNT);
+    assertThat(report.partitionSizes().bucketBytes()).hasSize(TASK_COUNT).doesNotContain(0L);
+    assertThat(listFiles()).hasSize(2);
+    leader.awaitHeartbeat();
+    leader.sendMessage(new CoordinatorMessage.EndJob("job"));
+    waitUntilFileCount(0);
+  }
+
+  // F17
+  @Test
+  void reportsTheProducerOfAMissingSegment() throws Exception {
+    BatchId segment = runProducer();
+    listSegment(segment, address, false);
+    Files.delete(listFiles().getFirst());
+    startBatch(CONSUMER, false);
+    WorkerMessage.FetchFailed notice = leader.receiveMessage(WorkerMessage.FetchFailed.class);
+    assertThat(notice.segment()).isEqualTo(segment);
+    assertThat(notice.sourceWorkerId()).isEqualTo(worker.getWorkerId());
+    assertThat(leader.receiveMessage(BatchFailed.class).code())
+        .isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE);
+    assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void readsACheckpointAfterTheSegmentIsFreed() throws Exception {
+    BatchId segment = runProducer();
+    checkpointSegment(segment);
+    leader.sendMessage(new CoordinatorMessage.FreeSegments(List.of(segment)));
+    waitUntilFileCount(0);
+    listSegment(segment, null, true);
+    startBatch(CONSUMER, false);
+    BatchMetrics metrics = leader.receiveMessage(BatchSucceeded.class).metrics();
+    assertThat(metrics.inputRowCount()).isEqualTo(ROW_COUNT);
+    assertThat(metrics.checkpointReadCount()).isEqualTo(1);
+    leader.sendMessage(new CoordinatorMessage.CheckpointSegments(List.of(segment), false));
+    assertThat(leader.receiveMessage(WorkerMessage.CheckpointFailed.class).code())
+        .isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE);
+  }
+
+  @Test
+  void runsAnImmediateBatchBesideFullSlotsAndCancelsTheOthers() throws Exception {
+    BatchId running = startBatch(ENDLESS, false);
+    BatchId queued = startBatch(PRODUCER, false);
+    BatchId immediate = startBatch(PRODUCER, true);
+    assertThat(leader.receiveMessage(BatchSucceeded.class).batch()).isEqualTo(immediate);
+    for (BatchId batch : List.of(queued, running)) {
+      leader.sendMessage(new CoordinatorMessage.CancelBatch(batch));
+      BatchFailed report = leader.receiveMessage(BatchFailed.class);
+      assertThat(report.batch()).isEqualTo(batch);
+      assertThat(report.code()).isEqualTo(ErrorCode.CANCELLED);
+    }
+    assertThat(listFiles()).hasSize(1);
+    leader.sendMessage(new CoordinatorMessage.DropStageAttempt(PRODUCER));
+    waitUntilFileCount(0);
+  }
+
+  @Test
+  void reportsItsStateToANewLeaderAndIgnoresTheOldOne() throws Exception {
+    BatchId segment = runProducer();
+    BatchId running = startBatch(ENDLESS, false);
+    checkpointSegment(segment);
+    WorkerMessage.Register registration = standby.becomeLeader(2);
+    assertThat(registration.highestEpoch()).isEqualTo(1);
+    assertThat(registration.jobIds()).containsExactly("job");
+    assertThat(registration.segments()).containsExactly(segment);
+    assertThat(registration.runningBatches()).containsExactly(running);
+    leader.sendMessage(new CoordinatorMessage.EndJob("job"));
+    standby.sendMessage(new CoordinatorMessage.CheckpointSegments(List.of(segment), true));
+    standby.receiveMessage(WorkerMessage.CheckpointSucceeded.class);
+  }
+
+  @Test
+  void keepsCopyingWhileItDrains() throws Exception {
+    BatchId segment = runProducer();
+    Thread drain = Thread.ofPlatform().start(worker::drainAndClose);
+    leader.receiveMessage(WorkerMessage.Draining.class);
+    checkpointSegment(segment);
+    leader.sendMessage(new CoordinatorMessage.Shutdown());
+    drain.join();
+    assertThat(dataDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void recoversAfterItsDirectoryIsDeleted() throws Exception {
+    DataDirectory.deleteTree(dataDirectory);
+    runProducer();
+    assertThat(listFiles()).hasSize(1);
+  }
+
+  @Test
+  void deletesOnlyTheFilesOfDeadWorkersAtStart() throws Exception {
+    runProducer();
+    List<Path> expected = new ArrayList<>(listFiles());
+    expected.add(Files.createFile(dataDirectory.resolve("notes.segment")));
+    // This process started after time 1, so it has only reused the id of the directory's owner.
+    Path abandoned =
+        Files.createDirectory(
+            dataDirectory.resolve("lineal-worker-" + ProcessHandle.current().pid() + "-1-a"));
+    Files.createFile(abandoned.resolve("1.segment"));
+    DataDirectory.createDirectory(dataDirectory, "b");
+    assertThat(listFiles()).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void refusesTooLittleMemory() {
+    assertThatThrownBy(
+            () ->
+                WorkerConfig.createLocal(
+                    List.of(leader.getAddress()), directory, 8, 64 << 20, TransportSecurity.NONE))
+        .hasMessageContaining("8 cores and 64 MiB");
+  }
+
+  private static JobPlan createPlan() {
+    PlanNode endless =
+        new PlanNode.Aggregate(
+            new PlanNode.Range(0, 0, 1L << 50, TYPES),
+            PlanNode.Mode.COMPLETE,
+            List.of(0),
+            List.of(),
+            TYPES);
+    List<StagePlan> stages =
+        List.of(
+            createStage(1, new PlanNode.Range(0, 1, ROW_COUNT, TYPES), List.of()),
+            createStage(
+                2,
+                new PlanNode.ShuffleRead(1, List.of(0), TYPES),
+                List.of(new StageInput(1, false, true))),
+            createStage(3, endless, List.of()));
+    return new JobPlan("", stages, Settings.DEFAULT, 0, List.of());
+  }
+
+  private static StagePlan createStage(int id, PlanNode root, List<StageInput> inputs) {
+    StageOutput output = new StageOutput.Shuffle(new Partitioning.Hash(List.of(0), TASK_COUNT));
+    return new StagePlan(
+        id,
+        "",
+        root,
+        TASK_COUNT,
+        inputs,
+        output,
+        0,
+        Determinism.DETERMINISTIC,
+        Determinism.DETERMINISTIC,
+        List.of(),
+        List.of(),
+        0);
+  }
+
+  private BatchId startBatch(StageAttempt stage, boolean immediate) {
+    BatchId id =
+        new BatchId(stage, new ExecutionId(1, nextSequence++), new TaskRange(0, TASK_COUNT));
+    leader.sendMessage(
+        new CoordinatorMessage.RunBatch(
+            id, 1, stage.equals(CONSUMER) ? List.of(PRODUCER) : List.of(), null, null, immediate));
+    return id;
+  }
+
+  private BatchId runProducer() throws InterruptedException {
+    startBatch(PRODUCER, false);
+    return leader.receiveMessage(BatchSucceeded.class).batch();
+  }
+
+  private void checkpointSegment(BatchId segment) throws InterruptedException {
+    leader.sendMessage(new CoordinatorMessage.CheckpointSegments(List.of(segment), true));
+    assertThat(leader.receiveMessage(WorkerMessage.CheckpointSucceeded.class).segment())
+        .isEqualTo(segment);
+  }
+
+  private void listSegment(BatchId id, WorkerAddress source, boolean checkpointed) {
+    List<SegmentSource.Segment> segments =
+        List.of(new SegmentSource.Segment(id.executionId(), id.tasks(), checkpointed));
+    leader.sendMessage(
+        new CoordinatorMessage.UpdateSegments(
+            PRODUCER, TASK_COUNT, true, List.of(new SegmentSource(source, segments))));
+  }
+
+  /** Uses {@code java.io.File}, whose listing tolerates concurrent deletions. */
+  private List<Path> listFiles() {
+    return Stream.of(dataDirectory.toFile().listFiles())
+        .flatMap(child -> child.isDirectory() ? Stream.of(child.listFiles()) : Stream.of(child))
+        .map(java.io.File::toPath)
+        .toList();
+  }
+
+  private void waitUntilFileCount(int expectedCount) throws InterruptedException {
+    while (listFiles().size() != expectedCount) {
+      Thread.sleep(10);
+    }
+  }
+}
