@@ -16,6 +16,7 @@
 
   <modules>
     <module>core</module>
+    <module>fixtures</module>
     <module>storage</module>
     <module>functions</module>
     <module>format</module>

@@ -31,5 +31,11 @@
       <artifactId>apache5-client</artifactId>
       <version>2.59.7</version>
     </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-fixtures</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

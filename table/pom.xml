@@ -20,5 +20,11 @@
       <artifactId>iceberg-core</artifactId>
       <version>1.12.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-fixtures</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

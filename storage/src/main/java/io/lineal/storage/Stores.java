@@ -3,6 +3,7 @@ package io.lineal.storage;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.file.FileStore;
+import io.lineal.storage.s3.S3Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,9 @@ public final class Stores implements Store, AutoCloseable {
   private final StoreMetrics metrics = new StoreMetrics();
   private final Store fileStore = new FileStore(metrics);
   private final Map<String, String> environment;
+
+  // Created on first use, because loading the AWS SDK is slow.
+  private volatile @Nullable S3Store s3Store;
 
   private Stores(Map<String, String> environment) {
     this.environment = environment;
@@ -79,11 +83,26 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    if (s3Store != null) {
+      s3Store.close();
+    }
+  }
+
+  private synchronized Store openS3Store() {
+    if (s3Store == null) {
+      s3Store = new S3Store(environment, metrics, S3Store.Timeouts.DEFAULT);
+    }
+    return s3Store;
+  }
 
   private Store selectStore(String uri) {
     if (uri.startsWith(Uris.FILE_PREFIX)) {
       return fileStore;
+    }
+    if (uri.startsWith(Uris.S3_PREFIX)) {
+      Store store = s3Store;
+      return store != null ? store : openS3Store();
     }
     throw new LinealException(
         ErrorCode.STORE_UNSUPPORTED,

@@ -38,6 +38,7 @@ public final class FencedLog {
 
   private LogState state = LogState.EMPTY;
   private long snapshotGeneration;
+  private long takeoverAttemptCount;
   private boolean leader;
   private byte @Nullable [] unresolvedPayload;
 
@@ -98,8 +99,10 @@ public final class FencedLog {
    */
   public boolean takeOver(byte[] leaderInfo) {
     checkRole(false);
+    // An earlier attempt that arrived late may have been superseded, so it must not count as ours.
+    String attemptId = writerId + "#" + ++takeoverAttemptCount;
     LogObject entry =
-        new LogObject(LogObject.Kind.TAKEOVER, state.sequence() + 1, writerId, leaderInfo);
+        new LogObject(LogObject.Kind.TAKEOVER, state.sequence() + 1, attemptId, leaderInfo);
     if (!createEntry(entry)) {
       return false;
     }

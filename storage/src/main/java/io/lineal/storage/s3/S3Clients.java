@@ -1,0 +1,83 @@
+package io.lineal.storage.s3;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** One SDK client per endpoint, on a shared connection pool and without the SDK's own retries. */
+final class S3Clients implements AutoCloseable {
+  private static final int MAX_CONNECTION_COUNT = 2048;
+
+  private final Map<URI, S3Client> clients = new ConcurrentHashMap<>();
+  private final AwsCredentialsProvider credentials;
+  private final Region region;
+  private final SdkHttpClient httpClient;
+
+  S3Clients(Map<String, String> environment, Duration socketTimeout) {
+    credentials = createCredentials(environment);
+    region =
+        Region.of(
+            environment.getOrDefault(
+                "AWS_REGION", environment.getOrDefault("AWS_DEFAULT_REGION", "us-east-1")));
+    httpClient =
+        Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTION_COUNT)
+            .connectionTimeout(socketTimeout.dividedBy(3))
+            .socketTimeout(socketTimeout)
+            .expectContinueEnabled(false)
+            .build();
+  }
+
+  S3Client getClient(URI endpoint) {
+    return clients.computeIfAbsent(endpoint, this::createClient);
+  }
+
+  @Override
+  public void close() {
+    clients.values().forEach(S3Client::close);
+    httpClient.close();
+  }
+
+  private S3Client createClient(URI endpoint) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClient(httpClient)
+            .region(region)
+            .credentialsProvider(credentials)
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
+            .overrideConfiguration(
+                configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));
+    return endpoint.equals(S3Endpoints.AMAZON)
+        ? builder.crossRegionAccessEnabled(true).build()
+        : builder.endpointOverride(endpoint).forcePathStyle(true).build();
+  }
+
+  private static AwsCredentialsProvider createCredentials(Map<String, String> environment) {
+    String keyId = environment.get("AWS_ACCESS_KEY_ID");
+    String secret = environment.get("AWS_SECRET_ACCESS_KEY");
+    String token = environment.getOrDefault("AWS_SESSION_TOKEN", "");
+    if (keyId == null || secret == null) {
+      return DefaultCredentialsProvider.builder().build();
+    }
+    return StaticCredentialsProvider.create(
+        token.isEmpty()
+            ? AwsBasicCredentials.create(keyId, secret)
+            : AwsSessionCredentials.create(keyId, secret, token));
+  }
+}

@@ -1,0 +1,109 @@
+package io.lineal.storage.s3;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.StoreMetrics.Operation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Repeats a request, reading of its body included, with exponential backoff and jitter. Every
+ * request of the store is idempotent, so an ambiguous outcome is retried too.
+ */
+final class S3Retrier {
+  interface Request<T> {
+    T sendRequest() throws IOException;
+  }
+
+  private static final Set<String> TRANSIENT_ERROR_CODES =
+      Set.of(
+          "RequestTimeout",
+          "IncompleteBody",
+          "BadDigest",
+          "XAmzContentChecksumMismatch",
+          "XAmzContentSHA256Mismatch",
+          "RequestTimeTooSkewed",
+          "ExpiredToken");
+  private static final long FIRST_DELAY_MILLIS = 10;
+  private static final long MAX_DELAY_MILLIS = 2000;
+
+  private final StoreMetrics metrics;
+  private final Duration retryTimeout;
+
+  S3Retrier(StoreMetrics metrics, Duration retryTimeout) {
+    this.metrics = metrics;
+    this.retryTimeout = retryTimeout;
+  }
+
+  <T> T runRequest(Operation operation, S3Location location, Request<T> request) {
+    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    for (long delayMillis = FIRST_DELAY_MILLIS;
+        ;
+        delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
+      metrics.recordRequest(operation);
+      try {
+        return request.sendRequest();
+      } catch (SdkException | IOException | UncheckedIOException e) {
+        ErrorCode code = classifyFailure(e);
+        if (code != ErrorCode.STORE_UNAVAILABLE
+            || System.nanoTime() - deadlineNanos > 0
+            || !sleepWithJitter(delayMillis)) {
+          throw new LinealException(
+              code,
+              "S3 %s of %s failed: %s; %s"
+                  .formatted(operation, location, e.getMessage(), getRemedy(code)),
+              e);
+        }
+      }
+      metrics.recordRetry();
+    }
+  }
+
+  private static ErrorCode classifyFailure(Exception failure) {
+    if (!(failure instanceof S3Exception response)) {
+      return String.valueOf(failure.getMessage()).startsWith("Unable to load credentials")
+          ? ErrorCode.ACCESS_DENIED
+          : ErrorCode.STORE_UNAVAILABLE;
+    }
+    String errorCode =
+        response.awsErrorDetails() == null
+            ? ""
+            : String.valueOf(response.awsErrorDetails().errorCode());
+    if (TRANSIENT_ERROR_CODES.contains(errorCode)) {
+      return ErrorCode.STORE_UNAVAILABLE;
+    }
+    return switch (response.statusCode()) {
+      case 401, 403 -> ErrorCode.ACCESS_DENIED;
+      case 501 -> ErrorCode.STORE_UNSUPPORTED;
+      // 409 reports a concurrent conditional write, not an existing object (F32).
+      case 408, 409, 429, 499 -> ErrorCode.STORE_UNAVAILABLE;
+      default ->
+          response.statusCode() >= 500 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.INVALID_ARGUMENT;
+    };
+  }
+
+  private static String getRemedy(ErrorCode code) {
+    return switch (code) {
+      case ACCESS_DENIED -> "check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and the bucket policy";
+      case STORE_UNSUPPORTED -> "use a store that implements conditional PUT and CRC32C checksums";
+      default -> "check the bucket, AWS_REGION, AWS_ENDPOINT_URL and LINEAL_S3_ENDPOINTS";
+    };
+  }
+
+  /** Returns false if the thread is interrupted. */
+  private static boolean sleepWithJitter(long delayMillis) {
+    try {
+      Thread.sleep(ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis + 1));
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}

@@ -1,0 +1,340 @@
+package io.lineal.storage.s3;
+
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.StoreMetrics.Operation;
+import io.lineal.storage.Uris;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Objects in Amazon S3 or compatible servers. */
+public final class S3Store implements Store, AutoCloseable {
+  /**
+   * Limits on waiting for a server.
+   *
+   * @param socketTimeout the longest silence within one request
+   * @param retryTimeout the time after which a failed request is not repeated
+   */
+  public record Timeouts(Duration socketTimeout, Duration retryTimeout) {
+    public static final Timeouts DEFAULT =
+        new Timeouts(Duration.ofSeconds(15), Duration.ofSeconds(40));
+  }
+
+  private static final int MAX_DELETE_COUNT = 1000;
+  private static final int CONCURRENT_REQUEST_COUNT = 32;
+  private static final long MIN_UPLOAD_BYTES_PER_MILLISECOND = 256;
+
+  private final S3Endpoints endpoints;
+  private final S3Clients clients;
+  private final S3Retrier retrier;
+  private final StoreMetrics metrics;
+  private final Timeouts timeouts;
+
+  public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
+    this.endpoints = new S3Endpoints(environment);
+    this.clients = new S3Clients(environment, timeouts.socketTimeout());
+    this.retrier = new S3Retrier(metrics, timeouts.retryTimeout());
+    this.metrics = metrics;
+    this.timeouts = timeouts;
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String uri) {
+    S3Location location = S3Location.parseUri(uri);
+    GetObjectRequest request =
+        GetObjectRequest.builder().bucket(location.bucket()).key(location.key()).build();
+    return retrier
+        .runRequest(
+            Operation.READ,
+            location,
+            () -> {
+              try (ResponseInputStream<GetObjectResponse> body =
+                  getClient(location).getObject(request)) {
+                ByteBuffer content =
+                    ByteBuffer.allocate(Math.toIntExact(body.response().contentLength()));
+                readBody(body, content);
+                return Optional.of(content.array());
+              } catch (NoSuchKeyException e) {
+                return Optional.<byte[]>empty();
+              }
+            })
+        .orElse(null);
+  }
+
+  @Override
+  public void readRange(
+      String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+    S3Location location = S3Location.parseUri(uri);
+    int startPosition = target.position();
+    long endOffset = offset + target.remaining();
+    if (endOffset == offset) {
+      return;
+    }
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .ifMatch(expectedVersion)
+            .range("bytes=" + offset + "-" + (endOffset - 1))
+            .build();
+    retrier.runRequest(
+        Operation.READ,
+        location,
+        () -> {
+          try (ResponseInputStream<GetObjectResponse> body =
+              getClient(location).getObject(request)) {
+            if (body.response().contentLength() != endOffset - offset) {
+              body.abort();
+              throw ObjectChangedException.createForShortObject(uri, endOffset);
+            }
+            readBody(body, target.position(startPosition));
+            return target;
+          } catch (S3Exception e) {
+            throw switch (e.statusCode()) {
+              case 404 -> ObjectChangedException.createForMissingObject(uri);
+              case 412 ->
+                  ObjectChangedException.createForVersion(uri, String.valueOf(expectedVersion));
+              case 416 -> ObjectChangedException.createForShortObject(uri, endOffset);
+              default -> e;
+            };
+          }
+        });
+  }
+
+  @Override
+  public void putObject(String uri, List<ByteBuffer> content) {
+    uploadObject(S3Location.parseUri(uri), content, false);
+  }
+
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    return uploadObject(S3Location.parseUri(uri), List.of(ByteBuffer.wrap(content)), true);
+  }
+
+  @Override
+  public @Nullable ObjectInfo findObject(String uri) {
+    S3Location location = S3Location.parseUri(uri);
+    if (location.key().isEmpty()) {
+      return null;
+    }
+    return retrier
+        .runRequest(
+            Operation.STAT,
+            location,
+            () -> {
+              try {
+                HeadObjectResponse response =
+                    getClient(location)
+                        .headObject(
+                            request -> request.bucket(location.bucket()).key(location.key()));
+                return Optional.of(
+                    new ObjectInfo(
+                        uri,
+                        response.contentLength(),
+                        response.eTag(),
+                        response.lastModified().toEpochMilli()));
+              } catch (NoSuchKeyException e) {
+                return Optional.<ObjectInfo>empty();
+              }
+            })
+        .orElse(null);
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String directoryUri) {
+    return listPrefix(directoryUri, null).objects();
+  }
+
+  @Override
+  public DirectoryListing listDirectory(String directoryUri) {
+    return listPrefix(directoryUri, "/");
+  }
+
+  @Override
+  public void deleteObjects(List<String> uris) {
+    uris.stream()
+        .map(S3Location::parseUri)
+        .collect(
+            Collectors.groupingBy(
+                location -> Map.entry(location.bucket(), endpoints.selectEndpoint(location))))
+        .values()
+        .stream()
+        .flatMap(locations -> locations.stream().gather(Gatherers.windowFixed(MAX_DELETE_COUNT)))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, this::deleteBatch))
+        .forEach(_ -> {});
+  }
+
+  @Override
+  public void close() {
+    clients.close();
+  }
+
+  private boolean uploadObject(
+      S3Location location, List<ByteBuffer> content, boolean onlyIfAbsent) {
+    long size = content.stream().mapToLong(ByteBuffer::remaining).sum();
+    // A socket timeout does not end a write that a partition blocks.
+    Duration timeout = timeouts.socketTimeout().plusMillis(size / MIN_UPLOAD_BYTES_PER_MILLISECOND);
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .ifNoneMatch(onlyIfAbsent ? "*" : null)
+            .checksumCRC32C(computeChecksum(content))
+            .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(timeout))
+            .build();
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> new BufferInputStream(content), size, "application/octet-stream");
+    return retrier.runRequest(
+        Operation.WRITE,
+        location,
+        () -> {
+          try {
+            getClient(location).putObject(request, body);
+            metrics.recordWrittenBytes(size);
+            return true;
+          } catch (S3Exception e) {
+            if (onlyIfAbsent && e.statusCode() == 412) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  private void readBody(InputStream body, ByteBuffer target) throws IOException {
+    int expectedBytes = target.remaining();
+    if (target.hasArray()) {
+      target.position(
+          target.position()
+              + body.readNBytes(
+                  target.array(), target.arrayOffset() + target.position(), expectedBytes));
+    } else {
+      target.put(body.readNBytes(expectedBytes));
+    }
+    if (target.hasRemaining()) {
+      throw new EOFException("the response ended %d bytes early".formatted(target.remaining()));
+    }
+    metrics.recordReadBytes(expectedBytes);
+  }
+
+  private DirectoryListing listPrefix(String directoryUri, @Nullable String delimiter) {
+    S3Location prefix = S3Location.parseUri(Uris.resolveUri(directoryUri, ""));
+    List<ListObjectsV2Response> pages =
+        endpoints.getEndpoints(prefix.bucket()).stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_REQUEST_COUNT, endpoint -> listPages(endpoint, prefix, delimiter)))
+            .flatMap(List::stream)
+            .toList();
+    String bucketUri = new S3Location(prefix.bucket(), "").toString();
+    return new DirectoryListing(
+        pages.stream()
+            .flatMap(page -> page.contents().stream())
+            .map(
+                object ->
+                    new ObjectInfo(
+                        bucketUri + object.key(),
+                        object.size(),
+                        object.eTag(),
+                        object.lastModified().toEpochMilli()))
+            .sorted(Comparator.comparing(ObjectInfo::uri))
+            .toList(),
+        pages.stream()
+            .flatMap(page -> page.commonPrefixes().stream())
+            .map(
+                directory ->
+                    bucketUri + directory.prefix().substring(0, directory.prefix().length() - 1))
+            .distinct()
+            .sorted()
+            .toList());
+  }
+
+  private List<ListObjectsV2Response> listPages(
+      URI endpoint, S3Location prefix, @Nullable String delimiter) {
+    List<ListObjectsV2Response> pages = new ArrayList<>();
+    do {
+      ListObjectsV2Request request =
+          ListObjectsV2Request.builder()
+              .bucket(prefix.bucket())
+              .prefix(prefix.key())
+              .delimiter(delimiter)
+              .continuationToken(pages.isEmpty() ? null : pages.getLast().nextContinuationToken())
+              .build();
+      pages.add(
+          retrier.runRequest(
+              Operation.LIST, prefix, () -> clients.getClient(endpoint).listObjectsV2(request)));
+    } while (pages.getLast().isTruncated());
+    return pages;
+  }
+
+  /** The locations share a bucket and an endpoint. HTTP 200 can carry an error for each key. */
+  private DeleteObjectsResponse deleteBatch(List<S3Location> locations) {
+    S3Location first = locations.getFirst();
+    List<ObjectIdentifier> keys =
+        locations.stream()
+            .map(location -> ObjectIdentifier.builder().key(location.key()).build())
+            .toList();
+    DeleteObjectsRequest request =
+        DeleteObjectsRequest.builder()
+            .bucket(first.bucket())
+            .delete(delete -> delete.objects(keys).quiet(true))
+            .build();
+    return retrier.runRequest(
+        Operation.DELETE,
+        first,
+        () -> {
+          DeleteObjectsResponse response = getClient(first).deleteObjects(request);
+          if (response.errors().isEmpty()) {
+            return response;
+          }
+          S3Error error = response.errors().getFirst();
+          throw S3Exception.builder()
+              .statusCode("AccessDenied".equals(error.code()) ? 403 : 500)
+              .message(error.key() + ": " + error.code())
+              .build();
+        });
+  }
+
+  private S3Client getClient(S3Location location) {
+    return clients.getClient(endpoints.selectEndpoint(location));
+  }
+
+  private static String computeChecksum(List<ByteBuffer> content) {
+    CRC32C checksum = new CRC32C();
+    content.forEach(buffer -> checksum.update(buffer.duplicate()));
+    return Base64.getEncoder()
+        .encodeToString(
+            ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
+  }
+}

@@ -1,0 +1,108 @@
+package io.lineal.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.file.AtomicFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileStoreTest extends StoreContract {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createStore() {
+    store = Stores.create(Map.of());
+    root = Uris.convertToUri(directory);
+  }
+
+  @Test
+  void deletesOnlyEmptyDirectoriesBelowTheGivenOne() throws IOException {
+    Files.createDirectories(directory.resolve("job/empty/nested"));
+    Files.createDirectories(directory.resolve("other"));
+    store.putObject(root + "/job/full/file", wrapText("x"));
+
+    store.deleteEmptyDirectories(root + "/job");
+
+    assertThat(store.listDirectory(root + "/job").directoryUris())
+        .containsExactly(root + "/job/full");
+    assertThat(directory.resolve("other")).exists();
+  }
+
+  @Test
+  void writesSurviveConcurrentCleanupOfTemporaryFiles() {
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.range(0, 50)
+                    .forEach(i -> store.putObject(root + "/job/" + i, wrapText("x"))));
+    for (int round = 0; round < 50 && !writer.isDone(); round++) {
+      store.deleteObjects(
+          store.listObjects(root).stream()
+              .map(Store.ObjectInfo::uri)
+              .filter(AtomicFiles::isTemporaryFile)
+              .toList());
+      store.deleteEmptyDirectories(root + "/job");
+    }
+    writer.join();
+
+    assertThat(store.listObjects(root)).hasSize(50);
+  }
+
+  @Test
+  void writeBelowAFileIsAUsageError() {
+    store.putObject(root + "/file", wrapText("x"));
+
+    assertThatThrownBy(() -> store.putObject(root + "/file/a/b", wrapText("x")))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
+  }
+
+  @Test
+  void startUpCheckRefusesAStoreThatIgnoresTheCondition() {
+    Store overwritingStore =
+        new ForwardingStore(store) {
+          @Override
+          public boolean putIfAbsent(String uri, byte[] content) {
+            putObject(uri, List.of(ByteBuffer.wrap(content)));
+            return true;
+          }
+        };
+
+    assertThatThrownBy(() -> ConditionalWrites.verifyPutIfAbsent(overwritingStore, root))
+        .hasMessageContaining("ignores put-if-absent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/a/./b/../c/,file:///a/c",
+    "file:/a b,file:///a b",
+    "FILE://localhost/a,file:///a",
+    "s3a://bucket/key/,s3://bucket/key",
+    "/a:b,file:///a:b"
+  })
+  void normalizesLocations(String location, String expectedUri) {
+    assertThat(Uris.normalizeUri(location)).isEqualTo(expectedUri);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hdfs://host/a", "file://relative/a", "s3:///key"})
+  void refusesInvalidLocations(String location) {
+    assertThatThrownBy(() -> Uris.normalizeUri(location)).isInstanceOf(LinealException.class);
+  }
+}

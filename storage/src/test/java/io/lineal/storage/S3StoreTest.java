@@ -1,0 +1,175 @@
+package io.lineal.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.FaultyProxy;
+import io.lineal.fixtures.FaultyProxy.Fault;
+import io.lineal.fixtures.MinioServer;
+import io.lineal.storage.s3.S3Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class S3StoreTest extends StoreContract {
+  private static MinioServer server;
+  private static MinioServer secondServer;
+
+  private final StoreMetrics metrics = new StoreMetrics();
+  private FaultyProxy proxy;
+  private S3Store directStore;
+  private S3Store proxiedStore;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    server = MinioServer.startServer(directory.resolve("1"), "test", "sharded");
+    secondServer = MinioServer.startServer(directory.resolve("2"), "sharded");
+  }
+
+  @AfterAll
+  static void stopServers() {
+    server.close();
+    secondServer.close();
+  }
+
+  @BeforeEach
+  void createStores() throws IOException {
+    proxy = new FaultyProxy(server.getEndpoint());
+    directStore =
+        createStore(
+            "LINEAL_S3_ENDPOINTS",
+            "sharded=" + server.getEndpoint() + ", " + secondServer.getEndpoint(),
+            S3Store.Timeouts.DEFAULT);
+    proxiedStore =
+        createStore(
+            "AWS_ENDPOINT_URL",
+            proxy.getUrl(),
+            new S3Store.Timeouts(Duration.ofSeconds(2), Duration.ofSeconds(30)));
+    store = directStore;
+    root = "s3://test/" + UUID.randomUUID();
+  }
+
+  @AfterEach
+  void closeStores() throws IOException {
+    directStore.close();
+    proxiedStore.close();
+    proxy.close();
+  }
+
+  @Test
+  void throttlingAndConflictsAreRetried() { // F32
+    proxy.addFaults("PUT", Fault.REPLY_503, Fault.REPLY_409, Fault.REPLY_409);
+
+    assertThat(proxiedStore.putIfAbsent(root + "/key", new byte[] {1})).isTrue();
+    assertThat(store.readObject(root + "/key")).containsExactly(1);
+    assertThat(metrics.getRetryCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOSE_REPLY", "REPLACE_REPLY_WITH_503"})
+  void writerRecognizesItsOwnObjectAfterALostReply(Fault fault) { // F31
+    proxy.addFaults("PUT", fault);
+    assertThat(proxiedStore.putIfAbsent(root + "/plain", new byte[] {1})).isFalse();
+    proxy.addFaults("PUT", fault);
+
+    assertThat(ConditionalWrites.claimKey(proxiedStore, root + "/key", new byte[] {1})).isTrue();
+    assertThat(ConditionalWrites.claimKey(proxiedStore, root + "/key", new byte[] {2})).isFalse();
+  }
+
+  @Test
+  void truncatedResponsesAreRetried() { // F25
+    store.putObject(root + "/key", wrapText("abcdef"));
+    proxy.addFaults("GET", Fault.TRUNCATE_REPLY);
+    ByteBuffer target = ByteBuffer.allocate(4);
+    proxiedStore.readRange(root + "/key", null, 1, target);
+    proxy.addFaults("GET", Fault.TRUNCATE_REPLY);
+
+    assertThat(proxiedStore.readObject(root + "/key")).asString().isEqualTo("abcdef");
+    assertThat(target.array()).asString().isEqualTo("bcde");
+    assertThat(metrics.getRetryCount()).isEqualTo(2);
+  }
+
+  @Test
+  void corruptedUploadIsRejectedAndRepeated() {
+    proxy.addFaults("PUT", Fault.CORRUPT_BODY);
+    proxiedStore.putObject(root + "/key", wrapText("abc"));
+
+    assertThat(store.readObject(root + "/key")).asString().isEqualTo("abc");
+    assertThat(metrics.getRetryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void stalledRequestsTimeOutAndAreRetried() {
+    proxy.addFaults("PUT", Fault.STALL);
+    proxy.addFaults("GET", Fault.STALL);
+    proxiedStore.putObject(root + "/key", wrapText("abc"));
+
+    assertThat(proxiedStore.readObject(root + "/key")).asString().isEqualTo("abc");
+    assertThat(proxy.countPendingFaults()).isZero();
+  }
+
+  @Test
+  void errorsHaveTheirCodes() {
+    proxy.addFaults("GET", Fault.REPLY_503);
+    try (S3Store noRetryStore =
+            createStore(
+                "AWS_ENDPOINT_URL",
+                proxy.getUrl(),
+                new S3Store.Timeouts(Duration.ofSeconds(9), Duration.ZERO));
+        S3Store deniedStore =
+            createStore("AWS_SECRET_ACCESS_KEY", "incorrect", S3Store.Timeouts.DEFAULT)) {
+      assertFailure(ErrorCode.STORE_UNAVAILABLE, () -> noRetryStore.readObject(root + "/key"));
+      assertFailure(ErrorCode.ACCESS_DENIED, () -> deniedStore.readObject(root + "/key"));
+      assertFailure(ErrorCode.INVALID_ARGUMENT, () -> store.readObject("s3://no-such-bucket/key"));
+      assertFailure(
+          ErrorCode.INVALID_ARGUMENT,
+          () -> createStore("LINEAL_S3_ENDPOINTS", "bucket", S3Store.Timeouts.DEFAULT));
+    }
+  }
+
+  @Test
+  void shardedBucketSpreadsPagesAndDeletesObjects() {
+    List<String> uris =
+        IntStream.range(10_000, 12_300).mapToObj(i -> "s3://sharded/directory/" + i).toList();
+    uris.stream()
+        .gather(Gatherers.mapConcurrent(16, uri -> store.putIfAbsent(uri, new byte[1])))
+        .forEach(created -> assertThat(created).isTrue());
+
+    assertThat(store.listObjects("s3://sharded")).extracting(Store.ObjectInfo::uri).isEqualTo(uris);
+    assertThat(store.listDirectory("s3://sharded").directoryUris())
+        .containsExactly("s3://sharded/directory");
+    try (Stores singleServerStore = Stores.create(secondServer.getEnvironment())) {
+      assertThat(singleServerStore.listObjects("s3://sharded")).hasSizeBetween(1050, 1250);
+    }
+    store.deleteObjects(uris);
+    assertThat(store.listObjects("s3://sharded")).isEmpty();
+  }
+
+  private S3Store createStore(String variable, String value, S3Store.Timeouts timeouts) {
+    Map<String, String> environment = server.getEnvironment();
+    environment.put(variable, value);
+    return new S3Store(environment, metrics, timeouts);
+  }
+
+  private static void assertFailure(ErrorCode code, Runnable action) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(code));
+  }
+}

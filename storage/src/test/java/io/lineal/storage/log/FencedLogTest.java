@@ -1,0 +1,93 @@
+package io.lineal.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FencedLogTest {
+  private static final String DIRECTORY = "s3://bucket/log";
+
+  private final Store store = new MemoryStore();
+
+  @Test
+  void standbyFollowsAndFencesTheLeader() {
+    FencedLog first = startLeader("first");
+    first.appendEntry(new byte[] {1});
+    FencedLog second = new FencedLog(store, DIRECTORY, "second");
+    assertThat(second.readUpdate().entries()).containsExactly(new byte[] {1});
+    assertThat(second.getLeaderInfo()).asString().isEqualTo("first");
+    first.appendEntry(new byte[] {2});
+
+    assertThat(second.takeOver(new byte[0])).isFalse();
+    assertThat(second.readUpdate().entries()).containsExactly(new byte[] {2});
+    first.checkLeadership();
+    assertThat(second.takeOver(new byte[0])).isTrue();
+    assertThat(second.getEpoch()).isEqualTo(2);
+    assertThatThrownBy(first::checkLeadership).isInstanceOf(FencedException.class);
+    assertThat(first.isLeader()).isFalse();
+  }
+
+  @Test
+  void truncationKeepsTheFence() { // F33
+    FencedLog pausedLeader = startLeader("paused");
+    for (int i = 0; i < 3; i++) {
+      FencedLog leader = startLeader("leader" + i);
+      leader.appendEntry(new byte[] {1});
+      leader.writeSnapshot(new byte[] {2});
+    }
+
+    assertThat(store.listObjects(DIRECTORY + "/entries")).hasSize(4);
+    assertThat(store.listObjects(DIRECTORY + "/snapshots"))
+        .filteredOn(object -> object.size() > 0)
+        .hasSize(1);
+    assertThatThrownBy(() -> pausedLeader.appendEntry(new byte[] {3}))
+        .isInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void staleStandbyCannotTakeOverAtATruncatedNumber() { // F33
+    FencedLog leader = startLeader("leader");
+    FencedLog stale = new FencedLog(store, DIRECTORY, "stale");
+    FencedLog reader = new FencedLog(store, DIRECTORY, "reader");
+    stale.readUpdate();
+    reader.readUpdate();
+    leader.appendEntry(new byte[] {1});
+    leader.writeSnapshot(new byte[] {7});
+    leader.appendEntry(new byte[] {2});
+
+    assertThat(stale.takeOver(new byte[0])).isFalse();
+    FencedLog.Update update = reader.readUpdate();
+    assertThat(update.snapshot()).containsExactly(7);
+    assertThat(update.entries()).containsExactly(new byte[] {2});
+    assertThat(reader.getEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void everyCorruptedByteIsDetected() {
+    startLeader("leader").appendEntry(new byte[] {1, 2, 3});
+    String uri = store.listObjects(DIRECTORY).getLast().uri();
+    byte[] content = store.readObject(uri);
+    for (int i = 0; i < content.length; i++) {
+      byte[] corrupted = content.clone();
+      corrupted[i] ^= 4;
+      for (ByteBuffer variant :
+          List.of(ByteBuffer.wrap(corrupted), ByteBuffer.wrap(content, 0, i))) {
+        store.putObject(uri, List.of(variant));
+        assertThatThrownBy(() -> startLeader("next")).hasMessageContaining(uri + " is corrupt");
+      }
+    }
+  }
+
+  private FencedLog startLeader(String writerId) {
+    FencedLog log = new FencedLog(store, DIRECTORY, writerId);
+    log.readUpdate();
+    assertThat(log.takeOver(writerId.getBytes(StandardCharsets.UTF_8))).isTrue();
+    return log;
+  }
+}
