@@ -62,10 +62,10 @@ public final class JobCleaner {
     if (content == null) {
       return collectReachableUris(targets);
     }
-    ConsistencyRecord record = ConsistencyRecord.decodeRecord(commit.recordUri(), content);
-    Set<String> uris = new HashSet<>(record.metadataUris());
+    Set<String> uris =
+        new HashSet<>(ConsistencyRecord.decodeRecord(commit.recordUri(), content).listUris());
     uris.add(commit.recordUri());
-    record.files().forEach(file -> uris.add(file.uri()));
+
     return uris;
   }
 

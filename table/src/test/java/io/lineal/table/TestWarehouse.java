@@ -16,6 +16,7 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
+import io.lineal.table.maintenance.TableMaintenance;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -43,6 +44,10 @@ class TestWarehouse {
 
   WarehouseCatalog createCatalog() {
     return new WarehouseCatalog(store, Map.of(), location, Settings.DEFAULT);
+  }
+
+  TableMaintenance openMaintenance() {
+    return new TableMaintenance(store, "t", Map.of(), location);
   }
 
   TableTarget planWrite(WriteMode mode, String... partitionColumns) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,11 @@ public record ConsistencyRecord(
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Returns the job's data and metadata files that the snapshot names. */
+  public List<String> listUris() {
+    return Stream.concat(metadataUris.stream(), files.stream().map(OutputFile::uri)).toList();
   }
 
   /** Stores the record and returns its properties for the snapshot summary. */

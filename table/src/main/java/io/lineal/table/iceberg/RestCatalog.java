@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class RestCatalog implements MetadataCatalog {
   private static final Pattern CATALOG_URL =
       Pattern.compile("(?i)https?://[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?");
+  private static final System.Logger LOGGER = System.getLogger(RestCatalog.class.getName());
   private static final int LAST_ADDED = -1;
 
   private final Store store;
@@ -82,7 +83,7 @@ public final class RestCatalog implements MetadataCatalog {
   @Override
   public @Nullable TableMetadata loadMetadata() {
     Response response = RestClient.sendRequest(tableUrl, null);
-    return response.status() == 404 ? null : parseMetadata(response);
+    return response.isCatalogError(404) ? null : parseMetadata(response);
   }
 
   /** Both requests change nothing, and fail at submit if the token may not write. */
@@ -90,6 +91,7 @@ public final class RestCatalog implements MetadataCatalog {
   public String resolveWriteLocation(@Nullable TableMetadata base) {
     Response response;
     if (base == null) {
+      checkNamespaceExists();
       ObjectNode request = Serialization.JSON.createObjectNode();
       request
           .put("name", TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)))
@@ -112,10 +114,9 @@ public final class RestCatalog implements MetadataCatalog {
   public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
     if (base != null) {
       return new Proposal(
-          tableUrl,
-          encodeRequest(
-              UpdateRequirements.forUpdateTable(base, updated.changes()), updated.changes()));
+          tableUrl, encodeRequest(createRequirements(base, updated), updated.changes()));
     }
+    checkNamespaceExists();
     // The builder's own changes omit whatever equals the Java library's defaults.
     List<MetadataUpdate> updates =
         new ArrayList<>(
@@ -154,7 +155,35 @@ public final class RestCatalog implements MetadataCatalog {
     if (isObsolete(request, current, snapshot)) {
       return false;
     }
+    if (response.isCatalogError(400) || response.isCatalogError(404)) {
+      // Every copy of the request has the same bytes, so the catalog refuses them all.
+      LOGGER.log(System.Logger.Level.WARNING, response.createException().getMessage());
+      return false;
+    }
     throw response.createException();
+  }
+
+  private void checkNamespaceExists() {
+    Response response =
+        RestClient.sendRequest(tableUrl.substring(0, tableUrl.lastIndexOf("/tables/")), null);
+    if (!response.isSuccess()) {
+      throw response.createException();
+    }
+  }
+
+  /** Iceberg's own requirements would let an expiry race with a rollback to an expired snapshot. */
+  private static List<UpdateRequirement> createRequirements(
+      TableMetadata base, TableMetadata updated) {
+    List<UpdateRequirement> requirements =
+        new ArrayList<>(UpdateRequirements.forUpdateTable(base, updated.changes()));
+    if (updated.snapshots().size() < base.snapshots().size()) {
+      base.refs()
+          .forEach(
+              (name, ref) ->
+                  requirements.add(
+                      new UpdateRequirement.AssertRefSnapshotID(name, ref.snapshotId())));
+    }
+    return requirements;
   }
 
   private boolean containsCommit(TableMetadata table, Snapshot snapshot) {

@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single requests to a REST catalog. It never retries, so callers see each outcome (F31). */
@@ -41,16 +42,22 @@ final class RestClient {
               : "";
       return new LinealException(
           code,
-          "Catalog request %s returned HTTP %d%s%s"
-              .formatted(url, status, extractMessage(), remedy));
+          "Catalog request %s returned HTTP %d: %s%s"
+              .formatted(
+                  url, status, Objects.requireNonNullElse(findMessage(), "no message"), remedy));
+    }
+
+    /** Returns whether the catalog itself, and not a proxy before it, replied with the status. */
+    boolean isCatalogError(int expectedStatus) {
+      return status == expectedStatus && findMessage() != null;
     }
 
     /** Only a catalog's error message is shown, not the reply of an arbitrary server. */
-    private String extractMessage() {
+    private @Nullable String findMessage() {
       try {
-        return ": " + Serialization.JSON.readTree(body).at("/error/message").asText("no message");
+        return Serialization.JSON.readTree(body).at("/error/message").textValue();
       } catch (IOException e) {
-        return "";
+        return null;
       }
     }
   }

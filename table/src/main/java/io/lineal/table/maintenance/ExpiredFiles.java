@@ -1,0 +1,55 @@
+package io.lineal.table.maintenance;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.Manifests;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/** Finds the files that only expired snapshots name. A running job's files are in no snapshot. */
+final class ExpiredFiles {
+  private ExpiredFiles() {}
+
+  /** {@code updated} is {@code base} without the {@code expired} snapshots. */
+  static List<String> findExpiredUris(
+      Store store, TableMetadata base, TableMetadata updated, List<Snapshot> expired) {
+    Manifests manifests = new Manifests(store, base);
+    Set<String> retainedUris = manifests.collectReachableUris(updated.snapshots());
+    // Compared by name, so that another spelling of a retained file's directory is safe (F34).
+    Set<String> retainedNames =
+        retainedUris.stream().map(ExpiredFiles::getShortName).collect(Collectors.toSet());
+    String tablePrefix = Uris.normalizeUri(base.location()) + "/";
+    Set<String> uris = new TreeSet<>();
+    for (String uri : manifests.collectReachableUris(expired)) {
+      // A file that was imported from elsewhere is not the table's to delete.
+      if (!retainedNames.contains(getShortName(uri))
+          && (uri.startsWith(tablePrefix) || JobRecords.isJobFile(uri))) {
+        uris.add(uri);
+      }
+    }
+    List<String> recordUris = new ArrayList<>();
+    JobRecords.readRecords(store, base, uris)
+        .forEach(
+            (recordUri, record) -> {
+              // A record that names no expired file may belong to a commit in progress.
+              boolean isPublished = record.listUris().stream().anyMatch(uris::contains);
+              if (isPublished
+                  && record.listUris().stream()
+                      .map(ExpiredFiles::getShortName)
+                      .noneMatch(retainedNames::contains)) {
+                recordUris.add(recordUri);
+              }
+            });
+    uris.addAll(recordUris);
+    return List.copyOf(uris);
+  }
+
+  private static String getShortName(String uri) {
+    return Uris.getFileName(JobRecords.getDirectoryUri(uri)) + "/" + Uris.getFileName(uri);
+  }
+}

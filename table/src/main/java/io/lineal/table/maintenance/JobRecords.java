@@ -1,0 +1,50 @@
+package io.lineal.table.maintenance;
+
+import io.lineal.core.table.JobLayout;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.TableMetadata;
+
+/** Finds consistency records by the files that they name, which outlive their snapshots. */
+final class JobRecords {
+  private JobRecords() {}
+
+  /** Returns whether a file is in the directory of a Lineal job. */
+  static boolean isJobFile(String uri) {
+    return getDirectoryName(uri).startsWith(JobLayout.JOB_DIRECTORY_PREFIX);
+  }
+
+  /** Returns the records, by URI, of the jobs that wrote {@code fileUris}. */
+  static Map<String, ConsistencyRecord> readRecords(
+      Store store, TableMetadata table, Collection<String> fileUris) {
+    Map<String, ConsistencyRecord> records = new TreeMap<>();
+    for (String name :
+        fileUris.stream()
+            .filter(JobRecords::isJobFile)
+            .map(JobRecords::getDirectoryName)
+            .distinct()
+            .toList()) {
+      for (Store.ObjectInfo object :
+          store.listObjects(Uris.normalizeUri(table.location()) + "/metadata/" + name)) {
+        byte[] content =
+            ConsistencyRecord.isRecordUri(object.uri()) ? store.readObject(object.uri()) : null;
+        if (content != null) {
+          records.put(object.uri(), ConsistencyRecord.decodeRecord(object.uri(), content));
+        }
+      }
+    }
+    return records;
+  }
+
+  static String getDirectoryUri(String uri) {
+    return uri.substring(0, uri.lastIndexOf('/'));
+  }
+
+  private static String getDirectoryName(String uri) {
+    return Uris.getFileName(getDirectoryUri(uri));
+  }
+}

@@ -1,0 +1,135 @@
+package io.lineal.table.maintenance;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.ConsistencyRecord.OutputFile;
+import io.lineal.table.iceberg.Manifests;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.zip.CRC32C;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** Reads every data file of a snapshot and compares it with the record of the job that wrote it. */
+final class SnapshotVerifier {
+  private record LiveFile(String uri, long size, long rowCount) {}
+
+  private static final int CONCURRENT_FILE_COUNT = 16;
+  private static final int READ_BYTES = 4 << 20;
+
+  private final Store store;
+  private final TableMetadata table;
+
+  SnapshotVerifier(Store store, TableMetadata table) {
+    this.store = store;
+    this.table = table;
+  }
+
+  Verification verifySnapshot(Snapshot snapshot) {
+    Manifests manifests = new Manifests(store, table);
+    List<ManifestFile> dataManifests =
+        manifests.listLiveManifests(snapshot).stream()
+            .filter(manifest -> manifest.content() == ManifestContent.DATA)
+            .toList();
+    List<LiveFile> files =
+        manifests.mapDataFiles(
+            dataManifests,
+            file ->
+                new LiveFile(
+                    Uris.normalizeUri(file.location()),
+                    file.fileSizeInBytes(),
+                    file.recordCount()));
+    Set<String> liveUris = files.stream().map(LiveFile::uri).collect(Collectors.toSet());
+    Map<String, OutputFile> recordedFiles = new HashMap<>();
+    JobRecords.readRecords(store, table, liveUris)
+        .values()
+        .forEach(record -> record.files().forEach(file -> recordedFiles.put(file.uri(), file)));
+
+    SnapshotInfo info = SnapshotInfo.create(snapshot, table.currentSnapshot());
+    List<String> problems = new ArrayList<>(checkRecord(info, liveUris));
+    if (liveUris.size() < files.size()) {
+      problems.add("The manifests list a data file more than once");
+    }
+    files.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_FILE_COUNT, file -> checkFile(file, recordedFiles.get(file.uri()))))
+        .forEach(problem -> problem.ifPresent(problems::add));
+    int unrecordedCount =
+        (int) files.stream().filter(file -> !recordedFiles.containsKey(file.uri())).count();
+    return new Verification(
+        info,
+        files.stream().mapToLong(LiveFile::rowCount).sum(),
+        files.size(),
+        unrecordedCount,
+        problems);
+  }
+
+  private List<String> checkRecord(SnapshotInfo snapshot, Set<String> liveUris) {
+    String uri = snapshot.summary().get(ConsistencyRecord.URI_PROPERTY);
+    if (uri == null) {
+      return List.of();
+    }
+    byte[] content = store.readObject(uri);
+    if (content == null
+        || !ConsistencyRecord.computeDigest(content)
+            .equals(snapshot.summary().get(ConsistencyRecord.DIGEST_PROPERTY))) {
+      return List.of(uri + " is missing or does not match the SHA-256 in the snapshot summary");
+    }
+    return ConsistencyRecord.decodeRecord(uri, content).files().stream()
+        .filter(file -> !liveUris.contains(file.uri()))
+        .map(file -> file.uri() + " was committed but is not in the manifests")
+        .toList();
+  }
+
+  private Optional<String> checkFile(LiveFile file, @Nullable OutputFile recorded) {
+    Store.ObjectInfo object = store.findObject(file.uri());
+    if (object == null || object.size() != file.size()) {
+      return Optional.of(
+          "%s is missing or does not have %s bytes".formatted(file.uri(), file.size()));
+    }
+    if (recorded == null) {
+      return JobRecords.isJobFile(file.uri())
+          ? Optional.of(file.uri() + " is in no consistency record")
+          : Optional.empty();
+    }
+    OutputFile actual =
+        new OutputFile(file.uri(), file.size(), file.rowCount(), computeChecksum(object));
+    return actual.equals(recorded)
+        ? Optional.empty()
+        : Optional.of(
+            "%s has %s rows and CRC32C %s, but was committed with %s rows and CRC32C %s"
+                .formatted(
+                    file.uri(),
+                    actual.rowCount(),
+                    actual.crc32c(),
+                    recorded.rowCount(),
+                    recorded.crc32c()));
+  }
+
+  private String computeChecksum(Store.ObjectInfo object) {
+    CRC32C checksum = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(READ_BYTES, object.size()));
+    for (long offset = 0; offset < object.size(); offset += buffer.limit()) {
+      store.readRange(
+          object.uri(),
+          object.version(),
+          offset,
+          buffer.clear().limit((int) Math.min(READ_BYTES, object.size() - offset)));
+      checksum.update(buffer.flip());
+    }
+    return HexFormat.of().toHexDigits((int) checksum.getValue());
+  }
+}

@@ -1,0 +1,106 @@
+package io.lineal.table;
+
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Interrupts a commit and its cleanup at each store request in turn (F30, F31, F35). */
+class CommitFaultTest {
+  enum Fault {
+    FAIL_BEFORE_REQUEST,
+    FAIL_AFTER_REQUEST,
+    CONCURRENT_APPEND
+  }
+
+  private int remainingRequestCount;
+
+  @ParameterizedTest
+  @EnumSource
+  void appendIsCommittedExactlyOnceAndLeavesNoOtherFile(Fault fault) {
+    int faultIndex = 0;
+    do {
+      TestWarehouse reliable = new TestWarehouse(new MemoryStore(), "s3://bucket");
+      reliable.commitRow(CREATE, "first", 1);
+      TableTarget target = reliable.planWrite(APPEND);
+      reliable.stageFile(target, "job", 9);
+      DataFile file = reliable.stageFile(target, "job", 2);
+      remainingRequestCount = faultIndex++;
+
+      runJob(
+          new TestWarehouse(createFaultyStore(reliable, fault), reliable.location), target, file);
+
+      boolean hasConcurrentAppend = fault == Fault.CONCURRENT_APPEND && remainingRequestCount < 0;
+      assertThat(reliable.readIds())
+          .isEqualTo(hasConcurrentAppend ? List.of(1L, 2L, 3L) : List.of(1L, 2L));
+      assertThat(reliable.store.listObjects(JobLayout.getDataDirectory(target, "job"))).hasSize(1);
+      assertThat(reliable.store.listObjects(JobLayout.getMetadataDirectory(target, "job")))
+          .hasSize(3);
+      assertThat(reliable.store.readObject("s3://bucket/t/metadata/version-hint.text"))
+          .asString()
+          .isEqualTo(hasConcurrentAppend ? "3" : "2");
+      assertThat(reliable.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+    } while (remainingRequestCount < 0);
+    assertThat(faultIndex).isGreaterThan(20);
+  }
+
+  private static void runJob(TestWarehouse warehouse, TableTarget target, DataFile file) {
+    while (true) {
+      CommitIntent intent = retryUnavailable(() -> warehouse.prepareCommit(target, "job", file));
+      if (retryUnavailable(() -> warehouse.committer.publishCommit(intent))) {
+        retryUnavailable(
+            () ->
+                new JobCleaner(warehouse.store)
+                    .cleanTables("job", List.of(target), List.of(intent.commit())));
+        return;
+      }
+    }
+  }
+
+  private static <T> T retryUnavailable(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (LinealException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+      return step.get();
+    }
+  }
+
+  private Store createFaultyStore(TestWarehouse reliable, Fault fault) {
+    return (Store)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Store.class},
+            (_, method, arguments) -> {
+              if (countRequest()) {
+                if (fault == Fault.CONCURRENT_APPEND) {
+                  reliable.commitRow(APPEND, "other", 3);
+                } else {
+                  if (fault == Fault.FAIL_AFTER_REQUEST) {
+                    method.invoke(reliable.store, arguments);
+                  }
+                  throw new LinealException(
+                      ErrorCode.STORE_UNAVAILABLE, "Injected failure of " + method.getName());
+                }
+              }
+              return method.invoke(reliable.store, arguments);
+            });
+  }
+
+  private synchronized boolean countRequest() {
+    return remainingRequestCount-- == 0;
+  }
+}

@@ -1,0 +1,112 @@
+package io.lineal.table;
+
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
+import static io.lineal.table.TestWarehouse.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableTarget;
+import io.lineal.fixtures.FaultyProxy;
+import io.lineal.fixtures.FaultyProxy.Fault;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.rest.RESTCatalogAdapter;
+import org.apache.iceberg.rest.RESTCatalogServlet;
+import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
+import org.eclipse.jetty.ee10.servlet.ServletHolder;
+import org.eclipse.jetty.server.Server;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Commits through Iceberg's reference REST server, behind a proxy that injects faults. */
+class RestCommitTest extends CommitContract {
+  private final InMemoryCatalog backend = new InMemoryCatalog();
+  private Server server;
+  private FaultyProxy proxy;
+
+  @Override
+  TestWarehouse createWarehouse(Path directory) throws Exception {
+    backend.initialize("test", Map.of("warehouse", Uris.convertToUri(directory)));
+    backend.createNamespace(Namespace.of("analytics"));
+    ServletContextHandler context = new ServletContextHandler();
+    context.addServlet(
+        new ServletHolder(new RESTCatalogServlet(new RESTCatalogAdapter(backend))), "/*");
+    server = new Server(new InetSocketAddress("127.0.0.1", 0));
+    server.setHandler(context);
+    server.start();
+    proxy = new FaultyProxy(server.getURI().toString());
+    return new TestWarehouse(Stores.create(), proxy.getUrl() + "?namespace=analytics");
+  }
+
+  @AfterEach
+  void stopServers() throws Exception {
+    proxy.close();
+    server.stop();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLY_503", "REPLY_409", "LOSE_REPLY"})
+  void unknownOutcomeIsResolvedByRepeatingTheIntent(Fault fault) { // F30, F31
+    CommitIntent intent = prepareAppend("a", 1);
+    proxy.addFaults("POST", fault);
+
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE,
+        "Catalog request",
+        () -> warehouse.committer.publishCommit(intent));
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void errorReplyAfterAnAppliedCommitIsASuccess() { // F30
+    CommitIntent intent = prepareAppend("a", 1);
+    proxy.addFaults("POST", Fault.REPLACE_REPLY_WITH_503);
+
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(backend.loadTable(TableIdentifier.of("analytics", "t")).snapshots()).hasSize(1);
+  }
+
+  @Test
+  void outcomeIsResolvedAfterItsSnapshotAndSuccessorExpired() {
+    warehouse.commitRow(CREATE, "a", 1);
+    CommitIntent lostIntent = prepareAppend("lost", 9);
+    CommitIntent intent = prepareAppend("b", 2);
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    warehouse.commitRow(APPEND, "c", 3);
+    warehouse.commitRow(APPEND, "d", 4);
+    assertThat(
+            warehouse
+                .openMaintenance()
+                .expireSnapshots(Instant.now().plusSeconds(60), 1)
+                .snapshotIds())
+        .hasSize(3);
+
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(warehouse.committer.publishCommit(lostIntent)).isFalse();
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void missingNamespaceFailsAtPlanning() {
+    TestWarehouse other = new TestWarehouse(warehouse.store, proxy.getUrl() + "?namespace=missing");
+
+    assertFailure(ErrorCode.TABLE_NOT_FOUND, "missing", () -> other.planWrite(CREATE));
+  }
+
+  private CommitIntent prepareAppend(String jobId, long id) {
+    TableTarget target = warehouse.planWrite(APPEND);
+    return warehouse.prepareCommit(target, jobId, warehouse.stageFile(target, jobId, id));
+  }
+}

@@ -1,0 +1,38 @@
+package io.lineal.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.LinealException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableDefinitionTest {
+  @Test
+  void separatesGlobsListsAndOptions() {
+    TableDefinition definition =
+        TableDefinition.parseDefinition(
+            "/a/part-?.{csv,tsv}, s3://b/c\\,d?Delimiter=%26&null=%&schema=a INT,b+");
+
+    assertThat(definition.getUris()).containsExactly("file:///a/part-?.{csv,tsv}", "s3://b/c\\,d");
+    assertThat(definition.options())
+        .isEqualTo(Map.of("delimiter", "&", "null", "%", "schema", "a INT,b+"));
+  }
+
+  @Test
+  void normalizationIsIdempotent() {
+    String normalized = TableDefinition.normalizeDefinition("a/,./b/*.csv?header=true");
+
+    assertThat(normalized).matches("file:///.*/a,file:///.*/b/\\*\\.csv\\?header=true");
+    assertThat(TableDefinition.normalizeDefinition(normalized)).isEqualTo(normalized);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a?x=1&x=2", "a?x=1&y", "a,,b", ""})
+  void refusesMalformedDefinitions(String text) {
+    assertThatThrownBy(() -> TableDefinition.normalizeDefinition(text))
+        .isInstanceOf(LinealException.class);
+  }
+}

@@ -1,0 +1,129 @@
+package io.lineal.table;
+
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
+import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
+import static io.lineal.table.TestWarehouse.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.table.maintenance.SnapshotInfo;
+import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.table.maintenance.Verification;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TableMaintenanceTest {
+  private static final Instant FUTURE = Instant.parse("2200-01-01T00:00:00Z");
+
+  @TempDir Path directory;
+  private TestWarehouse warehouse;
+  private TableMaintenance maintenance;
+
+  @BeforeEach
+  void createWarehouse() {
+    warehouse = new TestWarehouse(Stores.create(), directory.toString());
+    maintenance = warehouse.openMaintenance();
+  }
+
+  @Test
+  void historyShowsEachCommitsRecord() {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(OVERWRITE, "b", 2);
+
+    assertThat(maintenance.listHistory())
+        .extracting(SnapshotInfo::operation)
+        .containsExactly("append", "overwrite");
+    assertThat(maintenance.listHistory())
+        .extracting(SnapshotInfo::current)
+        .containsExactly(false, true);
+    assertThat(maintenance.listHistory().getLast().summary())
+        .containsAllEntriesOf(
+            Map.of(
+                "lineal.job-id",
+                "b",
+                "lineal.stage-attempts",
+                "2=77",
+                "lineal.row-count",
+                "1",
+                "total-records",
+                "1"));
+  }
+
+  @Test
+  void verificationFindsChangedAndMissingFiles() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableCommit commit = warehouse.commitRow(APPEND, "b", 2);
+    assertThat(maintenance.verifySnapshot(null).problems()).isEmpty();
+    List<Store.ObjectInfo> files =
+        warehouse.store.listObjects(Uris.convertToUri(directory.resolve("t/data")));
+
+    Files.writeString(Uris.convertToPath(files.getFirst().uri()), "9");
+    Files.delete(Uris.convertToPath(files.getLast().uri()));
+    Files.writeString(Uris.convertToPath(commit.recordUri()), " ", StandardOpenOption.APPEND);
+
+    assertThat(String.join("\n", maintenance.verifySnapshot(null).problems()))
+        .contains("CRC32C", "is missing or does not have 1 bytes", "SHA-256")
+        .hasLineCount(3);
+  }
+
+  @Test
+  void expiryKeepsLiveFilesTheirRecordsAndRunningJobsFiles() {
+    TableCommit overwritten = warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(OVERWRITE, "b", 2);
+    warehouse.commitRow(APPEND, "c", 3);
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile stagedFile = warehouse.stageFile(target, "running", 4);
+
+    assertThat(maintenance.expireSnapshots(Instant.EPOCH, 1).snapshotIds()).isEmpty();
+    assertThat(maintenance.expireSnapshots(FUTURE, 1).snapshotIds()).hasSize(2);
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(overwritten));
+    warehouse.commitFiles(target, "running", stagedFile);
+
+    assertThat(directory.resolve("t/data/lineal-a")).doesNotExist();
+    assertThat(directory.resolve("t/metadata/lineal-a")).doesNotExist();
+    assertThat(warehouse.readIds()).containsExactly(2L, 3L, 4L);
+    assertThat(maintenance.verifySnapshot(null))
+        .returns(List.of(), Verification::problems)
+        .returns(0, Verification::unrecordedFileCount);
+  }
+
+  @Test
+  void retainedCountSpansASchemaChange() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableCommit retained = warehouse.commitRow(OVERWRITE, "b", 2);
+    warehouse.commitFiles(warehouse.planWrite(OVERWRITE, "region"), "c");
+
+    assertThat(maintenance.expireSnapshots(FUTURE, 2).snapshotIds()).hasSize(1);
+    assertThat(warehouse.readIds(retained.snapshotId(), null)).containsExactly(2L);
+  }
+
+  @Test
+  void expiryRefusesACopyOfATable() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Files.copy(
+        directory.resolve("t/metadata/v1.metadata.json"),
+        Files.createDirectories(directory.resolve("copy/metadata")).resolve("v1.metadata.json"));
+
+    assertFailure(
+        ErrorCode.TABLE_UNSUPPORTED,
+        "may share its files",
+        () ->
+            new TableMaintenance(warehouse.store, "copy", Map.of(), warehouse.location)
+                .expireSnapshots(FUTURE, 1));
+  }
+}
