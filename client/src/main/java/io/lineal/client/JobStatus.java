@@ -30,4 +30,8 @@ public record JobStatus(
     @Nullable List<Field> resultSchema) {
   /** One commit to a table. */
   public record Output(String table, String location, long snapshotId, long rowCount) {}
+
+  public JobStatus withCpuSeconds(double seconds) {
+    return new JobStatus(jobId, state, errorCode, errorMessage, sql, submissionKey, submitTimeMillis, wallSeconds, seconds, rollbackCount, stages, timeline, outputs, resultSchema);
+  }
 }

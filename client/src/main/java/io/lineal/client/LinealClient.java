@@ -111,7 +111,7 @@ public final class LinealClient implements JobService {
         () -> new Request("GET", path + nextRow, null, SLOW_RESPONSE_TIMEOUT),
         null,
         body -> {
-          try (JsonParser parser = Serialization.JSON.createParser(body)) {
+          try (JsonParser parser = ResultJson.createParser(body)) {
             if (parser.nextToken() != JsonToken.START_ARRAY) {
               throw new IOException("The result of job " + jobId + " is not a JSON array");
             }
@@ -162,16 +162,12 @@ public final class LinealClient implements JobService {
   /** A non-null {@code remedy} means that a job's outcome is unknown if no leader answers. */
   private <T> T sendWithRetries(
       Supplier<Request> request, @Nullable String remedy, BodyReader<T> reader) {
-    long lastContactNanos = System.nanoTime();
+    Long firstFailureNanos = null;
     try {
       while (true) {
         Exception failure;
         try {
           return transport.sendRequest(locator.findLeaderUrl(), request.get(), reader);
-        } catch (SocketTimeoutException e) {
-          // A leader that still passes the next probe is only busy, as with planning a large job.
-          lastContactNanos = System.nanoTime();
-          failure = e;
         } catch (IOException e) {
           failure = e;
         } catch (LinealException e) {
@@ -181,7 +177,10 @@ public final class LinealClient implements JobService {
           failure = e;
         }
         locator.invalidateLeader();
-        if (System.nanoTime() - lastContactNanos > retryTimeout.toNanos()) {
+        // A leader that times out but passes the next probe is only busy, as with a large plan.
+        if (firstFailureNanos == null || failure instanceof SocketTimeoutException) {
+          firstFailureNanos = System.nanoTime();
+        } else if (System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
           throw createUnavailableError(remedy, failure);
         }
         Thread.sleep(RETRY_DELAY_MILLIS);

@@ -7,6 +7,9 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.io.IOException;
+import java.io.InputStream;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -21,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultJson {
   private ResultJson() {}
+
+  /** Returns a parser without Jackson's limit on string length, which a SQL value can exceed. */
+  static JsonParser createParser(InputStream input) throws IOException {
+    return JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build().createParser(input);
+  }
 
   public static void writeValue(JsonGenerator generator, @Nullable Object value)
       throws IOException {
@@ -43,7 +51,7 @@ public final class ResultJson {
   }
 
   /** Reads the array that starts at the parser's current token. */
-  public static List<@Nullable Object> readRow(JsonParser parser, List<Field> fields)
+  static List<@Nullable Object> readRow(JsonParser parser, List<Field> fields)
       throws IOException {
     List<@Nullable Object> row = new ArrayList<>(fields.size());
     for (Field field : fields) {

@@ -11,6 +11,7 @@ public enum ErrorCode {
   STORE_UNSUPPORTED(Category.USAGE),
   ACCESS_DENIED(Category.USAGE),
   JOB_NOT_FOUND(Category.USAGE),
+  RESULT_UNAVAILABLE(Category.USAGE),
 
   ARITHMETIC_OVERFLOW(Category.DATA),
   DIVIDE_BY_ZERO(Category.DATA),

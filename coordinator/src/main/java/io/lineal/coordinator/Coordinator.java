@@ -1,0 +1,171 @@
+package io.lineal.coordinator;
+
+import io.lineal.client.ClusterStatus;
+import io.lineal.client.JobService;
+import io.lineal.client.Readiness;
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.election.ElectedLeadership;
+import io.lineal.coordinator.http.ApiBackend;
+import io.lineal.coordinator.http.ApiServer;
+import io.lineal.coordinator.leader.ControlServer;
+import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.LeaderContext;
+import io.lineal.coordinator.leader.Leadership;
+import io.lineal.coordinator.metrics.CoordinatorMetrics;
+import io.lineal.coordinator.service.LocalJobService;
+import io.lineal.coordinator.standalone.StandaloneLeadership;
+import io.lineal.scheduler.api.Protection;
+import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Stores;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator: its ports, its leadership and the job service on top of them. */
+public final class Coordinator implements AutoCloseable {
+  /** Tests name scheduler protections here, to show that the checks fail without them. */
+  private static final String DISABLED_PROTECTIONS_PROPERTY = "lineal.test.disabledProtections";
+
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final StoreMetrics storeMetrics;
+  private final LeaderContext context;
+  private final ControlServer controlServer;
+  private final @Nullable String url;
+  private final Leadership leadership;
+  private final JobService jobService;
+
+  Coordinator(CoordinatorConfig config, Store store, StoreMetrics storeMetrics) {
+    this.storeMetrics = storeMetrics;
+    context =
+        new LeaderContext(
+            UUID.randomUUID().toString(),
+            store,
+            new StateLayout(config.stateUri()),
+            createSchedulerConfig(),
+            new CoordinatorMetrics());
+    try {
+      controlServer = new ControlServer(config.controlAddress(), config.workerSecurity());
+      closeActions.push(controlServer::close);
+      ApiServer apiServer = config.http() == null ? null : new ApiServer(config.http());
+      url = apiServer == null ? null : apiServer.getUrl();
+      if (apiServer != null) {
+        closeActions.push(apiServer::close);
+      }
+      leadership = startLeadership(config);
+      closeActions.push(leadership::close);
+      jobService = new LocalJobService(config, context, leadership);
+      if (apiServer != null) {
+        apiServer.startServing(new Backend());
+      }
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Returns once the ports are bound and the store is usable, maybe as a standby. */
+  public static Coordinator start(CoordinatorConfig config) {
+    return start(config, Stores.create());
+  }
+
+  /** Starts a coordinator that closes {@code store} when it is closed. */
+  public static Coordinator start(CoordinatorConfig config, Stores store) {
+    Warmup.startWarmup(config.standalone());
+    Coordinator coordinator = new Coordinator(config, store, store.getMetrics());
+    coordinator.closeActions.addLast(store::close);
+    return coordinator;
+  }
+
+  public JobService getJobService() {
+    return jobService;
+  }
+
+  public InetSocketAddress getControlAddress() {
+    return controlServer.getAddress();
+  }
+
+  public String getUrl() {
+    return Objects.requireNonNull(url, "This coordinator serves no HTTP");
+  }
+
+  public boolean isLeader() {
+    return leadership.findLeader() != null;
+  }
+
+  public void awaitTermination() throws InterruptedException {
+    closed.await();
+  }
+
+  /** A cluster's jobs continue under the next leader; a standalone run's jobs are cancelled. */
+  @Override
+  public synchronized void close() {
+    while (!closeActions.isEmpty()) {
+      Threads.runLoggingFailure(closeActions.pop());
+    }
+    closed.countDown();
+  }
+
+  private Leadership startLeadership(CoordinatorConfig config) {
+    if (config.standalone()) {
+      return new StandaloneLeadership(context, controlServer);
+    }
+    ElectedLeadership elected = new ElectedLeadership(config, context, controlServer, url);
+    elected.startElection();
+    return elected;
+  }
+
+  private static SchedulerConfig createSchedulerConfig() {
+    return SchedulerConfig.DEFAULT.disableProtections(
+        Arrays.stream(System.getProperty(DISABLED_PROTECTIONS_PROPERTY, "").split(","))
+            .filter(name -> !name.isEmpty())
+            .map(Protection::valueOf)
+            .collect(Collectors.toSet()));
+  }
+
+  private final class Backend implements ApiBackend {
+    @Override
+    public JobService getJobService() {
+      return jobService;
+    }
+
+    @Override
+    public Readiness getReadiness() {
+      return new Readiness(
+          isLeader(),
+          leadership.listCoordinators().stream()
+              .map(ClusterStatus.CoordinatorStatus::url)
+              .toList());
+    }
+
+    @Override
+    public @Nullable String findLeaderUrl() {
+      return leadership.listCoordinators().stream()
+          .filter(coordinator -> coordinator.leader() && !coordinator.url().equals(url))
+          .map(ClusterStatus.CoordinatorStatus::url)
+          .findFirst()
+          .orElse(null);
+    }
+
+    @Override
+    public String formatMetrics() {
+      Leader leader = leadership.findLeader();
+      CoordinatorMetrics.Gauges gauges =
+          leader == null
+              ? new CoordinatorMetrics.Gauges(0, List.of(), List.of())
+              : new CoordinatorMetrics.Gauges(
+                  leader.getEpoch(), leader.listRunningJobs(), leader.listWorkers());
+      return context.metrics().formatMetrics(gauges, storeMetrics);
+    }
+  }
+}

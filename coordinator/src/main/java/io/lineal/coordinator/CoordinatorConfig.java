@@ -1,0 +1,79 @@
+package io.lineal.coordinator;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Secret;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.Uris;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a coordinator.
+ *
+ * @param stateUri the store directory for the job log and history, shared by all coordinators of a
+ *     cluster
+ * @param checkpointUri the store directory for checkpoints and results; null selects {@code
+ *     stateUri}
+ * @param controlAddress where workers connect; port 0 picks a free port
+ * @param workerSecurity the credentials of the control port
+ * @param http null serves no HTTP
+ * @param defaultWarehouse for requests that name no warehouse
+ * @param minimumSlotCount the least slot count for which jobs are planned, because workers may
+ *     still be starting at submit
+ * @param standalone whether this is the only coordinator of its state directory, which it then
+ *     removes on close
+ */
+public record CoordinatorConfig(
+    String stateUri,
+    @Nullable String checkpointUri,
+    InetSocketAddress controlAddress,
+    TransportSecurity workerSecurity,
+    @Nullable Http http,
+    @Nullable String defaultWarehouse,
+    int minimumSlotCount,
+    Duration historyRetention,
+    boolean standalone) {
+  public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofDays(30);
+
+  /**
+   * The HTTP port.
+   *
+   * @param advertisedHost the host name in this coordinator's URL
+   * @param clientSecurity the bearer token, which must differ from the worker secret, and TLS
+   * @param anonymousReads whether status, metrics and the UI need no token; only on loopback
+   */
+  public record Http(
+      InetSocketAddress address,
+      String advertisedHost,
+      TransportSecurity clientSecurity,
+      boolean anonymousReads) {}
+
+  public CoordinatorConfig {
+    Secret token = http == null ? null : http.clientSecurity().secret();
+    Secret workerSecret = workerSecurity.secret();
+    if (token != null && workerSecret != null && token.matchesText(workerSecret.revealText())) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The client token must differ from the worker secret, or any client could act as a worker");
+    }
+  }
+
+  /** Returns the configuration of one run, with a state directory of its own in the warehouse. */
+  public static CoordinatorConfig createStandalone(
+      String warehouseUri, TransportSecurity workerSecurity, int slotCount) {
+    return new CoordinatorConfig(
+        Uris.resolveUri(warehouseUri, "_lineal/runs/" + UUID.randomUUID()),
+        null,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        workerSecurity,
+        null,
+        warehouseUri,
+        slotCount,
+        Duration.ZERO,
+        true);
+  }
+}

@@ -1,0 +1,96 @@
+package io.lineal.coordinator;
+
+import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobRequest;
+import io.lineal.coordinator.common.Futures;
+import io.lineal.coordinator.service.UserJars;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.Catalog;
+import io.lineal.functions.FunctionRegistry;
+import io.lineal.planner.Explainer;
+import io.lineal.planner.Planner;
+import io.lineal.planner.PlanningContext;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.table.WarehouseCatalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request into a plan, which pins its inputs. */
+public final class JobPlanner {
+  /** Conversion and optimization recurse over the SQL, which generators make deep. */
+  private static final long STACK_SIZE = 64L << 20;
+
+  /** Bounds the heap that concurrent submits use. */
+  private static final Semaphore PERMITS = new Semaphore(8, true);
+
+  private final Store store;
+  private final @Nullable String defaultWarehouse;
+
+  public JobPlanner(Store store, @Nullable String defaultWarehouse) {
+    this.store = store;
+    this.defaultWarehouse = defaultWarehouse;
+  }
+
+  /** Explains a job without a coordinator. */
+  public static String explainJob(JobRequest request, ExplainFormat format, int slotCount) {
+    try (Stores store = Stores.create()) {
+      return new JobPlanner(store, null).explainRequest(request, format, slotCount);
+    }
+  }
+
+  public String explainRequest(JobRequest request, ExplainFormat format, int slotCount) {
+    JobPlan plan = planJob(request, request.jars(), slotCount, Instant.now());
+    return format == ExplainFormat.JSON ? Explainer.formatJson(plan) : Explainer.formatText(plan);
+  }
+
+  /** Plans with the archives at {@code jarUris} in place of the request's. */
+  public JobPlan planJob(
+      JobRequest request, List<String> jarUris, int slotCount, Instant submitTime) {
+    PlanningContext context =
+        new PlanningContext(
+            request.parameters(),
+            slotCount,
+            TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, submitTime)),
+            jarUris);
+    java.util.concurrent.FutureTask<JobPlan> task =
+        new java.util.concurrent.FutureTask<>(() -> planOnThisThread(request, context));
+    PERMITS.acquireUninterruptibly();
+    try {
+      Thread.ofPlatform().name("planner").daemon().stackSize(STACK_SIZE).start(task);
+      return Futures.awaitResult(task);
+    } finally {
+      PERMITS.release();
+    }
+  }
+
+  private JobPlan planOnThisThread(JobRequest request, PlanningContext context) throws IOException {
+    Settings settings = Settings.parse(request.settings());
+    String warehouse = request.warehouse() != null ? request.warehouse() : defaultWarehouse;
+    Catalog catalog = new WarehouseCatalog(store, request.tables(), warehouse, settings);
+    List<Path> jars = new ArrayList<>();
+    try {
+      for (String uri : context.jarUris()) {
+        byte[] content = UserJars.readJar(store, uri);
+        jars.add(
+            Files.write(Files.createTempFile("lineal-", "-" + Uris.getFileName(uri)), content));
+      }
+      return Planner.planJob(
+          request.sql(), catalog, FunctionRegistry.create(jars), settings, context);
+    } finally {
+      for (Path jar : jars) {
+        Files.delete(jar);
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.lineal.coordinator;
+
+import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobRequest;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.table.TableCommitter;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Loads on idle cores the classes that the first job would otherwise load on its critical path. */
+final class Warmup {
+  private static final AtomicBoolean STARTED = new AtomicBoolean();
+
+  private Warmup() {}
+
+  /** A standalone run plans its own job at once, so it needs no sample plan. */
+  static void startWarmup(boolean standalone) {
+    if (STARTED.getAndSet(true)) {
+      return;
+    }
+    startTask(TableCommitter::preloadClasses);
+    if (!standalone) {
+      startTask(Warmup::planSample);
+    }
+  }
+
+  private static void startTask(Runnable task) {
+    Threads.startThread("warmup", () -> Threads.runLoggingFailure(task));
+  }
+
+  private static void planSample() {
+    String sql =
+        """
+        WITH t AS (SELECT 1 AS k, RAND() AS r UNION ALL SELECT 2, 0.5D)
+        SELECT a.k, COUNT(*) FROM t a LEFT JOIN t b ON a.k = b.k WHERE a.r < 1 GROUP BY a.k
+        """;
+    JobPlanner.explainJob(new JobRequest(sql, Map.of(), null), ExplainFormat.JSON, 1);
+  }
+}

@@ -1,0 +1,23 @@
+package io.lineal.coordinator.common;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** SHA-256 in hexadecimal, which also turns any text into a safe object name. */
+public final class Digests {
+  private Digests() {}
+
+  public static String computeDigest(String text) {
+    return computeDigest(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static String computeDigest(byte[] content) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK lacks SHA-256", e);
+    }
+  }
+}

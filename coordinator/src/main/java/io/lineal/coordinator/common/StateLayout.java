@@ -1,0 +1,30 @@
+package io.lineal.coordinator.common;
+
+import io.lineal.storage.Uris;
+
+/** The directories below a coordinator's state URI, apart from those of {@code JobLayout}. */
+public record StateLayout(String rootUri) {
+  public String getLogDirectory() {
+    return Uris.resolveUri(rootUri, "log");
+  }
+
+  public String getPresenceDirectory() {
+    return Uris.resolveUri(rootUri, "coordinators-v1");
+  }
+
+  public String getPresenceUri(String coordinatorId) {
+    return Uris.resolveUri(getPresenceDirectory(), coordinatorId + StoredJson.SUFFIX);
+  }
+
+  public String getHistoryDirectory() {
+    return Uris.resolveUri(rootUri, "history-v1");
+  }
+
+  public String getSubmissionKeyDirectory() {
+    return Uris.resolveUri(rootUri, "submission-keys-v1");
+  }
+
+  public String getJarDirectory() {
+    return Uris.resolveUri(rootUri, "jars");
+  }
+}

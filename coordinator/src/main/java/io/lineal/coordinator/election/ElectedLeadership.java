@@ -1,0 +1,205 @@
+package io.lineal.coordinator.election;
+
+import io.lineal.client.ClusterStatus;
+import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.leader.ControlServer;
+import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.LeaderContext;
+import io.lineal.coordinator.leader.Leadership;
+import io.lineal.coordinator.leader.Standby;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Addresses;
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.log.FencedException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the log as a standby, takes over when the leader fails, and steps down when fenced. */
+public final class ElectedLeadership implements Leadership {
+  private static final System.Logger LOG = System.getLogger(ElectedLeadership.class.getName());
+  private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
+
+  private final CoordinatorConfig config;
+  private final LeaderContext context;
+  private final ControlServer controlServer;
+  private final @Nullable String url;
+  private final PeerDirectory peers;
+  private final PresencePublisher publisher;
+  private final ExecutorService electionExecutor = Threads.createBoundedExecutor("election", 1);
+  private final ScheduledExecutorService expiryExecutor = Threads.createScheduledExecutor("expiry");
+  private volatile @Nullable Leader leader;
+  private volatile String leaderId = "";
+
+  public ElectedLeadership(
+      CoordinatorConfig config,
+      LeaderContext context,
+      ControlServer controlServer,
+      @Nullable String url) {
+    this.config = config;
+    this.context = context;
+    this.controlServer = controlServer;
+    this.url = url;
+    this.peers = new PeerDirectory(context.store(), context.layout().getPresenceDirectory());
+    this.publisher =
+        new PresencePublisher(
+            context.store(),
+            context.layout().getPresenceUri(context.coordinatorId()),
+            this::createPresence);
+  }
+
+  /** Fails at once if the store is unusable; later failures are retried. */
+  public void startElection() {
+    ConditionalWrites.verifyPutIfAbsent(context.store(), context.layout().rootUri());
+    publisher.startPublishing(PeerDirectory.POLL_INTERVAL);
+    electionExecutor.execute(this::runElectionLoop);
+    Threads.repeatTask(expiryExecutor, EXPIRY_INTERVAL, EXPIRY_INTERVAL, this::expireHistory);
+  }
+
+  @Override
+  public Leader getLeader() {
+    Leader current = leader;
+    if (current == null) {
+      throw new LinealException(ErrorCode.NOT_LEADER, "This coordinator is a standby");
+    }
+    return current;
+  }
+
+  @Override
+  public @Nullable Leader findLeader() {
+    return leader;
+  }
+
+  @Override
+  public List<ClusterStatus.CoordinatorStatus> listCoordinators() {
+    // A restarted coordinator has the URL of its predecessor, whose presence may still look live.
+    Map<String, ClusterStatus.CoordinatorStatus> statuses = new TreeMap<>();
+    for (Presence peer : peers.listLivePeers()) {
+      if (peer.url() != null) {
+        boolean leads = leader == null && peer.coordinatorId().equals(leaderId);
+        statuses.put(
+            peer.url(), new ClusterStatus.CoordinatorStatus(peer.url(), peer.pid(), leads));
+      }
+    }
+    if (url != null) {
+      long pid = ProcessHandle.current().pid();
+      statuses.put(url, new ClusterStatus.CoordinatorStatus(url, pid, leader != null));
+    }
+    return List.copyOf(statuses.values());
+  }
+
+  /** Deleting the presence lets a standby take over at its next poll. */
+  @Override
+  public void close() {
+    electionExecutor.shutdownNow();
+    electionExecutor.close();
+    expiryExecutor.close();
+    publisher.close();
+  }
+
+  private void runElectionLoop() {
+    try {
+      while (true) {
+        try {
+          leadUntilEnd(followUntilTakeover());
+        } catch (RuntimeException e) {
+          if (electionExecutor.isShutdown()) {
+            return;
+          }
+          Threads.logFailure(e);
+          Thread.sleep(FAILURE_DELAY);
+        }
+      }
+    } catch (InterruptedException e) {
+      LOG.log(Level.DEBUG, "The coordinator was closed");
+    }
+  }
+
+  private Leader followUntilTakeover() throws InterruptedException {
+    Standby standby = new Standby(context);
+    TakeoverPolicy policy = new TakeoverPolicy(peers, config.workerSecurity());
+    while (true) {
+      standby.replayLog();
+      leaderId = standby.getLeaderId();
+      // Polled after the log: a leader writes its presence before its takeover entry.
+      peers.pollPeers();
+      long epoch = standby.getEpoch();
+      String reason =
+          leaderId.equals(context.coordinatorId())
+              ? "the previous term of this coordinator failed"
+              : policy.findTakeoverReason(leaderId, epoch, controlServer.getConnectionCount());
+      Leader newLeader = reason == null ? null : takeOverEpoch(standby, epoch);
+      if (newLeader != null) {
+        LOG.log(Level.INFO, "Leading epoch " + newLeader.getEpoch() + " because " + reason);
+        return newLeader;
+      }
+      Thread.sleep(PeerDirectory.POLL_INTERVAL);
+    }
+  }
+
+  /** Returns null if another standby was first. The old leader's appends only cause a retry. */
+  private static @Nullable Leader takeOverEpoch(Standby standby, long epoch) {
+    while (standby.getEpoch() == epoch) {
+      Leader newLeader = standby.takeOver();
+      if (newLeader != null) {
+        return newLeader;
+      }
+      standby.replayLog();
+    }
+    return null;
+  }
+
+  private void leadUntilEnd(Leader term) throws InterruptedException {
+    Throwable cause;
+    try (term) {
+      try {
+        term.startTerm(controlServer);
+        leaderId = context.coordinatorId();
+        leader = term;
+        while ((cause = term.awaitEnd(PeerDirectory.POLL_INTERVAL)) == null) {
+          Threads.runLoggingFailure(peers::pollPeers);
+        }
+      } finally {
+        leader = null;
+        controlServer.endTerm();
+      }
+    }
+    if (cause instanceof FencedException) {
+      LOG.log(Level.WARNING, cause.getMessage());
+    } else {
+      LOG.log(Level.ERROR, "The term of epoch " + term.getEpoch() + " failed", cause);
+      Thread.sleep(FAILURE_DELAY);
+    }
+  }
+
+  private void expireHistory() {
+    Leader current = leader;
+    if (current != null) {
+      current.getHistory().expireObjects(config.historyRetention());
+    }
+  }
+
+  private Presence createPresence(long sequence) {
+    CoordinatorConfig.Http http = config.http();
+    InetSocketAddress address = controlServer.getAddress();
+    if (http != null && address.getAddress().isAnyLocalAddress()) {
+      address = InetSocketAddress.createUnresolved(http.advertisedHost(), address.getPort());
+    }
+    return new Presence(
+        context.coordinatorId(),
+        url,
+        Addresses.formatAddress(address),
+        ProcessHandle.current().pid(),
+        sequence,
+        controlServer.getConnectionCount());
+  }
+}

@@ -1,0 +1,68 @@
+package io.lineal.coordinator.election;
+
+import io.lineal.coordinator.common.StoredJson;
+import io.lineal.storage.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The presence objects of all coordinators. Silence is counted in polls and not in time, so that a
+ * pause of this process or of the store does not make the others look dead.
+ */
+public final class PeerDirectory {
+  public static final Duration POLL_INTERVAL = Duration.ofMillis(400);
+
+  private static final int MAX_LIVE_SILENT_POLLS = 8;
+  private static final int MAX_RETAINED_SILENT_POLLS = 150;
+
+  /** A presence, and the number of consecutive polls that found it unchanged. */
+  record Peer(Presence presence, int silentPollCount) {}
+
+  private final Store store;
+  private final String directoryUri;
+  private volatile Map<String, Peer> peers = Map.of();
+
+  public PeerDirectory(Store store, String directoryUri) {
+    this.store = store;
+    this.directoryUri = directoryUri;
+  }
+
+  /** Reads all presence objects, and deletes those of long-dead coordinators. */
+  public void pollPeers() {
+    Map<String, Peer> current = new TreeMap<>();
+    for (Store.ObjectInfo object : store.listObjects(directoryUri)) {
+      Presence presence =
+          StoredJson.isJsonObject(object.uri())
+              ? StoredJson.readObject(store, object.uri(), Presence.class)
+              : null;
+      if (presence == null) {
+        continue;
+      }
+      Peer previous = peers.get(presence.coordinatorId());
+      int silentPollCount =
+          previous != null && previous.presence().equals(presence)
+              ? previous.silentPollCount() + 1
+              : 0;
+      if (silentPollCount > MAX_RETAINED_SILENT_POLLS) {
+        store.deleteObjects(List.of(object.uri()));
+      } else {
+        current.put(presence.coordinatorId(), new Peer(presence, silentPollCount));
+      }
+    }
+    peers = current;
+  }
+
+  public List<Presence> listLivePeers() {
+    return peers.values().stream()
+        .filter(peer -> peer.silentPollCount() <= MAX_LIVE_SILENT_POLLS)
+        .map(Peer::presence)
+        .toList();
+  }
+
+  @Nullable Peer findPeer(String coordinatorId) {
+    return peers.get(coordinatorId);
+  }
+}

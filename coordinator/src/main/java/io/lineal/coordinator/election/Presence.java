@@ -1,0 +1,19 @@
+package io.lineal.coordinator.election;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's heartbeat in the store. It decides when a takeover is tried; safety comes from
+ * the fenced log alone.
+ *
+ * @param url null if the coordinator serves no HTTP
+ * @param sequence increases with each heartbeat
+ * @param workerCount the workers that are connected to it; they connect to standbys too
+ */
+public record Presence(
+    String coordinatorId,
+    @Nullable String url,
+    String controlAddress,
+    long pid,
+    long sequence,
+    int workerCount) {}

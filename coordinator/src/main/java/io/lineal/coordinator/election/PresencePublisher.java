@@ -1,0 +1,48 @@
+package io.lineal.coordinator.election;
+
+import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongFunction;
+
+/** Rewrites this coordinator's presence object until it is closed, then deletes it. */
+public final class PresencePublisher implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(PresencePublisher.class.getName());
+
+  private final Store store;
+  private final String uri;
+  private final LongFunction<Presence> presenceFactory;
+  private final ScheduledExecutorService executor = Threads.createScheduledExecutor("presence");
+  private long sequence;
+
+  public PresencePublisher(Store store, String uri, LongFunction<Presence> presenceFactory) {
+    this.store = store;
+    this.uri = uri;
+    this.presenceFactory = presenceFactory;
+  }
+
+  /** Returns once the first heartbeat is durable. */
+  public void startPublishing(Duration interval) {
+    writePresence();
+    Threads.repeatTask(executor, interval, interval, this::writePresence);
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+    try {
+      store.deleteObjects(List.of(uri));
+    } catch (LinealException e) {
+      LOG.log(Level.WARNING, "Cannot delete " + uri + ": " + e.getMessage());
+    }
+  }
+
+  private void writePresence() {
+    StoredJson.writeObject(store, uri, presenceFactory.apply(++sequence));
+  }
+}

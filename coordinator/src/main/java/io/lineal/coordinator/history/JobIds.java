@@ -1,0 +1,26 @@
+package io.lineal.coordinator.history;
+
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Job ids sort by submit time, and their random part makes them unique across clusters (F29). */
+public final class JobIds {
+  private static final Pattern JOB_ID = Pattern.compile("\\d{8}-\\d{9}-\\p{XDigit}{10}");
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private JobIds() {}
+
+  public static String generateJobId(Instant submitTime) {
+    return java.time.format.DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT)
+            .format(submitTime.atOffset(ZoneOffset.UTC))
+        + HexFormat.of().toHexDigits(RANDOM.nextLong(), 10);
+  }
+
+  static boolean isJobId(String text) {
+    return JOB_ID.matcher(text).matches();
+  }
+}

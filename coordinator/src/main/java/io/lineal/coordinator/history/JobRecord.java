@@ -1,0 +1,42 @@
+package io.lineal.coordinator.history;
+
+import io.lineal.client.JobStatus;
+import io.lineal.client.JobSummary;
+import io.lineal.client.StageStatus;
+import io.lineal.core.table.DataFile;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Everything that the API says about one job; history stores it as it is.
+ *
+ * @param attachment an encoded {@link JobAttachment}
+ */
+public record JobRecord(JobStatus status, String attachment, List<DataFile> resultFiles) {
+  private static final int MAX_DESCRIPTION_LENGTH = 120;
+
+  public static JobSummary summarizeStatus(JobStatus status) {
+    return new JobSummary(
+        status.jobId(),
+        status.state(),
+        status.errorCode(),
+        describeSql(status.sql()),
+        status.submitTimeMillis(),
+        status.wallSeconds(),
+        status.stages().stream().mapToLong(StageStatus::taskCount).sum(),
+        status.stages().stream().mapToLong(StageStatus::completedTaskCount).sum(),
+        status.rollbackCount());
+  }
+
+  private static String describeSql(String sql) {
+    String text =
+        sql.lines()
+            .map(String::strip)
+            .filter(line -> !line.isEmpty() && !line.startsWith("--"))
+            .limit(MAX_DESCRIPTION_LENGTH)
+            .collect(Collectors.joining(" "));
+    return text.codePointCount(0, text.length()) <= MAX_DESCRIPTION_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_DESCRIPTION_LENGTH)) + "…";
+  }
+}

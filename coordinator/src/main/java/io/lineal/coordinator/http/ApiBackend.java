@@ -1,0 +1,19 @@
+package io.lineal.coordinator.http;
+
+import io.lineal.client.JobService;
+import io.lineal.client.Readiness;
+import org.jspecify.annotations.Nullable;
+
+/** What the HTTP server needs from its coordinator. */
+public interface ApiBackend {
+  /** Returns a service whose methods fail with NOT_LEADER on a standby. */
+  JobService getJobService();
+
+  Readiness getReadiness();
+
+  /** Returns the URL of another coordinator that leads, or null if none is known to. */
+  @Nullable String findLeaderUrl();
+
+  /** Returns the metrics in Prometheus's text format. */
+  String formatMetrics();
+}

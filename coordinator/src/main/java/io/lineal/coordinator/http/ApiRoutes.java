@@ -1,0 +1,157 @@
+package io.lineal.coordinator.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.Readiness;
+import io.lineal.client.ResultJson;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The routes of the API, the probes and the UI. */
+final class ApiRoutes {
+  private static final String API = "/api/v1";
+  private static final String JOB = API + "/jobs/{job_id}";
+  private static final long MAX_WAIT_MILLIS = 60_000;
+  private static final int MAX_LIST_LIMIT = 1000;
+  private static final Map<String, String> CONTENT_TYPES =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "svg", "image/svg+xml",
+          "yaml", "application/yaml");
+
+  private final ApiBackend backend;
+  private final JobService jobs;
+
+  ApiRoutes(ApiBackend backend) {
+    this.backend = backend;
+    this.jobs = backend.getJobService();
+  }
+
+  List<Route> createRoutes() {
+    return List.of(
+        new Route("POST", API + "/jobs", Access.TOKEN, this::submitJob),
+        new Route("GET", API + "/jobs", Access.STATUS, this::listJobs),
+        new Route("GET", JOB, Access.STATUS, this::waitForJob),
+        new Route(
+            "POST",
+            JOB + "/cancel",
+            Access.TOKEN,
+            (exchange, jobId) -> exchange.sendJson(200, jobs.cancelJob(jobId))),
+        new Route("GET", JOB + "/result", Access.TOKEN, this::streamResult),
+        new Route(
+            "GET",
+            JOB + "/plan",
+            Access.STATUS,
+            (exchange, jobId) ->
+                exchange.sendText(Exchange.TEXT_TYPE, jobs.getAnalyzedPlan(jobId))),
+        new Route("POST", API + "/explain", Access.TOKEN, this::explainJob),
+        new Route(
+            "GET",
+            API + "/cluster",
+            Access.STATUS,
+            (exchange, _) -> exchange.sendJson(200, jobs.getClusterStatus())),
+        new Route(
+            "GET",
+            "/metrics",
+            Access.STATUS,
+            (exchange, _) ->
+                exchange.sendText("text/plain; version=0.0.4", backend.formatMetrics())),
+        new Route(
+            "GET",
+            "/health",
+            Access.PUBLIC,
+            (exchange, _) -> exchange.sendText(Exchange.TEXT_TYPE, "ok\n")),
+        new Route("GET", "/ready", Access.PUBLIC, this::sendReadiness),
+        new Route(
+            "GET",
+            API + "/openapi.yaml",
+            Access.PUBLIC,
+            (exchange, _) -> sendResource(exchange, "openapi.yaml")),
+        new Route("GET", "/", Access.PUBLIC, this::sendIndex),
+        new Route("GET", "/ui/{file}", Access.PUBLIC, ApiRoutes::sendResource));
+  }
+
+  private void submitJob(Exchange exchange, String unused) throws IOException {
+    exchange.sendJson(200, jobs.submitJob(exchange.readJsonBody(JobRequest.class)));
+  }
+
+  private void listJobs(Exchange exchange, String unused) throws IOException {
+    int limit = (int) exchange.getLongParameter("limit", 100, MAX_LIST_LIMIT);
+    exchange.sendJson(200, jobs.listJobs(limit, exchange.getParameter("before")));
+  }
+
+  private void waitForJob(Exchange exchange, String jobId) throws IOException {
+    long waitMillis = exchange.getLongParameter("wait_millis", 0, MAX_WAIT_MILLIS);
+    exchange.sendJson(200, jobs.waitForJob(jobId, Duration.ofMillis(waitMillis)));
+  }
+
+  private void explainJob(Exchange exchange, String unused) throws IOException {
+    String name = Objects.requireNonNullElse(exchange.getParameter("format"), "text");
+    ExplainFormat format =
+        switch (name) {
+          case "text" -> ExplainFormat.TEXT;
+          case "json" -> ExplainFormat.JSON;
+          default ->
+              throw new LinealException(
+                  ErrorCode.INVALID_ARGUMENT,
+                  "Parameter format is '%s'; expected text or json".formatted(name));
+        };
+    exchange.sendText(
+        format == ExplainFormat.JSON ? Exchange.JSON_TYPE : Exchange.TEXT_TYPE,
+        jobs.explainJob(exchange.readJsonBody(JobRequest.class), format));
+  }
+
+  /** The generator is closed only on success, because closing would complete a partial array. */
+  private void streamResult(Exchange exchange, String jobId) throws IOException {
+    long offset = exchange.getLongParameter("offset", 0, Long.MAX_VALUE);
+    JsonGenerator generator =
+        Serialization.JSON.createGenerator(exchange.openStream(Exchange.JSON_TYPE));
+    generator.writeStartArray();
+    jobs.readResult(
+        jobId,
+        offset,
+        row -> {
+          try {
+            ResultJson.writeValue(generator, row);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    generator.writeEndArray();
+    generator.close();
+  }
+
+  private void sendReadiness(Exchange exchange, String unused) throws IOException {
+    Readiness readiness = backend.getReadiness();
+    exchange.sendJson(readiness.leader() ? 200 : 503, readiness);
+  }
+
+  private void sendIndex(Exchange exchange, String unused) throws IOException {
+    if (backend.findLeaderUrl() != null) {
+      throw new LinealException(ErrorCode.NOT_LEADER, "The UI is served by the leader");
+    }
+    sendResource(exchange, "index.html");
+  }
+
+  private static void sendResource(Exchange exchange, String name) throws IOException {
+    String contentType = CONTENT_TYPES.get(name.substring(name.lastIndexOf('.') + 1));
+    try (InputStream resource = ApiRoutes.class.getResourceAsStream("static/" + name)) {
+      if (contentType == null || resource == null) {
+        throw new HttpError(404, ErrorCode.INVALID_ARGUMENT, "The UI has no file " + name);
+      }
+      exchange.sendBytes(200, contentType, resource.readAllBytes());
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.lineal.coordinator.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.lineal.client.ApiError;
+import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Addresses;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP port. Each request runs on a virtual thread. */
+public final class ApiServer implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
+  private static final int BACKLOG = 1024;
+
+  static {
+    // The JDK's server takes these only from system properties. Nagle's algorithm costs 40 ms.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    System.setProperty("sun.net.httpserver.maxReqTime", "60");
+    System.setProperty("jdk.httpserver.maxConnections", "4096");
+  }
+
+  private final HttpServer server;
+  private final RequestGuard guard;
+  private final String url;
+
+  /** Binds the port; requests wait until {@link #startServing}. */
+  public ApiServer(CoordinatorConfig.Http config) {
+    InetSocketAddress address = Addresses.resolveAddress(config.address());
+    config.clientSecurity().checkBindAddress(address);
+    if (config.anonymousReads() && !address.getAddress().isLoopbackAddress()) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Anonymous reads need a loopback address, not " + Addresses.formatAddress(address));
+    }
+    SSLContext tls = config.clientSecurity().tls();
+    server = bindServer(address, tls);
+    guard = new RequestGuard(config);
+    url =
+        (tls == null ? "http://" : "https://")
+            + Addresses.formatAddress(
+                InetSocketAddress.createUnresolved(
+                    config.advertisedHost(), server.getAddress().getPort()));
+  }
+
+  public String getUrl() {
+    return url;
+  }
+
+  public void startServing(ApiBackend backend) {
+    List<Route> routes = new ApiRoutes(backend).createRoutes();
+    server.createContext("/", exchange -> serveRequest(exchange, routes, backend));
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private static HttpServer bindServer(InetSocketAddress address, @Nullable SSLContext tls) {
+    try {
+      if (tls == null) {
+        return HttpServer.create(address, BACKLOG);
+      }
+      HttpsServer server = HttpsServer.create(address, BACKLOG);
+      server.setHttpsConfigurator(new HttpsConfigurator(tls));
+      return server;
+    } catch (IOException e) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot listen on %s: %s".formatted(Addresses.formatAddress(address), e.getMessage()),
+          e);
+    }
+  }
+
+  /** An exception that leaves this method aborts the connection, so no partial body looks whole. */
+  private void serveRequest(HttpExchange httpExchange, List<Route> routes, ApiBackend backend)
+      throws IOException {
+    Exchange exchange = new Exchange(httpExchange);
+    try {
+      dispatchRequest(exchange, routes);
+    } catch (RuntimeException e) {
+      if (exchange.isResponseStarted()) {
+        throw e;
+      }
+      sendError(exchange, translateException(exchange, e), backend.findLeaderUrl());
+    }
+    httpExchange.close();
+  }
+
+  private void dispatchRequest(Exchange exchange, List<Route> routes) throws IOException {
+    List<String> allowedMethods = new ArrayList<>();
+    for (Route route : routes) {
+      String parameter = route.matchPath(exchange.getPath());
+      if (parameter != null && route.method().equals(exchange.getMethod())) {
+        guard.checkRequest(exchange, route.access());
+        route.handler().handleRequest(exchange, parameter);
+        return;
+      } else if (parameter != null) {
+        allowedMethods.add(route.method());
+      }
+    }
+    if (allowedMethods.isEmpty()) {
+      throw new HttpError(
+          404,
+          ErrorCode.INVALID_ARGUMENT,
+          "Unknown path %s; see /api/v1/openapi.yaml".formatted(exchange.getPath()));
+    }
+    exchange.setHeader("Allow", String.join(", ", allowedMethods));
+    throw new HttpError(
+        405,
+        ErrorCode.INVALID_ARGUMENT,
+        "Path %s accepts only %s".formatted(exchange.getPath(), allowedMethods));
+  }
+
+  private static LinealException translateException(Exchange exchange, RuntimeException failure) {
+    if (failure instanceof LinealException error) {
+      return error;
+    }
+    LOG.log(Level.ERROR, exchange.getMethod() + " " + exchange.getPath() + " failed", failure);
+    return new LinealException(ErrorCode.INTERNAL, failure + "; see the coordinator's log");
+  }
+
+  private static void sendError(
+      Exchange exchange, LinealException error, @Nullable String leaderUrl) throws IOException {
+    int statusCode = HttpError.getStatusCode(error);
+    if (error.getCode() == ErrorCode.NOT_LEADER && leaderUrl != null) {
+      exchange.setHeader("Location", leaderUrl + exchange.getPathAndQuery());
+      statusCode = 307;
+    }
+    exchange.sendJson(
+        statusCode,
+        new ApiError(
+            error.getCode(), error.getCode().getCategory(), String.valueOf(error.getMessage())));
+  }
+}

@@ -1,0 +1,60 @@
+package io.lineal.coordinator.http;
+
+import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Secret;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a request may reach its route. */
+final class RequestGuard {
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1]|\\[0:0:0:0:0:0:0:1])(:\\d+)?");
+
+  private final @Nullable Secret token;
+  private final boolean anonymousReads;
+
+  RequestGuard(CoordinatorConfig.Http config) {
+    this.token = config.clientSecurity().secret();
+    this.anonymousReads = config.anonymousReads();
+  }
+
+  void checkRequest(Exchange exchange, Access access) {
+    if (access == Access.PUBLIC) {
+      return;
+    }
+    String authorization = exchange.getHeader("Authorization");
+    if (token == null || (authorization == null && anonymousReads && access == Access.STATUS)) {
+      checkSameOrigin(exchange);
+    } else if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        || !token.matchesText(authorization.substring(BEARER_PREFIX.length()).strip())) {
+      exchange.setHeader("WWW-Authenticate", "Bearer");
+      throw new HttpError(
+          401,
+          ErrorCode.ACCESS_DENIED,
+          "The client token is %s; send the cluster's token as 'Authorization: Bearer TOKEN'"
+              .formatted(authorization == null ? "missing" : "wrong"));
+    }
+  }
+
+  /**
+   * A request without a token is trusted because it comes from this machine, but so does one that a
+   * web page sends. Such a page has a foreign Origin (CSRF) or a foreign Host (DNS rebinding).
+   */
+  private static void checkSameOrigin(Exchange exchange) {
+    String host = exchange.getHeader("Host");
+    if (host == null || !LOOPBACK_HOST.matcher(host).matches()) {
+      throw new LinealException(
+          ErrorCode.ACCESS_DENIED,
+          "Host '%s' is not a loopback name; use 127.0.0.1 or a client token".formatted(host));
+    }
+    String origin = exchange.getHeader("Origin");
+    if (origin != null && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(host)) {
+      throw new LinealException(
+          ErrorCode.ACCESS_DENIED, "Requests from origin '%s' are refused".formatted(origin));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.protocol.Connection;
+import io.lineal.protocol.LeaderAnnouncement;
+import io.lineal.protocol.Listener;
+import io.lineal.protocol.MessageChannel;
+import io.lineal.protocol.TransportSecurity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers' port. Workers connect to standbys too, and stay silent until the announcement that
+ * this coordinator leads, so a takeover needs no reconnection.
+ */
+public final class ControlServer implements AutoCloseable {
+  /** Receives the traffic of one term. Each connection calls it from its own thread. */
+  interface Handler {
+    void onMessage(MessageChannel channel, WorkerMessage message);
+
+    void onDisconnected(MessageChannel channel);
+  }
+
+  private record Term(long epoch, Handler handler) {}
+
+  private final Set<MessageChannel> channels = new HashSet<>();
+  private @Nullable Term term;
+  private final Listener listener;
+
+  public ControlServer(InetSocketAddress address, TransportSecurity security) {
+    listener = Listener.startListening(address, security, this::serveWorker);
+  }
+
+  public InetSocketAddress getAddress() {
+    return listener.getAddress();
+  }
+
+  public synchronized int getConnectionCount() {
+    return channels.size();
+  }
+
+  synchronized void startTerm(long epoch, Handler handler) {
+    term = new Term(epoch, handler);
+    channels.forEach(channel -> channel.sendMessage(new LeaderAnnouncement(epoch)));
+  }
+
+  /** Closes all connections, so that no message of this term can reach a later one. */
+  public synchronized void endTerm() {
+    term = null;
+    channels.forEach(MessageChannel::close);
+    channels.clear();
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+  }
+
+  private void serveWorker(Connection connection) throws IOException {
+    try (MessageChannel channel = new MessageChannel(connection, Thread.ofVirtual())) {
+      addChannel(channel);
+      try {
+        WorkerMessage registration = channel.receiveMessage(WorkerMessage.class);
+        Handler handler = findHandler(channel);
+        if (handler != null) {
+          forwardMessages(channel, registration, handler);
+        }
+      } finally {
+        removeChannel(channel);
+      }
+    }
+  }
+
+  private static void forwardMessages(MessageChannel channel, WorkerMessage first, Handler handler)
+      throws IOException {
+    try {
+      for (WorkerMessage message = first; ; message = channel.receiveMessage(WorkerMessage.class)) {
+        handler.onMessage(channel, message);
+      }
+    } finally {
+      handler.onDisconnected(channel);
+    }
+  }
+
+  private synchronized void addChannel(MessageChannel channel) {
+    channels.add(channel);
+    if (term != null) {
+      channel.sendMessage(new LeaderAnnouncement(term.epoch()));
+    }
+  }
+
+  private synchronized @Nullable Handler findHandler(MessageChannel channel) {
+    return term != null && channels.contains(channel) ? term.handler() : null;
+  }
+
+  private synchronized void removeChannel(MessageChannel channel) {
+    channels.remove(channel);
+  }
+}

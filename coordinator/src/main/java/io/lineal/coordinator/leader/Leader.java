@@ -1,0 +1,268 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.client.ClusterStatus;
+import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.Futures;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.history.JobHistory;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.EndedJob;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.log.FencedLog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership: the event thread, the log writer, and threads for commits and cleanup.
+ * Any failure ends the term, and the next one starts from the log. Public methods are thread-safe,
+ * and fail with NOT_LEADER once the term has ended.
+ */
+public final class Leader implements AutoCloseable {
+  private interface Loop {
+    void runLoop() throws InterruptedException;
+  }
+
+  private final long epoch;
+  private final Scheduler scheduler;
+  private final JobHistory history;
+  private final EventLoop events;
+  private final LogWriter logWriter;
+  private final WorkerConnections connections;
+  private final StoreTasks storeTasks;
+  private final CpuMeter cpuMeter = new CpuMeter();
+  private final PendingCalls calls = new PendingCalls();
+  private final AtomicLong lastRequestId = new AtomicLong();
+  private final Map<Long, CompletableFuture<Command.Reply>> replies = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Boolean>> jobEnds = new HashMap<>();
+  private final ExecutorService commitExecutor = Threads.createBoundedExecutor("commit", 16);
+  private final ExecutorService cleanupExecutor = Threads.createBoundedExecutor("cleanup", 4);
+  private final ExecutorService loopExecutor = Threads.createBoundedExecutor("leader", 2);
+  private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
+
+  Leader(LeaderContext context, FencedLog log, Scheduler scheduler) {
+    this.epoch = log.getEpoch();
+    this.scheduler = scheduler;
+    this.history = new JobHistory(context.store(), context.layout());
+    this.events = new EventLoop(scheduler, context.metrics());
+    this.logWriter = new LogWriter(log, context.metrics(), events::postEvent);
+    this.connections = new WorkerConnections(events::postEvent);
+    this.storeTasks = new StoreTasks(context, history);
+  }
+
+  /** Starts the term, and announces it to the workers of {@code controlServer}. */
+  public void startTerm(ControlServer controlServer) {
+    startLoops();
+    controlServer.startTerm(epoch, connections);
+  }
+
+  /** Starts a term that has no workers, and so can only end jobs. */
+  public void startLoops() {
+    startLoop(() -> events.runLoop(epoch, logWriter, this::executeCommand));
+    startLoop(logWriter::runLoop);
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public JobHistory getHistory() {
+    return history;
+  }
+
+  public int getSlotCount() {
+    return events.getSlotCount();
+  }
+
+  /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
+  public @Nullable Throwable awaitEnd(Duration timeout) {
+    return Futures.awaitCompletion(endCause, timeout) ? endCause.resultNow() : null;
+  }
+
+  /** Returns once the job is durable, with its id or that of an earlier job with the same key. */
+  public String submitJob(JobSubmission submission, long startCpuNanos) {
+    cpuMeter.startJob(submission.jobId(), startCpuNanos);
+    Command.Reply reply = sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
+    return Objects.requireNonNull(reply.jobId());
+  }
+
+  /** Returns once the request is durable. An unknown or ended job is ignored. */
+  public void cancelJob(String jobId) {
+    sendRequest(requestId -> new Event.CancelJob(requestId, jobId));
+  }
+
+  /** Returns whether the job ended within {@code timeout}, or is unknown. */
+  public boolean awaitJobEnd(String jobId, Duration timeout) {
+    CompletableFuture<Boolean> end =
+        runQuery(
+            (state, _) ->
+                state.findAttachment(jobId) == null || state.findEndedJob(jobId) != null
+                    ? CompletableFuture.completedFuture(true)
+                    : jobEnds.computeIfAbsent(jobId, _ -> calls.createFuture()));
+    return Futures.awaitCompletion(end, timeout);
+  }
+
+  /** Returns null if neither this leader nor history has the job. */
+  public @Nullable JobRecord findJob(String jobId) {
+    Optional<JobRecord> live = runQuery((state, nowMillis) -> readJob(state, jobId, nowMillis));
+    if (live.isPresent() && !live.get().status().state().isTerminal()) {
+      return live.get();
+    }
+    JobRecord stored = history.findJob(jobId);
+    return stored != null ? stored : live.orElse(null);
+  }
+
+  public @Nullable JobRecord findJobByKey(String submissionKey) {
+    Optional<String> jobId =
+        runQuery((state, _) -> Optional.ofNullable(state.findJobIdByKey(submissionKey)));
+    return jobId.isPresent() ? findJob(jobId.get()) : history.findJobByKey(submissionKey);
+  }
+
+  public List<JobStatus> listRunningJobs() {
+    return runQuery(
+        (state, nowMillis) ->
+            state.getJobIds().stream()
+                .filter(jobId -> state.findEndedJob(jobId) == null)
+                .map(jobId -> Objects.requireNonNull(state.findJobStatus(jobId, nowMillis)))
+                .toList());
+  }
+
+  public List<ClusterStatus.WorkerStatus> listWorkers() {
+    return runQuery((state, _) -> state.getWorkerStatuses());
+  }
+
+  /** Throws NOT_LEADER if another coordinator has taken over, even if this one was paused. */
+  public void checkLeadership() {
+    CompletableFuture<Boolean> result = calls.createFuture();
+    logWriter.checkLeadership(result);
+    Futures.awaitResult(result);
+  }
+
+  /**
+   * Cancels all jobs, and deletes all their files that no commit names. Returns false, and deletes
+   * nothing, if a commit is still unresolved after {@code timeout}.
+   */
+  public boolean discardAllJobs(Duration timeout) {
+    List<String> jobIds = listRunningJobs().stream().map(JobStatus::jobId).toList();
+    jobIds.forEach(this::cancelJob);
+    if (!jobIds.stream().allMatch(jobId -> awaitJobEnd(jobId, timeout))) {
+      return false;
+    }
+    runQuery((state, _) -> state.getJobIds().stream().map(state::findEndedJob).toList())
+        .forEach(job -> storeTasks.deleteJobFiles(Objects.requireNonNull(job), true));
+    return true;
+  }
+
+  /** Ends the term, and waits until its threads have stopped using the store. */
+  @Override
+  public void close() {
+    endTerm(new IllegalStateException("The coordinator was closed"));
+    List.of(loopExecutor, commitExecutor, cleanupExecutor).forEach(ExecutorService::close);
+  }
+
+  private void startLoop(Loop loop) {
+    executeTask(
+        loopExecutor,
+        () -> {
+          try {
+            loop.runLoop();
+          } catch (InterruptedException e) {
+            endTerm(e);
+          }
+        });
+  }
+
+  private void executeTask(ExecutorService executor, Runnable task) {
+    try {
+      executor.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (RuntimeException | Error e) {
+              endTerm(e);
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      endTerm(e);
+    }
+  }
+
+  private void endTerm(Throwable cause) {
+    if (endCause.complete(cause)) {
+      calls.failAll(
+          new LinealException(
+              ErrorCode.NOT_LEADER,
+              "The term of epoch %d has ended: %s".formatted(epoch, cause),
+              cause));
+      List.of(loopExecutor, commitExecutor, cleanupExecutor).forEach(ExecutorService::shutdownNow);
+    }
+  }
+
+  private void executeCommand(Command command) {
+    switch (command) {
+      case Command.SendMessage send -> connections.sendMessage(send);
+      case Command.CloseConnection close -> connections.closeConnection(close.connectionId());
+      case Command.Reply reply ->
+          Objects.requireNonNull(replies.remove(reply.requestId())).complete(reply);
+      case Command.PrepareCommit prepare ->
+          executeTask(commitExecutor, () -> events.postEvent(storeTasks.prepareCommit(prepare)));
+      case Command.PublishCommit publish ->
+          executeTask(commitExecutor, () -> events.postEvent(storeTasks.publishCommit(publish)));
+      case Command.CleanJob clean ->
+          executeTask(cleanupExecutor, () -> events.postEvent(storeTasks.finishJob(clean)));
+      case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
+    }
+  }
+
+  private void announceJobEnd(EndedJob job) {
+    String jobId = job.status().jobId();
+    JobStatus status = cpuMeter.addCoordinatorTime(job.status(), scheduler.getWorkerStatuses());
+    cpuMeter.removeJob(jobId);
+    history.addJob(new JobRecord(status, job.attachment(), job.resultFiles()));
+    CompletableFuture<Boolean> end = jobEnds.remove(jobId);
+    if (end != null) {
+      end.complete(true);
+    }
+  }
+
+  private static Optional<JobRecord> readJob(Scheduler state, String jobId, long nowMillis) {
+    JobStatus status = state.findJobStatus(jobId, nowMillis);
+    if (status == null) {
+      return Optional.empty();
+    }
+    EndedJob ended = state.findEndedJob(jobId);
+    return Optional.of(
+        new JobRecord(
+            status,
+            Objects.requireNonNull(state.findAttachment(jobId)),
+            ended == null ? List.of() : ended.resultFiles()));
+  }
+
+  private Command.Reply sendRequest(java.util.function.LongFunction<Event> eventFactory) {
+    long requestId = lastRequestId.incrementAndGet();
+    CompletableFuture<Command.Reply> reply = calls.createFuture();
+    replies.put(requestId, reply);
+    events.postEvent(eventFactory.apply(requestId));
+    return Futures.awaitResult(reply);
+  }
+
+  private <T> T runQuery(EventLoop.Query<T> query) {
+    CompletableFuture<T> result = calls.createFuture();
+    events.postQuery(query, result);
+    return Futures.awaitResult(result);
+  }
+}

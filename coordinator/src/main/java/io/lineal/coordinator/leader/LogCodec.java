@@ -1,0 +1,41 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.scheduler.api.LogRecord;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The payload of a log entry or snapshot: a version byte, then the records in Smile. */
+final class LogCodec {
+  private LogCodec() {}
+
+  static byte[] encodeRecords(List<LogRecord> records) {
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    payload.write(LogRecord.FORMAT_VERSION);
+    try {
+      Serialization.BINARY.writeValue(payload, records.toArray(LogRecord[]::new));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return payload.toByteArray();
+  }
+
+  static List<LogRecord> decodeRecords(byte[] payload) {
+    if (payload[0] != LogRecord.FORMAT_VERSION) {
+      throw new LinealException(
+          ErrorCode.STORE_UNSUPPORTED,
+          "The job log has format version %d, expected %d; run the Lineal version that wrote it"
+              .formatted(payload[0], LogRecord.FORMAT_VERSION));
+    }
+    try {
+      return List.of(
+          Serialization.BINARY.readValue(payload, 1, payload.length - 1, LogRecord[].class));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

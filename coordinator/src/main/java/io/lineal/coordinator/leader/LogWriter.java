@@ -1,0 +1,135 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.coordinator.metrics.CoordinatorMetrics;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.storage.log.FencedLog;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Appends records with group commit: each entry holds all that arrived during the last write. */
+final class LogWriter {
+  private sealed interface Work {}
+
+  private record Append(List<LogRecord> records) implements Work {}
+
+  private record Snapshot(List<LogRecord> records) implements Work {}
+
+  private record LeadershipCheck(CompletableFuture<Boolean> result) implements Work {}
+
+  private static final System.Logger LOG = System.getLogger(LogWriter.class.getName());
+  private static final long IDLE_CHECK_INTERVAL_MILLIS = 500;
+  private static final long RETRY_DELAY_MILLIS = 500;
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A restart reads the entries one by one, so this bounds its duration. */
+  private static final int SNAPSHOT_ENTRY_COUNT = 500;
+
+  /** Snapshots take at most 1 / this of the writer's time, however large the state is. */
+  private static final int SNAPSHOT_PAUSE_FACTOR = 50;
+
+  private final FencedLog log;
+  private final CoordinatorMetrics metrics;
+  private final Consumer<Event> eventSink;
+  private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
+  private final AtomicBoolean snapshotDue = new AtomicBoolean();
+  private long durableRecordCount;
+  private long nextSnapshotSequence;
+  private long nextSnapshotNanos = System.nanoTime();
+
+  LogWriter(FencedLog log, CoordinatorMetrics metrics, Consumer<Event> eventSink) {
+    this.log = log;
+    this.metrics = metrics;
+    this.eventSink = eventSink;
+    this.nextSnapshotSequence =
+        Math.ceilDiv(log.getSequence(), SNAPSHOT_ENTRY_COUNT) * SNAPSHOT_ENTRY_COUNT;
+  }
+
+  /** Queues the records of one scheduler step, and a snapshot of the state after them if due. */
+  void appendRecords(List<LogRecord> records, Supplier<List<LogRecord>> snapshotFactory) {
+    if (!records.isEmpty()) {
+      queue.add(new Append(records));
+    }
+    if (snapshotDue.getAndSet(false)) {
+      queue.add(new Snapshot(snapshotFactory.get()));
+    }
+  }
+
+  /** Completes {@code result} once the store has shown that no later leader exists. */
+  void checkLeadership(CompletableFuture<Boolean> result) {
+    queue.add(new LeadershipCheck(result));
+  }
+
+  /** Runs until it is interrupted or fenced, or the store fails for good. */
+  void runLoop() throws InterruptedException {
+    while (true) {
+      Work work = queue.poll(IDLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      switch (work) {
+        case null -> retryDuringOutage(log::checkLeadership);
+        case Append append -> appendGroup(append);
+        case Snapshot snapshot -> writeSnapshot(snapshot.records());
+        case LeadershipCheck check -> {
+          retryDuringOutage(log::checkLeadership);
+          check.result().complete(true);
+        }
+      }
+    }
+  }
+
+  private void appendGroup(Append first) throws InterruptedException {
+    List<LogRecord> records = new ArrayList<>(first.records());
+    while (queue.peek() instanceof Append next) {
+      records.addAll(next.records());
+      queue.remove();
+    }
+    long startNanos = System.nanoTime();
+    byte[] payload = LogCodec.encodeRecords(records);
+    retryDuringOutage(() -> log.appendEntry(payload));
+    durableRecordCount += records.size();
+    eventSink.accept(new Event.LogDurable(durableRecordCount));
+    metrics.recordLogAppend(records, payload.length, System.nanoTime() - startNanos);
+    records.forEach(JobLogger::logRecord);
+    if (log.getSequence() >= nextSnapshotSequence && startNanos - nextSnapshotNanos >= 0) {
+      nextSnapshotSequence = log.getSequence() + SNAPSHOT_ENTRY_COUNT;
+      snapshotDue.set(true);
+    }
+  }
+
+  private void writeSnapshot(List<LogRecord> records) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    byte[] content = LogCodec.encodeRecords(records);
+    retryDuringOutage(() -> log.writeSnapshot(content));
+    nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+  }
+
+  private static void retryDuringOutage(Runnable operation) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        operation.run();
+        return;
+      } catch (LinealException e) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        if (e.getCode().getCategory() != ErrorCode.Category.TRANSIENT
+            || System.nanoTime() - startNanos > OUTAGE_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        LOG.log(Level.WARNING, "Retrying the job log: " + e.getMessage());
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.scheduler.Scheduler;
+import io.lineal.storage.log.FencedLog;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A scheduler that follows the log. After an exception or a takeover the instance is discarded. */
+public final class Standby {
+  private final LeaderContext context;
+  private final FencedLog log;
+  private Scheduler scheduler;
+
+  public Standby(LeaderContext context) {
+    this.context = context;
+    // The writer id tells our own retried write from another's, so no two instances share one.
+    this.log =
+        new FencedLog(
+            context.store(), context.layout().getLogDirectory(), UUID.randomUUID().toString());
+    this.scheduler = new Scheduler(context.schedulerConfig());
+  }
+
+  public void replayLog() {
+    FencedLog.Update update = log.readUpdate();
+    byte[] snapshot = update.snapshot();
+    if (snapshot != null) {
+      scheduler = new Scheduler(context.schedulerConfig());
+      replayPayload(snapshot);
+    }
+    update.entries().forEach(this::replayPayload);
+  }
+
+  /** Returns the id of the latest leader's coordinator; empty before the first. */
+  public String getLeaderId() {
+    return new String(log.getLeaderInfo(), StandardCharsets.UTF_8);
+  }
+
+  public long getEpoch() {
+    return log.getEpoch();
+  }
+
+  /** Fences the previous leader. Returns null if the log has grown since {@link #replayLog}. */
+  public @Nullable Leader takeOver() {
+    return log.takeOver(context.coordinatorId().getBytes(StandardCharsets.UTF_8))
+        ? new Leader(context, log, scheduler)
+        : null;
+  }
+
+  /** Replays and takes over, also from a leader that still appends. */
+  public Leader forceTakeover() {
+    Leader leader;
+    do {
+      replayLog();
+      leader = takeOver();
+    } while (leader == null);
+    return leader;
+  }
+
+  private void replayPayload(byte[] payload) {
+    LogCodec.decodeRecords(payload).forEach(scheduler::replayRecord);
+  }
+}

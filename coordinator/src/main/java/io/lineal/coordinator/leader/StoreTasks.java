@@ -1,0 +1,99 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.coordinator.history.JobHistory;
+import io.lineal.coordinator.metrics.CoordinatorMetrics;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableScan;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.EndedJob;
+import io.lineal.scheduler.api.Event;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.JobCleaner;
+import io.lineal.table.TableCommitter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Makes one attempt at a commit or cleanup command, and returns the event that answers it. */
+final class StoreTasks {
+  private final TableCommitter committer;
+  private final JobCleaner cleaner;
+  private final JobHistory history;
+  private final CoordinatorMetrics metrics;
+
+  StoreTasks(LeaderContext context, JobHistory history) {
+    this.committer = new TableCommitter(context.store());
+    this.cleaner = new JobCleaner(context.store());
+    this.history = history;
+    this.metrics = context.metrics();
+  }
+
+  Event prepareCommit(Command.PrepareCommit command) {
+    String jobId = command.job().jobId();
+    try {
+      CommitRequest request =
+          new CommitRequest(
+              jobId,
+              command.target(),
+              command.files(),
+              listScans(command.job().plan()),
+              command.stageAttemptIds());
+      return new Event.CommitPrepared(jobId, command.requestId(), committer.prepareCommit(request));
+    } catch (LinealException e) {
+      return new Event.PrepareFailed(
+          jobId, command.requestId(), e.getCode(), String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "commit preparation", e);
+      return new Event.PrepareFailed(jobId, command.requestId(), ErrorCode.INTERNAL, e.toString());
+    }
+  }
+
+  Event publishCommit(Command.PublishCommit command) {
+    String jobId = command.job().jobId();
+    try {
+      boolean committed = committer.publishCommit(command.intent());
+      return new Event.CommitResolved(jobId, command.requestId(), committed);
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "commit", e);
+      return new Event.CommitOutcomeUnknown(
+          jobId, command.requestId(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** History is written here, so that the scheduler retries it and forgets no job before it. */
+  Event finishJob(Command.CleanJob command) {
+    String jobId = command.job().status().jobId();
+    try {
+      history.persistJob(jobId);
+      deleteJobFiles(command.job(), command.deleteResult());
+      return new Event.CleanupFinished(jobId, true);
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "cleanup", e);
+      return new Event.CleanupFinished(jobId, false);
+    }
+  }
+
+  void deleteJobFiles(EndedJob job, boolean deleteResult) {
+    String jobId = job.status().jobId();
+    int objectCount =
+        cleaner.cleanTables(jobId, job.targets(), job.commits())
+            + cleaner.deleteDirectory(JobLayout.getCheckpointDirectory(job.rootUri(), jobId));
+    if (deleteResult) {
+      objectCount += cleaner.deleteDirectory(JobLayout.getResultDirectory(job.rootUri(), jobId));
+    }
+    metrics.recordDeletedObjects(objectCount);
+  }
+
+  private static List<TableScan> listScans(JobPlan plan) {
+    return plan.stages().stream().flatMap(stage -> streamScans(stage.root())).toList();
+  }
+
+  private static Stream<TableScan> streamScans(PlanNode node) {
+    return node instanceof PlanNode.Scan scan
+        ? Stream.of(scan.scan())
+        : node.getInputs().stream().flatMap(StoreTasks::streamScans);
+  }
+}

@@ -1,0 +1,44 @@
+package io.lineal.coordinator.metrics;
+
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Builds Prometheus's text format. Label values are enumeration names, which need no escaping. */
+final class MetricsText {
+  private final StringBuilder text = new StringBuilder();
+
+  void addCounter(String name, String help, Number value) {
+    addHeader(name, "counter", help);
+    addSample(name, value);
+  }
+
+  void addGauge(String name, String help, Number value) {
+    addHeader(name, "gauge", help);
+    addSample(name, value);
+  }
+
+  void addLabelled(
+      String name, String type, String help, String label, Map<?, ? extends Number> values) {
+    addHeader(name, type, help);
+    values.forEach((key, value) -> addSample("%s{%s=\"%s\"}".formatted(name, label, key), value));
+  }
+
+  void addSummary(String name, String help, Number count, LongAdder totalNanos) {
+    addHeader(name, "summary", help);
+    addSample(name + "_count", count);
+    addSample(name + "_sum", totalNanos.sum() / 1e9);
+  }
+
+  @Override
+  public String toString() {
+    return text.toString();
+  }
+
+  private void addHeader(String name, String type, String help) {
+    text.append("# HELP lineal_%s %s\n# TYPE lineal_%s %s\n".formatted(name, help, name, type));
+  }
+
+  private void addSample(String name, Number value) {
+    text.append("lineal_").append(name).append(' ').append(value).append('\n');
+  }
+}

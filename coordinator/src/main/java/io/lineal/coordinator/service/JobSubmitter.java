@@ -1,0 +1,133 @@
+package io.lineal.coordinator.service;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobStatus;
+import io.lineal.coordinator.JobPlanner;
+import io.lineal.coordinator.common.Digests;
+import io.lineal.coordinator.common.Futures;
+import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.coordinator.history.JobIds;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.leader.CpuMeter;
+import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.LeaderContext;
+import io.lineal.coordinator.leader.Leadership;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.planner.Explainer;
+import io.lineal.protocol.MessageChannel;
+import io.lineal.scheduler.api.JobSubmission;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Plans and logs jobs, at most once per submission key. */
+final class JobSubmitter {
+  private static final int MAX_KEY_LENGTH = 1024;
+
+  private final LeaderContext context;
+  private final String jobRootUri;
+  private final Leadership leadership;
+  private final JobPlanner planner;
+  private final java.util.function.IntSupplier slotCountSupplier;
+  private final Map<String, CompletableFuture<JobRecord>> submitsInFlight =
+      new ConcurrentHashMap<>();
+
+  JobSubmitter(
+      LeaderContext context,
+      String jobRootUri,
+      Leadership leadership,
+      JobPlanner planner,
+      java.util.function.IntSupplier slotCountSupplier) {
+    this.context = context;
+    this.jobRootUri = jobRootUri;
+    this.leadership = leadership;
+    this.planner = planner;
+    this.slotCountSupplier = slotCountSupplier;
+  }
+
+  JobStatus submitJob(JobRequest request) {
+    String key = request.submissionKey();
+    if (key == null) {
+      return planAndSubmit(request, leadership::getLeader).status();
+    }
+    if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The submission key has %d characters; expected 1 to %d"
+              .formatted(key.length(), MAX_KEY_LENGTH));
+    }
+    JobRecord job = submitOnce(key, request);
+    if (!JobAttachment.decodeText(job.attachment())
+        .requestDigest()
+        .equals(digestRequest(request))) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Submission key '%s' belongs to job %s, which has other SQL, tables, warehouse, settings, parameters or jars; use a new key"
+              .formatted(key, job.status().jobId()));
+    }
+    return job.status();
+  }
+
+  /** A client resends a submit that takes long, and the second request joins the first. */
+  private JobRecord submitOnce(String key, JobRequest request) {
+    CompletableFuture<JobRecord> result = new CompletableFuture<>();
+    CompletableFuture<JobRecord> earlier = submitsInFlight.putIfAbsent(key, result);
+    if (earlier != null) {
+      return Futures.awaitResult(earlier);
+    }
+    try {
+      // The lookup and the submit use one term; in between, another leader could have run the job.
+      Leader leader = leadership.getLeader();
+      JobRecord existing = leader.findJobByKey(key);
+      result.complete(existing != null ? existing : planAndSubmit(request, () -> leader));
+    } catch (RuntimeException | Error e) {
+      result.completeExceptionally(e);
+    } finally {
+      submitsInFlight.remove(key);
+    }
+    return Futures.awaitResult(result);
+  }
+
+  /** The leader is needed only after planning, during which a standalone term is still starting. */
+  private JobRecord planAndSubmit(JobRequest request, Supplier<Leader> leaderSupplier) {
+    Instant submitTime = Instant.now();
+    long startCpuNanos = CpuMeter.readProcessCpuNanos();
+    List<String> jarUris =
+        request.jars().stream()
+            .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
+            .toList();
+    JobPlan plan = planner.planJob(request, jarUris, slotCountSupplier.getAsInt(), submitTime);
+    JobAttachment attachment =
+        new JobAttachment(
+            digestRequest(request), plan.stages().stream().map(Explainer::formatStage).toList());
+    JobSubmission submission =
+        new JobSubmission(
+            JobIds.generateJobId(submitTime),
+            request.submissionKey(),
+            plan,
+            jobRootUri,
+            submitTime.toEpochMilli(),
+            attachment.encodeText());
+    Leader leader = leaderSupplier.get();
+    return Objects.requireNonNull(leader.findJob(leader.submitJob(submission, startCpuNanos)));
+  }
+
+  private static String digestRequest(JobRequest request) {
+    List<Object> parts =
+        List.of(
+            request.sql(),
+            new TreeMap<>(request.tables()),
+            String.valueOf(request.warehouse()),
+            new TreeMap<>(request.settings()),
+            new TreeMap<>(request.parameters()),
+            request.jars());
+    return Digests.computeDigest(MessageChannel.encodeMessage(parts));
+  }
+}

@@ -1,0 +1,139 @@
+package io.lineal.coordinator.service;
+
+import io.lineal.client.ClusterStatus;
+import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
+import io.lineal.client.JobSummary;
+import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.JobPlanner;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.LeaderContext;
+import io.lineal.coordinator.leader.Leadership;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The job service of a coordinator in this process. The HTTP API is a thin layer over it. */
+public final class LocalJobService implements JobService {
+  private final CoordinatorConfig config;
+  private final Store store;
+  private final Leadership leadership;
+  private final JobPlanner planner;
+  private final JobSubmitter submitter;
+
+  public LocalJobService(CoordinatorConfig config, LeaderContext context, Leadership leadership) {
+    this.config = config;
+    this.store = context.store();
+    this.leadership = leadership;
+    this.planner = new JobPlanner(store, config.defaultWarehouse());
+    this.submitter =
+        new JobSubmitter(
+            context,
+            Objects.requireNonNullElse(config.checkpointUri(), config.stateUri()),
+            leadership,
+            planner,
+            this::getPlanningSlotCount);
+  }
+
+  @Override
+  public JobStatus submitJob(JobRequest request) {
+    return callLeader(() -> submitter.submitJob(request));
+  }
+
+  @Override
+  public JobStatus waitForJob(String jobId, Duration timeout) {
+    return callLeader(
+        () -> {
+          if (timeout.isPositive()) {
+            leadership.getLeader().awaitJobEnd(jobId, timeout);
+          }
+          return getJob(jobId).status();
+        });
+  }
+
+  @Override
+  public JobStatus cancelJob(String jobId) {
+    return callLeader(
+        () -> {
+          leadership.getLeader().cancelJob(jobId);
+          return getJob(jobId).status();
+        });
+  }
+
+  @Override
+  public List<JobSummary> listJobs(int limit, @Nullable String beforeJobId) {
+    Leader leader = leadership.getLeader();
+    NavigableMap<String, JobSummary> jobs = new TreeMap<>();
+    leader.listRunningJobs().forEach(job -> jobs.put(job.jobId(), JobRecord.summarizeStatus(job)));
+    leader.getHistory().listJobs(limit, beforeJobId).forEach(job -> jobs.put(job.jobId(), job));
+    return (beforeJobId == null ? jobs : jobs.headMap(beforeJobId, false))
+        .descendingMap().values().stream().limit(limit).toList();
+  }
+
+  @Override
+  public void readResult(String jobId, long offset, Consumer<List<@Nullable Object>> rowConsumer) {
+    ResultReader.readRows(store, getJob(jobId), offset, rowConsumer);
+  }
+
+  @Override
+  public String explainJob(JobRequest request, ExplainFormat format) {
+    return planner.explainRequest(request, format, getPlanningSlotCount());
+  }
+
+  @Override
+  public String getAnalyzedPlan(String jobId) {
+    return AnalyzedPlan.formatJob(getJob(jobId));
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    Leader leader = leadership.getLeader();
+    return new ClusterStatus(
+        leader.getEpoch(), leadership.listCoordinators(), leader.listWorkers());
+  }
+
+  private JobRecord getJob(String jobId) {
+    Leader leader = leadership.getLeader();
+    JobRecord job = leader.findJob(jobId);
+    if (job == null) {
+      // A leader that was paused does not know the jobs of its successor.
+      leader.checkLeadership();
+      throw new LinealException(
+          ErrorCode.JOB_NOT_FOUND,
+          "No job has id '%s', or its history has expired; see: lineal job list".formatted(jobId));
+    }
+    return job;
+  }
+
+  private int getPlanningSlotCount() {
+    Leader leader = config.standalone() ? leadership.findLeader() : leadership.getLeader();
+    return Math.max(
+        Math.max(config.minimumSlotCount(), 1), leader == null ? 0 : leader.getSlotCount());
+  }
+
+  /** A standalone run has no other leader to ask once its term has failed. */
+  private JobStatus callLeader(Supplier<JobStatus> call) {
+    try {
+      return call.get();
+    } catch (LinealException e) {
+      if (config.standalone() && e.getCode() == ErrorCode.NOT_LEADER) {
+        throw new LinealException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            e.getMessage() + ". The next run in this warehouse resolves any commit and cleans up",
+            e);
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.lineal.coordinator.standalone;
+
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.LeaderContext;
+import io.lineal.coordinator.leader.Standby;
+import io.lineal.storage.Store;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Ends the jobs of killed runs in the same warehouse, and deletes what they left. */
+final class AbandonedRuns {
+  private static final System.Logger LOG = System.getLogger(AbandonedRuns.class.getName());
+
+  /** For a run on another machine, whose lock is not visible. Both times are the store's. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final LeaderContext context;
+  private final RunDirectory ownRun;
+
+  AbandonedRuns(LeaderContext context, RunDirectory ownRun) {
+    this.context = context;
+    this.ownRun = ownRun;
+  }
+
+  /** A run that cannot be cleaned stays for the next attempt, and does not stop this one. */
+  void cleanRuns() {
+    for (String uri : context.store().listDirectory(ownRun.getParentUri()).directoryUris()) {
+      if (!uri.equals(ownRun.uri())) {
+        Threads.runLoggingFailure(
+            () -> cleanRunIfAbandoned(new RunDirectory(context.store(), uri)));
+      }
+    }
+  }
+
+  private void cleanRunIfAbandoned(RunDirectory run) {
+    Path lockPath = RunLock.getLockPath(run.uri());
+    if (Files.exists(lockPath)) {
+      try (RunLock lock = RunLock.tryLock(lockPath)) {
+        if (lock != null && (run.findHeartbeat() == null || discardJobs(run))) {
+          run.deleteAll(lock);
+        }
+      }
+    } else if (isHeartbeatExpired(run) && discardJobs(run)) {
+      // The owner may only be paused, so the log stays: it holds the fence.
+      run.deleteHeartbeat();
+    }
+  }
+
+  private boolean isHeartbeatExpired(RunDirectory run) {
+    Store.ObjectInfo heartbeat = run.findHeartbeat();
+    Store.ObjectInfo ownHeartbeat = ownRun.findHeartbeat();
+    return heartbeat != null
+        && ownHeartbeat != null
+        && ownHeartbeat.modifiedTimeMillis() - heartbeat.modifiedTimeMillis()
+            > HEARTBEAT_TIMEOUT.toMillis();
+  }
+
+  private boolean discardJobs(RunDirectory run) {
+    LOG.log(Level.INFO, "Cleaning the abandoned run " + run.uri());
+    try (Leader leader =
+        new Standby(context.withLayout(new StateLayout(run.uri()))).forceTakeover()) {
+      if (run.findHeartbeat() == null) {
+        // Another process has begun to delete the log that was just replayed.
+        return false;
+      }
+      leader.startLoops();
+      return leader.discardAllJobs(COMMIT_TIMEOUT);
+    }
+  }
+}

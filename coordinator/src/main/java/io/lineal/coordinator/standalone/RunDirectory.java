@@ -1,0 +1,41 @@
+package io.lineal.coordinator.standalone;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.JobCleaner;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state directory of one standalone run. Its heartbeat object is written before the log and
+ * deleted before it, so a log without a heartbeat may be partial and is never replayed.
+ */
+record RunDirectory(Store store, String uri) {
+  void writeHeartbeat() {
+    store.putObject(getHeartbeatUri(), List.of(ByteBuffer.wrap(new byte[] {'1'})));
+  }
+
+  Store.@Nullable ObjectInfo findHeartbeat() {
+    return store.findObject(getHeartbeatUri());
+  }
+
+  void deleteHeartbeat() {
+    store.deleteObjects(List.of(getHeartbeatUri()));
+  }
+
+  /** This removes the log's fence, so the caller must hold the lock: no owner can resume (F33). */
+  void deleteAll(RunLock lock) {
+    deleteHeartbeat();
+    new JobCleaner(store).deleteDirectory(uri);
+    lock.deleteFile();
+  }
+
+  String getParentUri() {
+    return uri.substring(0, uri.lastIndexOf('/'));
+  }
+
+  private String getHeartbeatUri() {
+    return Uris.resolveUri(uri, "heartbeat");
+  }
+}

@@ -1,0 +1,85 @@
+package io.lineal.coordinator.standalone;
+
+import io.lineal.client.ClusterStatus;
+import io.lineal.coordinator.common.Futures;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.leader.ControlServer;
+import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.LeaderContext;
+import io.lineal.coordinator.leader.Leadership;
+import io.lineal.coordinator.leader.Standby;
+import io.lineal.storage.ConditionalWrites;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** The single term of one run, whose state directory is removed when the run ends normally. */
+public final class StandaloneLeadership implements Leadership {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(20);
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final RunDirectory run;
+  private final RunLock lock;
+  private final ScheduledExecutorService executor = Threads.createScheduledExecutor("run");
+  private final Future<Leader> term;
+
+  /** Cleans abandoned runs, then starts the term in the background while the job is planned. */
+  public StandaloneLeadership(LeaderContext context, ControlServer controlServer) {
+    run = new RunDirectory(context.store(), context.layout().rootUri());
+    lock = RunLock.createLock(run.uri());
+    try {
+      run.writeHeartbeat();
+      new AbandonedRuns(context, run).cleanRuns();
+    } catch (RuntimeException e) {
+      lock.deleteFile();
+      lock.close();
+      throw e;
+    }
+    term = executor.submit(() -> startTerm(context, controlServer));
+    Threads.repeatTask(executor, HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, run::writeHeartbeat);
+  }
+
+  @Override
+  public Leader getLeader() {
+    return Futures.awaitResult(term);
+  }
+
+  @Override
+  public @Nullable Leader findLeader() {
+    return term.state() == Future.State.SUCCESS ? term.resultNow() : null;
+  }
+
+  @Override
+  public List<ClusterStatus.CoordinatorStatus> listCoordinators() {
+    return List.of();
+  }
+
+  /** If this fails, the state directory stays, and the next run in the warehouse cleans it. */
+  @Override
+  public void close() {
+    executor.close();
+    try (lock) {
+      Threads.runLoggingFailure(this::removeState);
+    }
+  }
+
+  private static Leader startTerm(LeaderContext context, ControlServer controlServer) {
+    ConditionalWrites.verifyPutIfAbsent(context.store(), context.layout().rootUri());
+    Leader leader = new Standby(context).forceTakeover();
+    leader.startTerm(controlServer);
+    return leader;
+  }
+
+  private void removeState() {
+    try (Leader leader = findLeader()) {
+      if (leader != null && !leader.discardAllJobs(COMMIT_TIMEOUT)) {
+        return;
+      }
+    }
+    run.deleteAll(lock);
+    String runsUri = run.getParentUri();
+    run.store().deleteEmptyDirectories(runsUri.substring(0, runsUri.lastIndexOf('/')));
+  }
+}

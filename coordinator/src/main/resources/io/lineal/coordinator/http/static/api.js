@@ -1,0 +1,44 @@
+const TOKEN_KEY = "lineal-token";
+
+export class ApiError extends Error {
+  constructor(statusCode, body) {
+    super(`${body.error_code}: ${body.message}`);
+    this.statusCode = statusCode;
+  }
+}
+
+function promptForToken() {
+  const dialog = document.getElementById("token-dialog");
+  dialog.showModal();
+  return new Promise((resolve) =>
+    dialog.addEventListener("close", () => resolve(dialog.querySelector("input").value.trim()), {
+      once: true,
+    }),
+  );
+}
+
+export async function fetchApi(path, method = "GET") {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  const response = await fetch(`/api/v1/${path}`, {
+    method,
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    redirect: "manual",
+  });
+  if (response.type === "opaqueredirect") {
+    // This coordinator is now a standby, which redirects the page to the leader.
+    location.reload();
+  }
+  if (response.status === 401) {
+    sessionStorage.removeItem(TOKEN_KEY);
+    const newToken = await promptForToken();
+    if (newToken) {
+      sessionStorage.setItem(TOKEN_KEY, newToken);
+      return fetchApi(path, method);
+    }
+  }
+  const body = await response.json();
+  if (!response.ok) {
+    throw new ApiError(response.status, body);
+  }
+  return body;
+}

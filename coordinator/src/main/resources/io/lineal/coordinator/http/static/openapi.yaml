@@ -1,0 +1,300 @@
+openapi: 3.1.0
+info:
+  title: Lineal
+  version: "1"
+  description: Every operation is idempotent, a submit by its submission key. Clients must ignore unknown fields.
+security:
+  - clientToken: []
+paths:
+  /api/v1/jobs:
+    post:
+      operationId: submitJob
+      summary: Plans a job and returns once it is durable, or returns the job that has the submission key.
+      requestBody: { $ref: "#/components/requestBodies/JobRequest" }
+      responses:
+        "200": { $ref: "#/components/responses/JobStatus" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: listJobs
+      summary: Lists running and ended jobs, newest first.
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
+        - { name: before, in: query, description: The last job id of the previous page., schema: { type: string } }
+      responses:
+        "200":
+          description: One page of jobs.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/JobSummary" } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{job_id}:
+    get:
+      operationId: waitForJob
+      summary: Returns the status as soon as the job has ended, or else after wait_millis.
+      parameters:
+        - $ref: "#/components/parameters/JobId"
+        - { name: wait_millis, in: query, schema: { type: integer, minimum: 0, maximum: 60000, default: 0 } }
+      responses:
+        "200": { $ref: "#/components/responses/JobStatus" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{job_id}/cancel:
+    post:
+      operationId: cancelJob
+      summary: Requests cancellation. A job whose last commit is under way can still succeed.
+      parameters:
+        - $ref: "#/components/parameters/JobId"
+      responses:
+        "200": { $ref: "#/components/responses/JobStatus" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{job_id}/result:
+    get:
+      operationId: readResult
+      summary: Streams the rows of a succeeded query. A failure leaves the outer array unterminated.
+      parameters:
+        - $ref: "#/components/parameters/JobId"
+        - { name: offset, in: query, description: The number of rows to skip., schema: { type: integer, minimum: 0, default: 0 } }
+      responses:
+        "200":
+          description: One array per row, with the columns of result_schema.
+          content:
+            application/json:
+              schema: { type: array, items: { type: array } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{job_id}/plan:
+    get:
+      operationId: getAnalyzedPlan
+      summary: Returns the plan with each stage's measurements (EXPLAIN ANALYZE).
+      parameters:
+        - $ref: "#/components/parameters/JobId"
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/explain:
+    post:
+      operationId: explainJob
+      summary: Plans a job without running it.
+      parameters:
+        - { name: format, in: query, schema: { enum: [text, json], default: text } }
+      requestBody: { $ref: "#/components/requestBodies/JobRequest" }
+      responses:
+        "200":
+          description: The stages, with their determinism classes and origins.
+          content:
+            text/plain: { schema: { type: string } }
+            application/json: { schema: { type: object } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/cluster:
+    get:
+      operationId: getClusterStatus
+      summary: Lists the live coordinators and the registered workers.
+      responses:
+        "200":
+          description: The leader's view.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ClusterStatus" } }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns this coordinator's metrics in Prometheus's text format.
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        default: { $ref: "#/components/responses/Error" }
+  /health:
+    get:
+      operationId: getHealth
+      summary: Succeeds on a leader and on a standby.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+  /ready:
+    get:
+      operationId: getReadiness
+      summary: Returns 200 on the leader and 503 on a standby.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Readiness" }
+        "503": { $ref: "#/components/responses/Readiness" }
+components:
+  securitySchemes:
+    clientToken: { type: http, scheme: bearer }
+  parameters:
+    JobId: { name: job_id, in: path, required: true, schema: { type: string } }
+  requestBodies:
+    JobRequest:
+      required: true
+      content:
+        application/json: { schema: { $ref: "#/components/schemas/JobRequest" } }
+  responses:
+    JobStatus:
+      description: The job's progress, or its report once it has ended.
+      content:
+        application/json: { schema: { $ref: "#/components/schemas/JobStatus" } }
+    Readiness:
+      description: The role of this coordinator, and the URLs of all.
+      content:
+        application/json: { schema: { $ref: "#/components/schemas/Readiness" } }
+    Text:
+      description: Plain text.
+      content:
+        text/plain: { schema: { type: string } }
+    Error:
+      description: A refusal or a failure. A standby answers NOT_LEADER with 307 and the leader's URL, or with 503.
+      content:
+        application/json: { schema: { $ref: "#/components/schemas/ApiError" } }
+  schemas:
+    JobRequest:
+      type: object
+      required: [sql]
+      additionalProperties: false
+      properties:
+        sql: { type: string }
+        tables: { type: object, additionalProperties: { type: string }, description: Absolute locations by table name. }
+        warehouse: { type: [string, "null"], description: By default the coordinator's. }
+        settings: { type: object, additionalProperties: { type: string } }
+        parameters: { type: object, additionalProperties: { type: string } }
+        jars: { type: array, items: { type: string }, description: Locations that the coordinator can read. }
+        submission_key: { type: [string, "null"], minLength: 1, maxLength: 1024 }
+    JobState: { enum: [RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED] }
+    Determinism: { enum: [DETERMINISTIC, ORDER_SENSITIVE, RANDOM] }
+    JobStatus:
+      type: object
+      properties:
+        job_id: { type: string }
+        state: { $ref: "#/components/schemas/JobState" }
+        error_code: { type: [string, "null"] }
+        error_message: { type: [string, "null"] }
+        sql: { type: string }
+        submission_key: { type: [string, "null"] }
+        submit_time_millis: { type: integer, format: int64 }
+        wall_seconds: { type: number }
+        cpu_seconds: { type: number, description: "Of all processes, discarded work included; the coordinator's is added at the end." }
+        rollback_count: { type: integer }
+        stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }
+        timeline: { type: array, items: { $ref: "#/components/schemas/TimelineEvent" } }
+        outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }
+        result_schema: { type: [array, "null"], items: { $ref: "#/components/schemas/Field" } }
+    StageStatus:
+      type: object
+      properties:
+        id: { type: integer }
+        description: { type: string }
+        input_stage_ids: { type: array, items: { type: integer } }
+        determinism: { $ref: "#/components/schemas/Determinism" }
+        effective_determinism: { $ref: "#/components/schemas/Determinism" }
+        origins: { type: array, items: { $ref: "#/components/schemas/Origin" } }
+        inherited_origins: { type: array, items: { $ref: "#/components/schemas/Origin" } }
+        task_count: { type: integer }
+        completed_task_count: { type: integer, description: Decreases at a rollback or a loss. }
+        running_task_count: { type: integer }
+        attempt_count: { type: integer }
+        recomputed_task_count: { type: integer, format: int64 }
+        checkpointed: { type: boolean }
+        row_count: { type: integer, format: int64 }
+        output_bytes: { type: integer, format: int64 }
+        shuffle_read_bytes: { type: integer, format: int64 }
+        spilled_bytes: { type: integer, format: int64 }
+        checkpoint_read_count: { type: integer, format: int64 }
+        batch_count: { type: integer }
+        speculative_batch_count: { type: integer }
+        skew_split_count: { type: integer }
+        cpu_seconds: { type: number }
+        start_seconds: { type: [number, "null"], description: Since submit. }
+        end_seconds: { type: [number, "null"], description: Since submit. }
+        task_seconds: { $ref: "#/components/schemas/Quantiles" }
+        task_rows: { $ref: "#/components/schemas/Quantiles" }
+    Quantiles:
+      type: [object, "null"]
+      properties:
+        min: { type: number }
+        p50: { type: number }
+        p90: { type: number }
+        p99: { type: number }
+        max: { type: number }
+    Origin:
+      type: object
+      properties:
+        expression: { type: string }
+        position: { $ref: "#/components/schemas/SourcePosition" }
+        determinism: { $ref: "#/components/schemas/Determinism" }
+        stage_id: { type: integer }
+        path: { type: array, items: { type: string }, description: "Column names, nearest first." }
+    SourcePosition:
+      type: object
+      description: Lines and columns start at 1, and the end is inclusive.
+      properties:
+        line: { type: integer }
+        column: { type: integer }
+        end_line: { type: integer }
+        end_column: { type: integer }
+    TimelineEvent:
+      type: object
+      properties:
+        seconds: { type: number, description: Since submit. }
+        kind: { type: string, examples: [WORKER_LOST, RECOMPUTATION, CHECKPOINT, ROLLBACK, FAILOVER, COMMIT] }
+        stage_id: { type: [integer, "null"] }
+        message: { type: string }
+    Output:
+      type: object
+      description: A published table. A failed job lists the tables that it published before it failed.
+      properties:
+        table: { type: string }
+        location: { type: string }
+        snapshot_id: { type: integer, format: int64 }
+        row_count: { type: integer, format: int64 }
+    Field:
+      type: object
+      properties:
+        name: { type: string }
+        type: { $ref: "#/components/schemas/DataType" }
+    DataType:
+      type: object
+      properties:
+        kind: { type: string, examples: [BIGINT, DECIMAL, STRING, ARRAY] }
+        precision: { type: integer }
+        scale: { type: integer }
+        children: { type: array, items: { $ref: "#/components/schemas/Field" } }
+    JobSummary:
+      type: object
+      properties:
+        job_id: { type: string }
+        state: { $ref: "#/components/schemas/JobState" }
+        error_code: { type: [string, "null"] }
+        description: { type: string }
+        submit_time_millis: { type: integer, format: int64 }
+        wall_seconds: { type: number }
+        task_count: { type: integer, format: int64 }
+        completed_task_count: { type: integer, format: int64 }
+        rollback_count: { type: integer }
+    ClusterStatus:
+      type: object
+      properties:
+        epoch: { type: integer, format: int64 }
+        coordinators: { type: array, items: { $ref: "#/components/schemas/CoordinatorStatus" } }
+        workers: { type: array, items: { $ref: "#/components/schemas/WorkerStatus" } }
+    CoordinatorStatus:
+      type: object
+      properties:
+        url: { type: string }
+        pid: { type: integer, format: int64 }
+        leader: { type: boolean }
+    WorkerStatus:
+      type: object
+      properties:
+        worker_id: { type: string }
+        address: { type: string }
+        pid: { type: integer, format: int64 }
+        state: { enum: [ACTIVE, SUSPECTED, DRAINING] }
+        slot_count: { type: integer }
+        running_batch_count: { type: integer }
+    Readiness:
+      type: object
+      properties:
+        leader: { type: boolean }
+        coordinator_urls: { type: array, items: { type: string } }
+    ApiError:
+      type: object
+      properties:
+        error_code: { type: string }
+        category: { enum: [USAGE, DATA, JOB, TRANSIENT] }
+        message: { type: string }

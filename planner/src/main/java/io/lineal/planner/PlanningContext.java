@@ -1,0 +1,12 @@
+package io.lineal.planner;
+
+import java.util.List;
+import java.util.Map;
+/**
+ * The facts of a submission that its plan depends on.
+ *
+ * @param parameters the values of {@code :name} and <code>${name}</code> in the script
+ * @param slotCount the number of tasks that the cluster runs at once
+ */
+public record PlanningContext(
+    Map<String, String> parameters, int slotCount, long submitTimeMicros, List<String> jarUris) {}
