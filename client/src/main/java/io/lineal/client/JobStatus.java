@@ -32,6 +32,20 @@ public record JobStatus(
   public record Output(String table, String location, long snapshotId, long rowCount) {}
 
   public JobStatus withCpuSeconds(double seconds) {
-    return new JobStatus(jobId, state, errorCode, errorMessage, sql, submissionKey, submitTimeMillis, wallSeconds, seconds, rollbackCount, stages, timeline, outputs, resultSchema);
+    return new JobStatus(
+        jobId,
+        state,
+        errorCode,
+        errorMessage,
+        sql,
+        submissionKey,
+        submitTimeMillis,
+        wallSeconds,
+        seconds,
+        rollbackCount,
+        stages,
+        timeline,
+        outputs,
+        resultSchema);
   }
 }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the leader. It asks all coordinators at once, so a paused one causes no delay. */
 final class LeaderLocator {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-  private static final Pattern BASE_URL = Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?(/[\\w./-]*)?");
+  private static final Pattern BASE_URL =
+      Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?(/[\\w./-]*)?");
 
   private final HttpTransport transport;
   private final Set<String> urls = new CopyOnWriteArraySet<>();

@@ -1,15 +1,15 @@
 package io.lineal.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.io.IOException;
 import java.io.InputStream;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -27,7 +27,11 @@ public final class ResultJson {
 
   /** Returns a parser without Jackson's limit on string length, which a SQL value can exceed. */
   static JsonParser createParser(InputStream input) throws IOException {
-    return JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build().createParser(input);
+    return JsonFactory.builder()
+        .streamReadConstraints(
+            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+        .build()
+        .createParser(input);
   }
 
   public static void writeValue(JsonGenerator generator, @Nullable Object value)
@@ -51,8 +55,7 @@ public final class ResultJson {
   }
 
   /** Reads the array that starts at the parser's current token. */
-  static List<@Nullable Object> readRow(JsonParser parser, List<Field> fields)
-      throws IOException {
+  static List<@Nullable Object> readRow(JsonParser parser, List<Field> fields) throws IOException {
     List<@Nullable Object> row = new ArrayList<>(fields.size());
     for (Field field : fields) {
       parser.nextToken();

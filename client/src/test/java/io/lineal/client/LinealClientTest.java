@@ -1,37 +1,38 @@
 package io.lineal.client;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.math.BigDecimal;
-import java.io.ByteArrayOutputStream;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.lineal.core.type.DataType;
-import java.time.Duration;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.type.Field;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.time.Instant;
-import java.util.List;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.lineal.core.Serialization;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LinealClientTest {
@@ -46,23 +47,37 @@ class LinealClientTest {
 
   @Test
   void findsTheLeaderThroughAStandby() throws IOException {
-    String leaderUrl = startServer(new Readiness(true, List.of()), exchange -> sendJson(exchange, 200, createStatus(null)));
+    String leaderUrl =
+        startServer(
+            new Readiness(true, List.of()),
+            exchange -> sendJson(exchange, 200, createStatus(null)));
     String standbyUrl = startServer(new Readiness(false, List.of(leaderUrl)), HttpExchange::close);
 
-    assertThat(new LinealClient(List.of(standbyUrl + "/"), null).getJobStatus("job").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(new LinealClient(List.of(standbyUrl + "/"), null).getJobStatus("job").state())
+        .isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test
   void resendsASubmitWithTheSameKeyAfterALostResponse() throws IOException {
     List<String> keys = new CopyOnWriteArrayList<>();
-    String url = startLeader(exchange -> {
-      keys.add(Serialization.JSON.readValue(exchange.getRequestBody(), JobRequest.class).submissionKey());
-      switch (keys.size()) {
-        case 1, 2 -> exchange.close();
-        case 3 -> sendJson(exchange, 503, new ApiError(ErrorCode.NOT_LEADER, ErrorCode.Category.TRANSIENT, "standby"));
-        default -> sendJson(exchange, 200, createStatus(null));
-      }
-    });
+    String url =
+        startLeader(
+            exchange -> {
+              keys.add(
+                  Serialization.JSON
+                      .readValue(exchange.getRequestBody(), JobRequest.class)
+                      .submissionKey());
+              switch (keys.size()) {
+                case 1, 2 -> exchange.close();
+                case 3 ->
+                    sendJson(
+                        exchange,
+                        503,
+                        new ApiError(
+                            ErrorCode.NOT_LEADER, ErrorCode.Category.TRANSIENT, "standby"));
+                default -> sendJson(exchange, 200, createStatus(null));
+              }
+            });
 
     new LinealClient(List.of(url), null).submitJob(REQUEST);
 
@@ -71,13 +86,18 @@ class LinealClientTest {
 
   @Test
   void distinguishesAnUnknownOutcomeFromASubmitThatWasNeverSent() throws IOException {
-    LinealClient client = new LinealClient(List.of(startLeader(HttpExchange::close)), null, null, Duration.ofMillis(300));
+    LinealClient client =
+        new LinealClient(
+            List.of(startLeader(HttpExchange::close)), null, null, Duration.ofMillis(300));
     assertThatThrownBy(() -> client.submitJob(REQUEST.withSubmissionKey("nightly-7")))
         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
         .hasMessageContaining("nightly-7");
 
     String standbyUrl = startServer(new Readiness(false, List.of()), HttpExchange::close);
-    assertThatThrownBy(() -> new LinealClient(List.of(standbyUrl), null, null, Duration.ofMillis(300)).submitJob(REQUEST))
+    assertThatThrownBy(
+            () ->
+                new LinealClient(List.of(standbyUrl), null, null, Duration.ofMillis(300))
+                    .submitJob(REQUEST))
         .hasFieldOrPropertyWithValue("code", ErrorCode.COORDINATOR_UNAVAILABLE)
         .hasMessageContaining("is a standby");
   }
@@ -85,10 +105,15 @@ class LinealClientTest {
   @Test
   void reportsAUsageErrorWithoutRetrying() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
-    String url = startLeader(exchange -> {
-      requestCount.incrementAndGet();
-      sendJson(exchange, 400, new ApiError(ErrorCode.SQL_SYNTAX, ErrorCode.Category.USAGE, "at 1:8"));
-    });
+    String url =
+        startLeader(
+            exchange -> {
+              requestCount.incrementAndGet();
+              sendJson(
+                  exchange,
+                  400,
+                  new ApiError(ErrorCode.SQL_SYNTAX, ErrorCode.Category.USAGE, "at 1:8"));
+            });
 
     assertThatThrownBy(() -> new LinealClient(List.of(url), null).submitJob(REQUEST))
         .hasFieldOrPropertyWithValue("code", ErrorCode.SQL_SYNTAX)
@@ -99,14 +124,18 @@ class LinealClientTest {
   @Test
   void resumesATruncatedResultWithoutLosingOrRepeatingRows() throws IOException {
     JobStatus status = createStatus(List.of(new Field("n", DataType.BIGINT)));
-    String url = startLeader(exchange -> {
-      switch (exchange.getRequestURI().getQuery()) {
-        case "offset=0" -> sendBytes(exchange, 200, "[[10],[20],[3".getBytes(StandardCharsets.UTF_8));
-        case "offset=2" -> sendBytes(exchange, 200, "[[30]".getBytes(StandardCharsets.UTF_8));
-        case "offset=3" -> sendJson(exchange, 200, List.of(List.of(40)));
-        default -> sendJson(exchange, 200, status);
-      }
-    });
+    String url =
+        startLeader(
+            exchange -> {
+              switch (exchange.getRequestURI().getQuery()) {
+                case "offset=0" ->
+                    sendBytes(exchange, 200, "[[10],[20],[3".getBytes(StandardCharsets.UTF_8));
+                case "offset=2" ->
+                    sendBytes(exchange, 200, "[[30]".getBytes(StandardCharsets.UTF_8));
+                case "offset=3" -> sendJson(exchange, 200, List.of(List.of(40)));
+                default -> sendJson(exchange, 200, status);
+              }
+            });
     List<Object> values = new ArrayList<>();
 
     new LinealClient(List.of(url), null).readResult("job", 0, values::addAll);
@@ -116,23 +145,48 @@ class LinealClientTest {
 
   @Test
   void resultValuesOfEveryTypeRoundTrip() throws IOException {
-    DataType struct = DataType.createStruct(List.of(new Field("a", DataType.createArray(DataType.DOUBLE))));
-    List<Field> fields = Stream.of(DataType.BOOLEAN, DataType.BIGINT, DataType.createDecimal(38, 20), DataType.DATE, DataType.TIMESTAMP,
-        DataType.TIMESTAMP_NTZ, DataType.STRING, DataType.BINARY, DataType.INT, struct).map(type -> new Field("c", type)).toList();
-    List<Object> row = Arrays.asList(true, Long.MIN_VALUE, new BigDecimal("0.00000000000000000010"), LocalDate.of(1, 1, 1),
-        Instant.parse("1969-12-31T23:59:59.999999Z"), LocalDateTime.of(2027, 1, 7, 0, 0), "\"\n😀".repeat(7_000_000), new byte[] {0, -1}, null,
-        List.of(Arrays.asList(-0.0, Double.NaN, Double.NEGATIVE_INFINITY, Double.MIN_VALUE, null)));
+    DataType struct =
+        DataType.createStruct(List.of(new Field("a", DataType.createArray(DataType.DOUBLE))));
+    List<Field> fields =
+        Stream.of(
+                DataType.BOOLEAN,
+                DataType.BIGINT,
+                DataType.createDecimal(38, 20),
+                DataType.DATE,
+                DataType.TIMESTAMP,
+                DataType.TIMESTAMP_NTZ,
+                DataType.STRING,
+                DataType.BINARY,
+                DataType.INT,
+                struct)
+            .map(type -> new Field("c", type))
+            .toList();
+    List<Object> row =
+        Arrays.asList(
+            true,
+            Long.MIN_VALUE,
+            new BigDecimal("0.00000000000000000010"),
+            LocalDate.of(1, 1, 1),
+            Instant.parse("1969-12-31T23:59:59.999999Z"),
+            LocalDateTime.of(2027, 1, 7, 0, 0),
+            "\"\n😀".repeat(7_000_000),
+            new byte[] {0, -1},
+            null,
+            List.of(
+                Arrays.asList(-0.0, Double.NaN, Double.NEGATIVE_INFINITY, Double.MIN_VALUE, null)));
     ByteArrayOutputStream json = new ByteArrayOutputStream();
     try (JsonGenerator generator = Serialization.JSON.createGenerator(json)) {
       ResultJson.writeValue(generator, List.of(row));
     }
-    String url = startLeader(exchange -> {
-      if (exchange.getRequestURI().getPath().endsWith("/result")) {
-        sendBytes(exchange, 200, json.toByteArray());
-      } else {
-        sendJson(exchange, 200, createStatus(fields));
-      }
-    });
+    String url =
+        startLeader(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().endsWith("/result")) {
+                sendBytes(exchange, 200, json.toByteArray());
+              } else {
+                sendJson(exchange, 200, createStatus(fields));
+              }
+            });
     List<Object> values = new ArrayList<>();
 
     new LinealClient(List.of(url), null, null, Duration.ZERO).readResult("job", 0, values::addAll);
@@ -141,9 +195,11 @@ class LinealClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"127.0.0.1:7400", "ftp://host", "http://", "http://host:port", "http://a b"})
+  @ValueSource(
+      strings = {"127.0.0.1:7400", "ftp://host", "http://", "http://host:port", "http://a b"})
   void refusesAMalformedUrl(String url) {
-    assertThatThrownBy(() -> new LinealClient(List.of(url), null)).hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
+    assertThatThrownBy(() -> new LinealClient(List.of(url), null))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
   }
 
   private String startLeader(HttpHandler apiHandler) throws IOException {
@@ -151,8 +207,10 @@ class LinealClientTest {
   }
 
   private String startServer(Readiness readiness, HttpHandler apiHandler) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> sendJson(exchange, readiness.leader() ? 200 : 503, readiness));
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/", exchange -> sendJson(exchange, readiness.leader() ? 200 : 503, readiness));
     server.createContext("/api", apiHandler);
     server.start();
     servers.add(server);
@@ -160,14 +218,30 @@ class LinealClientTest {
   }
 
   private static JobStatus createStatus(List<Field> resultSchema) {
-    return new JobStatus("job", JobState.SUCCEEDED, null, null, "", null, 0, 0, 0, 0, List.of(), List.of(), List.of(), resultSchema);
+    return new JobStatus(
+        "job",
+        JobState.SUCCEEDED,
+        null,
+        null,
+        "",
+        null,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        resultSchema);
   }
 
-  private static void sendJson(HttpExchange exchange, int statusCode, Object body) throws IOException {
+  private static void sendJson(HttpExchange exchange, int statusCode, Object body)
+      throws IOException {
     sendBytes(exchange, statusCode, Serialization.JSON.writeValueAsBytes(body));
   }
 
-  private static void sendBytes(HttpExchange exchange, int statusCode, byte[] body) throws IOException {
+  private static void sendBytes(HttpExchange exchange, int statusCode, byte[] body)
+      throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(statusCode, body.length);
       exchange.getResponseBody().write(body);

@@ -2,6 +2,7 @@ package io.lineal.planner;
 
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StagePlan;
+
 /** The text and JSON forms of a plan. */
 public final class Explainer {
   private Explainer() {}

@@ -2,6 +2,7 @@ package io.lineal.planner;
 
 import java.util.List;
 import java.util.Map;
+
 /**
  * The facts of a submission that its plan depends on.
  *

@@ -1,41 +1,44 @@
 package io.lineal.protocol;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.concurrent.Future;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
-import io.lineal.core.error.LinealException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ConnectionTest {
-  static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final TransportSecurity SECURITY = new TransportSecurity(Secret.generateRandom(), null);
+  private static final TransportSecurity SECURITY =
+      new TransportSecurity(Secret.generateRandom(), null);
 
   private final AtomicInteger servedCount = new AtomicInteger();
 
@@ -51,7 +54,8 @@ class ConnectionTest {
   @Test
   void refusesAMissingOrWrongSecret() {
     try (Listener listener = startEchoListener(SECURITY)) {
-      for (TransportSecurity security : List.of(TransportSecurity.NONE, new TransportSecurity(Secret.generateRandom(), null))) {
+      for (TransportSecurity security :
+          List.of(TransportSecurity.NONE, new TransportSecurity(Secret.generateRandom(), null))) {
         assertThatThrownBy(() -> Connection.connectTo(listener.getAddress(), security, TIMEOUT))
             .isInstanceOf(AuthenticationException.class)
             .hasMessageContaining("refused the worker secret");
@@ -65,20 +69,24 @@ class ConnectionTest {
     try (java.net.ServerSocket server = new java.net.ServerSocket(0, 1, ANY_PORT.getAddress());
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       InetSocketAddress address = (InetSocketAddress) server.getLocalSocketAddress();
-      Future<Connection> client = executor.submit(() -> Connection.connectTo(address, SECURITY, TIMEOUT));
+      Future<Connection> client =
+          executor.submit(() -> Connection.connectTo(address, SECURITY, TIMEOUT));
       try (Socket socket = server.accept()) {
         socket.getOutputStream().write(socket.getInputStream().readNBytes(36));
         byte[] clientProof = socket.getInputStream().readNBytes(32);
         socket.getOutputStream().write(1);
         socket.getOutputStream().write(clientProof);
-        assertThatThrownBy(client::get).cause().hasMessageContaining("does not know the worker secret");
+        assertThatThrownBy(client::get)
+            .cause()
+            .hasMessageContaining("does not know the worker secret");
       }
     }
   }
 
   @Test
   void closesAConnectionOfAnotherProtocolWithoutAnswering() throws IOException {
-    try (Listener listener = startEchoListener(SECURITY); Socket socket = new Socket()) {
+    try (Listener listener = startEchoListener(SECURITY);
+        Socket socket = new Socket()) {
       socket.connect(listener.getAddress());
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -89,19 +97,24 @@ class ConnectionTest {
   @ParameterizedTest
   @ValueSource(ints = {-1, 101, Integer.MAX_VALUE})
   void refusesAFrameSizeOutsideTheLimit(int size) throws IOException {
-    Listener.Handler handler = peer -> {
-      peer.getOutput().writeInt(size);
-      peer.getOutput().flush();
-    };
+    Listener.Handler handler =
+        peer -> {
+          peer.getOutput().writeInt(size);
+          peer.getOutput().flush();
+        };
     try (Listener listener = Listener.startListening(ANY_PORT, SECURITY, handler);
         Connection connection = Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT)) {
-      assertThatThrownBy(() -> connection.receiveFrame(100)).isInstanceOf(ProtocolException.class).hasMessageContaining("Frame size " + size);
+      assertThatThrownBy(() -> connection.receiveFrame(100))
+          .isInstanceOf(ProtocolException.class)
+          .hasMessageContaining("Frame size " + size);
     }
   }
 
   @Test
   void listensBeyondLoopbackOnlyWithASecret() {
-    assertThatThrownBy(() -> Listener.startListening(new InetSocketAddress(0), TransportSecurity.NONE, _ -> {}))
+    assertThatThrownBy(
+            () ->
+                Listener.startListening(new InetSocketAddress(0), TransportSecurity.NONE, _ -> {}))
         .isInstanceOf(LinealException.class)
         .hasMessageContaining("without a secret");
   }
@@ -113,8 +126,10 @@ class ConnectionTest {
         Connection connection = Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT)) {
       connection.setReadTimeout(Duration.ofMillis(50));
       connection.setWriteTimeout(Duration.ofMillis(50));
-      assertThatThrownBy(() -> connection.receiveFrame(1)).isInstanceOf(SocketTimeoutException.class);
-      assertThatThrownBy(() -> connection.sendFrame(new byte[64 << 20])).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> connection.receiveFrame(1))
+          .isInstanceOf(SocketTimeoutException.class);
+      assertThatThrownBy(() -> connection.sendFrame(new byte[64 << 20]))
+          .isInstanceOf(IOException.class);
     } finally {
       resumed.countDown();
     }
@@ -125,17 +140,22 @@ class ConnectionTest {
     int messageCount = 64;
     CountDownLatch resumed = new CountDownLatch(1);
     BlockingQueue<Integer> receivedSizes = new LinkedBlockingQueue<>();
-    Listener.Handler handler = peer -> {
-      resumed.await();
-      try (MessageChannel channel = new MessageChannel(peer, Thread.ofVirtual())) {
-        while (true) {
-          receivedSizes.add(channel.receiveMessage(byte[].class).length);
-        }
-      }
-    };
+    Listener.Handler handler =
+        peer -> {
+          resumed.await();
+          try (MessageChannel channel = new MessageChannel(peer, Thread.ofVirtual())) {
+            while (true) {
+              receivedSizes.add(channel.receiveMessage(byte[].class).length);
+            }
+          }
+        };
     try (Listener listener = Listener.startListening(ANY_PORT, SECURITY, handler);
-        MessageChannel channel = new MessageChannel(Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT), Thread.ofVirtual())) {
-      IntStream.range(0, messageCount).forEach(index -> channel.sendMessage(new byte[(1 << 20) + index]));
+        MessageChannel channel =
+            new MessageChannel(
+                Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT),
+                Thread.ofVirtual())) {
+      IntStream.range(0, messageCount)
+          .forEach(index -> channel.sendMessage(new byte[(1 << 20) + index]));
       resumed.countDown();
       for (int index = 0; index < messageCount; index++) {
         assertThat(receivedSizes.take()).isEqualTo((1 << 20) + index);
@@ -148,16 +168,21 @@ class ConnectionTest {
     byte[] content = new byte[24 << 20];
     new Random(1).nextBytes(content);
     Path path = Files.write(directory.resolve("segment"), content);
-    Listener.Handler handler = peer -> {
-      try (FileChannel file = FileChannel.open(path)) {
-        peer.getOutput().writeInt(7);
-        peer.transferFile(file, 5, content.length - 10);
-      }
-    };
+    Listener.Handler handler =
+        peer -> {
+          try (FileChannel file = FileChannel.open(path)) {
+            peer.getOutput().writeInt(7);
+            peer.transferFile(file, 5, content.length - 10);
+          }
+        };
     try (Listener listener = Listener.startListening(ANY_PORT, SECURITY, handler);
         Connection connection = Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT)) {
       assertThat(connection.getInput().readInt()).isEqualTo(7);
-      assertThat(Arrays.mismatch(connection.getInput().readAllBytes(), Arrays.copyOfRange(content, 5, content.length - 5))).isEqualTo(-1);
+      assertThat(
+              Arrays.mismatch(
+                  connection.getInput().readAllBytes(),
+                  Arrays.copyOfRange(content, 5, content.length - 5)))
+          .isEqualTo(-1);
     }
   }
 
@@ -165,7 +190,9 @@ class ConnectionTest {
   void secretsAreValidatedAndNeverPrinted() {
     assertThat(SECURITY.toString()).doesNotContain(SECURITY.secret().revealText());
     assertThat(new Secret("0123456789abcdef\r\n").matchesText("0123456789abcdef")).isTrue();
-    assertThatThrownBy(() -> new Secret("hunter2")).hasMessageContaining("at least 16").hasMessageNotContaining("hunter2");
+    assertThatThrownBy(() -> new Secret("hunter2"))
+        .hasMessageContaining("at least 16")
+        .hasMessageNotContaining("hunter2");
   }
 
   @ParameterizedTest
@@ -177,13 +204,17 @@ class ConnectionTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "host", "host:65536", "http://host:1", "::1:80"})
   void refusesMalformedAddresses(String text) {
-    assertThatThrownBy(() -> Addresses.parseAddress(text)).hasMessageContaining("expected host:port");
+    assertThatThrownBy(() -> Addresses.parseAddress(text))
+        .hasMessageContaining("expected host:port");
   }
 
   private Listener startEchoListener(TransportSecurity security) {
-    return Listener.startListening(ANY_PORT, security, peer -> {
-      servedCount.incrementAndGet();
-      peer.sendFrame(peer.receiveFrame(100));
-    });
+    return Listener.startListening(
+        ANY_PORT,
+        security,
+        peer -> {
+          servedCount.incrementAndGet();
+          peer.sendFrame(peer.receiveFrame(100));
+        });
   }
 }

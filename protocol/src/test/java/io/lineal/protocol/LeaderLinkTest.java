@@ -1,12 +1,13 @@
 package io.lineal.protocol;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
@@ -14,12 +15,16 @@ class LeaderLinkTest {
   /** A coordinator whose connections the test drives. */
   private static final class FakeCoordinator implements AutoCloseable {
     final BlockingQueue<MessageChannel> channels = new LinkedBlockingQueue<>();
-    final Listener listener = Listener.startListening(ConnectionTest.ANY_PORT, TransportSecurity.NONE, peer -> {
-      try (MessageChannel channel = new MessageChannel(peer, Thread.ofVirtual())) {
-        channels.add(channel);
-        channel.receiveMessage(String.class);
-      }
-    });
+    final Listener listener =
+        Listener.startListening(
+            ConnectionTest.ANY_PORT,
+            TransportSecurity.NONE,
+            peer -> {
+              try (MessageChannel channel = new MessageChannel(peer, Thread.ofVirtual())) {
+                channels.add(channel);
+                channel.receiveMessage(String.class);
+              }
+            });
 
     MessageChannel announceEpoch(long epoch) throws InterruptedException {
       MessageChannel channel = channels.take();
@@ -36,24 +41,27 @@ class LeaderLinkTest {
   private final BlockingQueue<String> calls = new LinkedBlockingQueue<>();
   private final FakeCoordinator first = new FakeCoordinator();
   private final FakeCoordinator second = new FakeCoordinator();
-  private final LeaderLink<String> link = new LeaderLink<>(
-      List.of(first.listener.getAddress(), second.listener.getAddress()), TransportSecurity.NONE, String.class,
-      new LeaderLink.Handler<>() {
-        @Override
-        public void onLeaderConnected(long epoch, MessageChannel channel) {
-          calls.add("connected " + epoch);
-        }
+  private final LeaderLink<String> link =
+      new LeaderLink<>(
+          List.of(first.listener.getAddress(), second.listener.getAddress()),
+          TransportSecurity.NONE,
+          String.class,
+          new LeaderLink.Handler<>() {
+            @Override
+            public void onLeaderConnected(long epoch, MessageChannel channel) {
+              calls.add("connected " + epoch);
+            }
 
-        @Override
-        public void onMessage(String message) {
-          calls.add(message);
-        }
+            @Override
+            public void onMessage(String message) {
+              calls.add(message);
+            }
 
-        @Override
-        public void onLeaderDisconnected() {
-          calls.add("disconnected");
-        }
-      });
+            @Override
+            public void onLeaderDisconnected() {
+              calls.add("disconnected");
+            }
+          });
 
   @BeforeEach
   void startLink() {
