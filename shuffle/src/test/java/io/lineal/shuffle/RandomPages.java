@@ -28,12 +28,14 @@ final class RandomPages {
 
   private final Random random;
   private final int distinctStringCount;
+  private final int maxBinaryLength;
   private final double nullFraction;
   private final FlatColumn[] dictionaries = new FlatColumn[TYPES.size()];
 
   RandomPages(Random random) {
     this.random = random;
     distinctStringCount = 1 << random.nextInt(18);
+    maxBinaryLength = random.nextBoolean() ? 8 : 60;
     nullFraction = List.of(0.0, 0.01, 0.6, 1.0).get(random.nextInt(4));
   }
 
@@ -86,9 +88,12 @@ final class RandomPages {
                   ? Character.toString(0x4e00 + random.nextInt(999)) + "\0"
                   : "");
       case 4 -> {
-        byte[] bytes = new byte[random.nextInt(20_000) == 0 ? 1_200_000 : random.nextInt(24)];
+        byte[] bytes =
+            new byte[random.nextInt(20_000) == 0 ? 1_200_000 : random.nextInt(maxBinaryLength)];
         random.nextBytes(bytes);
-        yield bytes.length > 24 && distinctStringCount % 3 != 1 ? Arrays.copyOf(bytes, 300) : bytes;
+        yield bytes.length > maxBinaryLength && distinctStringCount % 3 != 1
+            ? Arrays.copyOf(bytes, 300)
+            : bytes;
       }
       case 5 -> new BigDecimal(new BigInteger(1 + random.nextInt(90), random), 2).negate();
       default -> Arrays.asList("x" + random.nextInt(9), null).subList(0, random.nextInt(3));

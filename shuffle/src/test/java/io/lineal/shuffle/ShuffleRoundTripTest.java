@@ -14,7 +14,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,23 +151,45 @@ class ShuffleRoundTripTest {
 
   @Test
   void compressesDistinctUrls() {
+    assertThat(
+            measureBytesPerRow(
+                random ->
+                    "https://example.org/articles/"
+                        + random.nextInt(1_000_000)
+                        + "?source=newsletter"))
+        .isLessThan(11);
+  }
+
+  @Test
+  void compressesLongStrings() {
+    assertThat(
+            measureBytesPerRow(
+                random ->
+                    "{\"session\": \""
+                        + new UUID(random.nextLong(), random.nextLong())
+                        + "\", \"logged_in\": false}"))
+        .isLessThan(28);
+  }
+
+  private long measureBytesPerRow(Function<Random, String> generator) {
+    Random random = new Random(1);
     try (ShuffleFixture fixture = new ShuffleFixture(directory, List.of(DataType.STRING), 1, 100)) {
-      List<String> urls =
-          new Random(1)
-              .ints(50_000, 0, 1_000_000)
-              .mapToObj(id -> "https://example.org/articles/" + id + "?source=newsletter")
-              .toList();
+      List<String> strings = Stream.generate(() -> generator.apply(random)).limit(50_000).toList();
       List<Page> pages =
           List.of(
-              new Page(urls.size(), new Column[] {JavaValues.createColumn(DataType.STRING, urls)}));
+              new Page(
+                  strings.size(),
+                  new Column[] {JavaValues.createColumn(DataType.STRING, strings)}));
+      ShuffleNode node = fixture.startNode();
       LocalSegment segment =
           fixture.writeSegment(
-              fixture.startNode(),
+              node,
               new TaskRange(0, 1),
               MEMORY_BYTES,
               pages,
               row -> Math.floorMod(row.hashCode(), 100));
-      assertThat(segment.getByteCount()).isLessThan(13L * urls.size());
+      checkPartitions(fixture, node, 100, List.of(0), random);
+      return segment.getByteCount() / strings.size();
     }
   }
 

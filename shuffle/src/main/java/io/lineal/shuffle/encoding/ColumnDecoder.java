@@ -21,7 +21,8 @@ public sealed interface ColumnDecoder permits NumberDecoder, StringDecoder, Nest
     };
   }
 
-  void openPage(int run, ByteReader chunk, int rowCount);
+  /** Returns the number of bytes by which opening the page has expanded it. */
+  long openPage(int run, ByteReader chunk, int rowCount);
 
   void skipRows(int run, int rowCount);
 

@@ -19,9 +19,10 @@ final class NestedDecoder implements ColumnDecoder {
   }
 
   @Override
-  public void openPage(int run, ByteReader chunk, int rowCount) {
+  public long openPage(int run, ByteReader chunk, int rowCount) {
     pages[run] = ColumnCodec.readColumn(chunk);
     nextRows[run] = 0;
+    return pages[run].getRetainedBytes();
   }
 
   @Override

@@ -32,7 +32,7 @@ final class NumberDecoder implements ColumnDecoder {
   }
 
   @Override
-  public void openPage(int run, ByteReader chunk, int rowCount) {
+  public long openPage(int run, ByteReader chunk, int rowCount) {
     for (PackedLongReader[] wordReaders : readers) {
       wordReaders[run].openValues(chunk, rowCount);
     }
@@ -44,6 +44,7 @@ final class NumberDecoder implements ColumnDecoder {
           BitSet.valueOf(ByteBuffer.wrap(chunk.getBytes(), chunk.getPosition(), bitmapLength));
       findNextNull(run, 0);
     }
+    return 0;
   }
 
   @Override

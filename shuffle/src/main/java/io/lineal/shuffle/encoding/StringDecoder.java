@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StringDecoder implements ColumnDecoder {
   /** A run's header: the merged id of each dictionary entry, or a symbol table, or neither. */
-  private record Header(int @Nullable [] mergedIds, @Nullable SymbolTable symbols) {}
+  private record Header(
+      int @Nullable [] mergedIds, @Nullable SymbolTable symbols, boolean usesZstd) {}
 
   private final StringDictionary dictionary = new StringDictionary();
   private final Header[] headers;
@@ -32,6 +33,7 @@ final class StringDecoder implements ColumnDecoder {
   private final PackedLongReader[] numberReaders;
 
   private final ByteReader[] byteReaders;
+  private final ByteWriter[] decompressedPages;
 
   private final ByteWriter output = new ByteWriter();
   private long[] numbers = new long[0];
@@ -52,12 +54,19 @@ final class StringDecoder implements ColumnDecoder {
     numberReaders = new PackedLongReader[headers.length];
     Arrays.setAll(numberReaders, _ -> new PackedLongReader());
     byteReaders = new ByteReader[headers.length];
+    decompressedPages = new ByteWriter[headers.length];
+    Arrays.setAll(decompressedPages, _ -> new ByteWriter());
   }
 
   @Override
-  public void openPage(int run, ByteReader chunk, int rowCount) {
-    numberReaders[run].openValues(chunk, rowCount);
-    byteReaders[run] = chunk;
+  public long openPage(int run, ByteReader chunk, int rowCount) {
+    ByteReader input = chunk;
+    if (headers[run].usesZstd()) {
+      input = ChunkCompressor.decompressChunk(chunk, decompressedPages[run]);
+    }
+    numberReaders[run].openValues(input, rowCount);
+    byteReaders[run] = input;
+    return decompressedPages[run].getSize();
   }
 
   @Override
@@ -84,10 +93,11 @@ final class StringDecoder implements ColumnDecoder {
         BytesColumn entries = (BytesColumn) ColumnCodec.readColumn(input);
         int[] mergedIds = new int[entries.rowCount()];
         Arrays.setAll(mergedIds, id -> dictionary.findOrAddId(entries, id));
-        yield new Header(mergedIds, null);
+        yield new Header(mergedIds, null, false);
       }
-      case StringEncoding.SYMBOLS -> new Header(null, SymbolTable.readTable(input));
-      default -> new Header(null, null);
+      case StringEncoding.SYMBOLS -> new Header(null, SymbolTable.readTable(input), false);
+      case StringEncoding.ZSTD -> new Header(null, null, true);
+      default -> new Header(null, null, false);
     };
   }
 

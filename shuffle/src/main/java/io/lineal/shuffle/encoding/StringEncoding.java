@@ -11,5 +11,8 @@ final class StringEncoding {
   /** The header holds a symbol table, and a page is like PLAIN with the bytes compressed. */
   static final int SYMBOLS = 2;
 
+  /** A page is a PLAIN page, compressed by {@link ChunkCompressor}. */
+  static final int ZSTD = 3;
+
   private StringEncoding() {}
 }

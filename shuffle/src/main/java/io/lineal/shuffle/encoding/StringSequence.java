@@ -25,6 +25,9 @@ final class StringSequence {
   private static final int MAX_INLINE_LENGTH = 15;
   private static final int TAG_SHIFT = 56;
 
+  /** A run with fewer bytes outside the words does not repay loading zstd. */
+  private static final int MIN_ZSTD_RUN_BYTES = 64 << 10;
+
   private final BlockArena arena;
   private final @Nullable SymbolEncoder encoder;
   private final LongSequence lows;
@@ -34,6 +37,8 @@ final class StringSequence {
 
   /** The bytes that rows add to the encoded run by referring to a string that is already stored. */
   private long sharedByteCount;
+
+  private long storedByteCount;
 
   StringSequence(BlockArena arena, @Nullable SymbolEncoder encoder) {
     this.arena = arena;
@@ -72,15 +77,23 @@ final class StringSequence {
 
   void encodeRun(RunOrder order, ChunkList chunks) {
     ByteWriter output = chunks.getOutput();
-    output.writeByte(encoder == null ? StringEncoding.PLAIN : StringEncoding.SYMBOLS);
+    boolean usesZstd = encoder == null && storedByteCount + sharedByteCount >= MIN_ZSTD_RUN_BYTES;
     if (encoder != null) {
+      output.writeByte(StringEncoding.SYMBOLS);
       encoder.getTable().writeTable(output);
+    } else {
+      output.writeByte(usesZstd ? StringEncoding.ZSTD : StringEncoding.PLAIN);
     }
     chunks.endChunk();
     Words sorted = new Words(lows.sortLongs(order, 0), highs.sortLongs(order, 1));
-    for (int page = 0; page < order.getPageCount(); page++) {
-      writeChunk(sorted, order.getPageStart(page), order.getPageStart(page + 1), output);
-      chunks.endChunk();
+    try (ChunkCompressor compressor = usesZstd ? new ChunkCompressor() : null) {
+      for (int page = 0; page < order.getPageCount(); page++) {
+        writeChunk(sorted, order.getPageStart(page), order.getPageStart(page + 1), output);
+        if (compressor != null) {
+          compressor.compressChunk(output);
+        }
+        chunks.endChunk();
+      }
     }
   }
 
@@ -125,6 +138,7 @@ final class StringSequence {
       } else {
         targetLows[offset + i] = arena.storeBytes(bytes, start, length);
         targetHighs[offset + i] = Long.MIN_VALUE | length;
+        storedByteCount += length;
       }
     }
   }

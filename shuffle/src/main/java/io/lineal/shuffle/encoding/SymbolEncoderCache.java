@@ -9,24 +9,28 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class SymbolEncoderCache {
-  /** Compression that saves less than this is not worth its CPU time. */
-  private static final double MAX_USEFUL_RATIO = 0.85;
+  /**
+   * With longer codes, zstd on whole pages is both smaller and faster (journal/shuffle-strings.md).
+   */
+  private static final double MAX_CODE_LENGTH = 14;
 
   /** A table is replaced when it compresses this much worse than it did its own sample. */
-  private static final double MAX_RATIO_GROWTH = 1.25;
+  private static final double MAX_LENGTH_GROWTH = 1.25;
 
   private @Nullable SymbolEncoder encoder;
-  private double trainedRatio;
+  private double trainedLength;
 
-  /** Returns an encoder that suits {@code sample}, or null if such strings are best left plain. */
+  /** Returns an encoder that suits {@code sample}, or null if no symbol table does. */
   synchronized @Nullable SymbolEncoder findEncoder(BytesColumn sample) {
-    double ratio =
-        encoder == null ? Double.POSITIVE_INFINITY : SymbolTrainer.measureRatio(encoder, sample);
-    if (ratio > trainedRatio * MAX_RATIO_GROWTH) {
+    double length =
+        encoder == null
+            ? Double.POSITIVE_INFINITY
+            : SymbolTrainer.measureCodeLength(encoder, sample);
+    if (length > trainedLength * MAX_LENGTH_GROWTH) {
       encoder = SymbolTrainer.trainEncoder(sample);
-      trainedRatio = SymbolTrainer.measureRatio(encoder, sample);
-      ratio = trainedRatio;
+      trainedLength = SymbolTrainer.measureCodeLength(encoder, sample);
+      length = trainedLength;
     }
-    return ratio <= MAX_USEFUL_RATIO ? encoder : null;
+    return length <= MAX_CODE_LENGTH ? encoder : null;
   }
 }

@@ -30,6 +30,7 @@ final class SymbolTrainer {
   private int pairCount;
   private int sampleByteCount;
   private int codeByteCount;
+  private int stringCount;
 
   private SymbolTrainer(SymbolEncoder encoder, BytesColumn sample) {
     this.encoder = encoder;
@@ -56,10 +57,10 @@ final class SymbolTrainer {
     return encoder;
   }
 
-  /** Returns the encoded size of the sample divided by its plain size. */
-  static double measureRatio(SymbolEncoder encoder, BytesColumn sample) {
+  /** Returns the mean encoded length of the sample's non-empty strings. */
+  static double measureCodeLength(SymbolEncoder encoder, BytesColumn sample) {
     SymbolTrainer trainer = new SymbolTrainer(encoder, sample);
-    return (double) trainer.codeByteCount / Math.max(1, trainer.sampleByteCount);
+    return (double) trainer.codeByteCount / Math.max(1, trainer.stringCount);
   }
 
   private void truncateStrings(StringBlock block) {
@@ -67,6 +68,7 @@ final class SymbolTrainer {
       int length = Math.min(block.ends[i] - block.starts[i], MAX_SAMPLE_BYTES - sampleByteCount);
       block.ends[i] = block.starts[i] + length;
       sampleByteCount += length;
+      stringCount += length > 0 ? 1 : 0;
     }
   }
 

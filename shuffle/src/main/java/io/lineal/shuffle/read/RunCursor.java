@@ -21,7 +21,7 @@ final class RunCursor {
   private int extentIndex;
   private int extentPosition;
   private int remainingEntryCount;
-  private int bytesPerRow;
+  private long bytesPerRow;
   private int partition;
   private int availableRowCount;
 
@@ -42,7 +42,7 @@ final class RunCursor {
     return availableRowCount;
   }
 
-  int getBytesPerRow() {
+  long getBytesPerRow() {
     return bytesPerRow;
   }
 
@@ -99,10 +99,12 @@ final class RunCursor {
     remainingEntryCount = directory.readVarInt();
     partitions.openValues(directory, remainingEntryCount);
     rowCounts.openValues(directory, remainingEntryCount);
-    bytesPerRow = frame.length() / rowCount + 1;
+    long byteCount = frame.length();
     for (int column = 0; column < decoders.length; column++) {
-      decoders[column].openPage(
-          run, new ByteReader(frame.bytes(), chunks[column + 1].offset()), rowCount);
+      byteCount +=
+          decoders[column].openPage(
+              run, new ByteReader(frame.bytes(), chunks[column + 1].offset()), rowCount);
     }
+    bytesPerRow = byteCount / rowCount + 1;
   }
 }

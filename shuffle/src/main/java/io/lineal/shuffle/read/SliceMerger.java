@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles pages of one partition from the rows that each slice has of it. */
 final class SliceMerger {
-  /** Bounds output pages of wide rows, in encoded bytes. */
+  /** Bounds output pages of wide rows. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final ColumnDecoder[] decoders;
@@ -75,7 +75,7 @@ final class SliceMerger {
                 cursors[run].getAvailableRowCount(),
                 Page.TARGET_ROW_COUNT - selection.getTotalRowCount());
         selection.addRows(run, rowCount);
-        byteCount += (long) rowCount * cursors[run].getBytesPerRow();
+        byteCount += rowCount * cursors[run].getBytesPerRow();
         if (selection.getTotalRowCount() == Page.TARGET_ROW_COUNT || byteCount >= MAX_PAGE_BYTES) {
           break;
         }
