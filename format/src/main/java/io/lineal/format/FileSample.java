@@ -1,20 +1,28 @@
 package io.lineal.format;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.type.Field;
+import io.lineal.format.csv.CsvSampler;
+import io.lineal.format.json.JsonSampler;
 import io.lineal.format.parquet.read.ParquetSampler;
+import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.schema.FileSummary;
 import io.lineal.format.schema.StatisticsMerger;
-import io.lineal.format.schema.TypeWidening;
+import io.lineal.format.schema.TableSample;
 import io.lineal.storage.Store;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +37,9 @@ public record FileSample(
     Map<String, String> options,
     long rowCount,
     List<Catalog.ColumnStatistics> statistics) {
+  private static final int PARQUET_FILE_COUNT = 64;
+  private static final int TEXT_FILE_COUNT = 16;
+
   /**
    * Validates {@code options} and reads a sample of {@code files}.
    *
@@ -40,17 +51,46 @@ public record FileSample(
       Map<String, String> options,
       List<InputFile> files,
       ZoneId timeZone) {
-    List<FileSummary> summaries =
-        files.stream()
-            .limit(32)
-            .parallel()
-            .map(file -> ParquetSampler.summarizeFile(store, file))
-            .toList();
-    List<Field> schema = new ArrayList<>();
-    summaries.forEach(
-        summary -> summary.fields().forEach(field -> TypeWidening.mergeField(schema, field)));
+    Map<String, String> values = new TreeMap<>(options);
+    ReadOptions parsed = new ReadOptions(values);
+    parsed.checkNames(format);
+    if (format != FileFormat.PARQUET) {
+      values.putIfAbsent("time_zone", timeZone.getId());
+    }
+    // An empty text file has no rows, while an empty Parquet file is a failed write that no task
+    // would read.
+    List<InputFile> nonEmptyFiles = files.stream().filter(file -> file.size() > 0).toList();
+    TableSample sample =
+        switch (format) {
+          case PARQUET ->
+              ParquetSampler.sampleFiles(
+                  store,
+                  Stream.concat(
+                          files.stream().filter(file -> file.size() == 0),
+                          selectFiles(nonEmptyFiles, parsed.getSampleFileCount(PARQUET_FILE_COUNT))
+                              .stream())
+                      .toList(),
+                  parsed);
+          case CSV ->
+              CsvSampler.sampleFiles(
+                  store,
+                  selectFiles(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                  parsed);
+          case JSON_LINES ->
+              JsonSampler.sampleFiles(
+                  store,
+                  selectFiles(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                  parsed);
+        };
+    if (sample.schema().isEmpty()) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot infer a schema, because %s has no columns or rows. Declare it with the option schema"
+              .formatted(files.isEmpty() ? "the table" : files.getFirst().uri()));
+    }
+    values.putAll(sample.detectedOptions());
     return extrapolateSummaries(
-        schema, options, summaries, files.stream().mapToLong(InputFile::size).sum());
+        sample.schema(), values, sample.files(), files.stream().mapToLong(InputFile::size).sum());
   }
 
   /** Returns the format that a file name's extension denotes, or null if it denotes none. */
@@ -62,6 +102,16 @@ public record FileSample(
       case "json", "jsonl", "ndjson" -> FileFormat.JSON_LINES;
       default -> null;
     };
+  }
+
+  /** Selects evenly spaced files, including the last, which usually has the newest columns. */
+  private static List<InputFile> selectFiles(List<InputFile> files, int count) {
+    if (files.size() <= count) {
+      return files;
+    }
+    return IntStream.range(0, count)
+        .mapToObj(i -> files.get((int) ((files.size() - 1L) * i / Math.max(count - 1, 1))))
+        .toList();
   }
 
   private static FileSample extrapolateSummaries(

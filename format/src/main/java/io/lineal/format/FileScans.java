@@ -3,6 +3,8 @@ package io.lineal.format;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
+import io.lineal.format.csv.CsvReader;
+import io.lineal.format.json.JsonReader;
 import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.ScanInput;
 import io.lineal.storage.Store;
@@ -16,6 +18,15 @@ public final class FileScans {
    * of a task do not depend on the batch that reads it.
    */
   public static TaskInput open(Store store, TableScan scan, int taskCount, TaskRange tasks) {
-    return new ScanInput(store, scan, taskCount, tasks, ParquetReader::new);
+    return new ScanInput(
+        store,
+        scan,
+        taskCount,
+        tasks,
+        switch (scan.format()) {
+          case PARQUET -> ParquetReader::new;
+          case CSV -> CsvReader::open;
+          case JSON_LINES -> JsonReader::open;
+        });
   }
 }

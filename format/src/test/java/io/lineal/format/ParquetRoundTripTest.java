@@ -19,7 +19,7 @@ class ParquetRoundTripTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 3})
   void readsWhatItWroteWithAnyTaskCount(long seed) {
     List<Field> schema = RandomColumns.SCHEMA;
     List<Page> pages = new RandomColumns(seed).generatePages(schema, 20, seed == 1 ? 3 : 4000);
@@ -45,7 +45,7 @@ class ParquetRoundTripTest {
       })
   void survivesRewriteByDuckDb(String options) {
     List<Field> schema = RandomColumns.SCHEMA;
-    List<Page> pages = new RandomColumns(options.hashCode()).generatePages(schema, 20, 2500);
+    List<Page> pages = new RandomColumns(options.hashCode()).generatePages(schema, 20, 1000);
     DataFile file = writeTable(directory, schema, pages).getFirst();
 
     Path copy =

@@ -1,10 +1,13 @@
 package io.lineal.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.FileFormat;
@@ -19,7 +22,11 @@ import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -214,6 +221,25 @@ final class TestFiles {
   static Path writeWithDuckDb(Path path, String query, String options) {
     runDuckDb("COPY (%s) TO '%s' (%s)".formatted(query, path, options));
     return path;
+  }
+
+  static Path writeText(Path path, String text) {
+    return writeBytes(path, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static Path writeBytes(Path path, byte[] content) {
+    try {
+      return Files.write(path, content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void assertFailure(Runnable action, ErrorCode code, String... messageParts) {
+    assertThatThrownBy(action::run)
+        .hasMessageContainingAll(messageParts)
+        .isInstanceOfSatisfying(
+            LinealException.class, failure -> assertThat(failure.getCode()).isEqualTo(code));
   }
 
   private static List<Integer> listIndexes(List<?> list) {

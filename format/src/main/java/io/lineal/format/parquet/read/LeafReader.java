@@ -8,6 +8,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.format.parquet.encoding.HybridDecoder;
 import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.format.scan.NullColumns;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,7 +176,7 @@ final class LeafReader implements FieldReader {
 
   private Column readValues(int valueCount, boolean @Nullable [] nulls, int rowCount) {
     if (valueCount == 0) {
-      return FieldReader.createNulls(type, rowCount);
+      return NullColumns.createNulls(type, rowCount);
     }
     DataPage current = Objects.requireNonNull(page);
     if (current.isDictionaryEncoded()) {

@@ -8,6 +8,7 @@ import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.pruning.ColumnBounds;
 import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
+import io.lineal.format.scan.NullColumns;
 import java.io.IOException;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,7 @@ public final class ParquetReader implements FileReader {
       FieldReader reader = readers[i];
       columns[i] =
           reader == null
-              ? FieldReader.createNulls(getColumn(i).type(), rowCount)
+              ? NullColumns.createNulls(getColumn(i).type(), rowCount)
               : reader.readColumn(rowCount);
     }
     nextRow += rowCount;

@@ -1,21 +1,65 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.ColumnBounds;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.FieldNames;
 import io.lineal.format.schema.FileSummary;
+import io.lineal.format.schema.ParallelReads;
 import io.lineal.format.schema.StatisticsMerger;
+import io.lineal.format.schema.TableSample;
+import io.lineal.format.schema.TypeWidening;
 import io.lineal.storage.Store;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 
-/** Summarizes a Parquet file from its footer. */
+/** Merges the schemas and statistics in the footers of Parquet files. */
 public final class ParquetSampler {
   private ParquetSampler() {}
 
-  public static FileSummary summarizeFile(Store store, InputFile input) {
+  public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
+    List<FileSummary> summaries =
+        ParallelReads.readFiles(files, file -> summarizeFile(store, file));
+    return new TableSample(
+        Objects.requireNonNullElseGet(options.findSchema(), () -> mergeSchemas(summaries)),
+        Map.of(),
+        summaries);
+  }
+
+  private static List<Field> mergeSchemas(List<FileSummary> summaries) {
+    List<Field> schema = new ArrayList<>();
+    for (FileSummary summary : summaries) {
+      for (Field field : summary.fields()) {
+        if (!TypeWidening.mergeField(schema, field)) {
+          FileSummary first =
+              summaries.stream()
+                  .filter(other -> FieldNames.findField(other.fields(), field.name()) >= 0)
+                  .findFirst()
+                  .orElseThrow();
+          throw new LinealException(
+              ErrorCode.CORRUPT_INPUT,
+              "Column '%s' has the type %s in %s, but %s in %s. Rewrite one of the files, or leave the column out with the option schema"
+                  .formatted(
+                      field.name(),
+                      field.type(),
+                      summary.uri(),
+                      first.fields().get(FieldNames.findField(first.fields(), field.name())).type(),
+                      first.uri()));
+        }
+      }
+    }
+    return schema;
+  }
+
+  private static FileSummary summarizeFile(Store store, InputFile input) {
     ParquetFile file = new ParquetFile(store, input);
     List<FileField> stored =
         file.getFields().stream()

@@ -1,0 +1,22 @@
+package io.lineal.format.csv;
+
+import java.util.List;
+
+/**
+ * The structure of one CSV file.
+ *
+ * @param names the header's names, or {@code _c0, _c1, ...} where it has none; empty if there is no
+ *     row
+ * @param endsWithEmptyField whether the first row ends with a delimiter
+ * @param dataOffset the offset after the header
+ */
+record CsvLayout(
+    CsvDialect dialect,
+    boolean hasHeader,
+    List<String> names,
+    boolean endsWithEmptyField,
+    long dataOffset) {
+  static String createDefaultName(int index) {
+    return "_c" + index;
+  }
+}

@@ -1,0 +1,139 @@
+package io.lineal.format.csv;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.format.scan.FileReader;
+import io.lineal.format.scan.FileRequest;
+import io.lineal.format.scan.NullColumns;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.FieldNames;
+import io.lineal.format.text.TextInput;
+import io.lineal.format.text.TextReader;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the rows of one CSV file to the columns of a scan. */
+public final class CsvReader {
+  private final TextInput input;
+  private final CsvRecords records;
+  private final List<Field> fields;
+
+  /** The converter of each of {@code fields}; null if the file does not have the column. */
+  private final @Nullable CsvColumn[] columns;
+
+  /** The fields that must be empty, because the table has no column for them. */
+  private final int[] unknownFields;
+
+  private final List<String> names;
+
+  private CsvReader(FileRequest request, TextInput input) {
+    ReadOptions options = new ReadOptions(request.scan().options());
+    CsvLayout layout = LayoutDetector.detectLayout(input, options);
+    this.input = input;
+    records = new CsvRecords(input, layout, options);
+    fields = request.columns().stream().map(request.scan().schema()::get).toList();
+    names = matchNames(input, layout, options, request.scan().schema());
+    List<Field> fileFields = names.stream().map(name -> new Field(name, DataType.STRING)).toList();
+    columns = new CsvColumn[fields.size()];
+    for (int i = 0; i < columns.length; i++) {
+      int index = FieldNames.findField(fileFields, fields.get(i).name());
+      columns[i] = index < 0 ? null : new CsvColumn(fields.get(i), index, options);
+    }
+    unknownFields =
+        IntStream.range(0, TextReader.requiresAllValues(request) ? names.size() : 0)
+            .filter(i -> FieldNames.findField(request.scan().schema(), names.get(i)) < 0)
+            .toArray();
+  }
+
+  public static FileReader open(FileRequest request) {
+    TextInput input =
+        new TextInput(request.store(), request.file(), new ReadOptions(request.scan().options()));
+    try {
+      CsvReader reader = new CsvReader(request, input);
+      return new TextReader(request, input, reader.records, reader::buildPage);
+    } catch (RuntimeException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the table's name for each field of the file. Declared columns match a header by name;
+   * or by position, if there are as many and no name contradicts that.
+   */
+  static List<String> matchNames(
+      TextInput input, CsvLayout layout, ReadOptions options, List<Field> schema) {
+    List<String> names = layout.names();
+    List<Field> declared = options.findSchema();
+    if (names.isEmpty()) {
+      return names;
+    }
+    if (declared == null) {
+      if (names.stream().allMatch(name -> FieldNames.findField(schema, name) < 0)) {
+        throw input.createError(
+            input.getPosition(),
+            "the header %s shares no name with the table's other files. Give every file the same header, or set the option header=false"
+                .formatted(names));
+      }
+      return names;
+    }
+    List<Integer> positions =
+        names.stream()
+            .map(name -> layout.hasHeader() ? FieldNames.findField(declared, name) : -1)
+            .toList();
+    if (IntStream.range(0, declared.size())
+        .allMatch(column -> Collections.frequency(positions, column) == 1)) {
+      return names;
+    }
+    boolean hasTrailingDelimiter =
+        names.size() == declared.size() + 1 && layout.endsWithEmptyField();
+    if ((names.size() == declared.size() || hasTrailingDelimiter)
+        && IntStream.range(0, names.size())
+            .allMatch(i -> positions.get(i) < 0 || positions.get(i) == i)) {
+      return IntStream.range(0, names.size())
+          .mapToObj(i -> i < declared.size() ? declared.get(i).name() : "")
+          .toList();
+    }
+    throw new LinealException(
+        ErrorCode.CORRUPT_INPUT,
+        "%s has the %d columns %s, which match the option schema %s neither by name nor by position"
+            .formatted(
+                input.getFile().uri(),
+                names.size(),
+                names,
+                declared.stream().map(Field::name).toList()));
+  }
+
+  private Page buildPage(int rowCount) {
+    for (int field : unknownFields) {
+      checkEmpty(field, rowCount);
+    }
+    Column[] result = new Column[columns.length];
+    for (int i = 0; i < result.length; i++) {
+      CsvColumn column = columns[i];
+      result[i] =
+          column == null
+              ? NullColumns.createNulls(fields.get(i).type(), rowCount)
+              : column.convertRows(input, records, rowCount);
+    }
+    return new Page(rowCount, result);
+  }
+
+  private void checkEmpty(int field, int rowCount) {
+    CsvTokenizer ranges = records.getFields();
+    for (int index = field; index < rowCount * names.size(); index += names.size()) {
+      if (ranges.getStart(index) < ranges.getEnd(index)) {
+        throw input.createError(
+            ranges.getStart(index),
+            "column '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or set sample_files=all"
+                .formatted(names.get(field)));
+      }
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.lineal.format.csv;
+
+import io.lineal.core.column.Page;
+import io.lineal.core.error.LinealException;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.text.RecordSource;
+import io.lineal.format.text.TextInput;
+
+/** Reads the rows of a CSV file as field ranges, a group at a time. */
+final class CsvRecords implements RecordSource {
+  /** Keeps the field ranges of a group of wide rows in the CPU cache. */
+  private static final int MAX_GROUP_FIELDS = 64 << 10;
+
+  /** The amount of text after a split from which its quoting state is inferred. */
+  private static final int LOOKAHEAD_BYTES = 128 << 10;
+
+  /** What parsing the lookahead under an assumed quoting state shows. */
+  private enum Evidence {
+    CONTRADICTED,
+    CONSISTENT,
+    NO_RECORD_END
+  }
+
+  private final TextInput input;
+  private final CsvLayout layout;
+  private final CsvTokenizer tokenizer;
+  private final int columnCount;
+  private final boolean skipsEmptyRows;
+
+  CsvRecords(TextInput input, CsvLayout layout, ReadOptions options) {
+    this.input = input;
+    this.layout = layout;
+    tokenizer = new CsvTokenizer(layout.dialect());
+    columnCount = layout.names().size();
+    skipsEmptyRows = options.getFlag("skip_empty_rows", true);
+  }
+
+  /** Returns the fields of the last group, row by row. */
+  CsvTokenizer getFields() {
+    return tokenizer;
+  }
+
+  int getColumnCount() {
+    return columnCount;
+  }
+
+  @Override
+  public boolean isSplittable() {
+    return input.isSeekable();
+  }
+
+  @Override
+  public int readRecords(long endOffset) {
+    while (input.getOffset() < endOffset) {
+      int start = input.getPosition();
+      int rowCount = parseGroup(input.clampOffset(endOffset));
+      if (rowCount > 0) {
+        return rowCount;
+      }
+      if (input.getPosition() == start && !input.readMore()) {
+        if (start < input.getLimit()) {
+          throw createQuoteError(input, tokenizer, CsvTokenizer.INCOMPLETE);
+        }
+        break;
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * A line break is either between rows or within quotes. Parsing ahead under both assumptions
+   * nearly always contradicts one; otherwise the rows are parsed from the start of the file.
+   */
+  @Override
+  public void seekRecord(long offset) {
+    if (offset <= layout.dataOffset()) {
+      input.seekTo(layout.dataOffset());
+      return;
+    }
+    input.seekTo(offset - 1);
+    input.skipLine(LayoutDetector.LINE_ENDS);
+    while (input.getLimit() - input.getPosition() < LOOKAHEAD_BYTES && !input.isAtEnd()) {
+      input.readMore();
+    }
+    int length = Math.min(input.getLimit() - input.getPosition(), LOOKAHEAD_BYTES);
+    byte[] text = new byte[1 + length + TextInput.PADDING];
+    text[0] = layout.dialect().quote();
+    System.arraycopy(input.getBytes(), input.getPosition(), text, 1, length);
+    text[1 + length] = '\n';
+    Evidence outside = weighEvidence(text, 1, 1 + length);
+    Evidence inside = weighEvidence(text, 0, 1 + length);
+    if (outside == Evidence.CONTRADICTED && inside == Evidence.CONSISTENT) {
+      input.seekTo(input.getOffset() + tokenizer.parseRecord(text, 0, 1 + length) - 1);
+    } else if (outside == Evidence.CONTRADICTED || inside == Evidence.CONSISTENT) {
+      input.seekTo(layout.dataOffset());
+      input.setReadAheadEnd(offset);
+      while (input.getOffset() < offset && readRecords(offset) > 0) {
+        tokenizer.truncateFields(0);
+      }
+    }
+  }
+
+  static LinealException createQuoteError(TextInput input, CsvTokenizer tokenizer, int result) {
+    return input.createError(
+        tokenizer.getErrorPosition(),
+        result == CsvTokenizer.INCOMPLETE
+            ? "the quote is never closed. Set the option quote=none if quotes are ordinary text"
+            : "text follows a closing quote. Double the quotes within a value, or set the option escape=\\ or quote=none");
+  }
+
+  /**
+   * Parses the complete rows of the window that start before {@code end}, up to the size of a
+   * group.
+   */
+  private int parseGroup(int end) {
+    byte[] bytes = input.getBytes();
+    int position = input.getPosition();
+    int rowCount = 0;
+    tokenizer.truncateFields(0);
+    while (position < end
+        && rowCount < Page.TARGET_ROW_COUNT
+        && tokenizer.getFieldCount() < MAX_GROUP_FIELDS) {
+      int first = tokenizer.getFieldCount();
+      int next = tokenizer.parseRecord(bytes, position, input.getLimit());
+      if (next == CsvTokenizer.INCOMPLETE) {
+        break;
+      } else if (next == CsvTokenizer.MALFORMED) {
+        throw createQuoteError(input, tokenizer, next);
+      }
+      if (isSkipped(bytes, position, first)) {
+        tokenizer.truncateFields(first);
+      } else if (hasColumnCount(bytes, first)) {
+        tokenizer.truncateFields(first + columnCount);
+        rowCount++;
+      } else {
+        throw createFieldCountError(next - 1, first);
+      }
+      position = next;
+    }
+    input.consumeText(position);
+    return rowCount;
+  }
+
+  private boolean isSkipped(byte[] bytes, int start, int firstField) {
+    boolean isEmptyLine = bytes[start] == '\n' || bytes[start] == '\r';
+    return isEmptyLine
+        || (tokenizer.areBlank(bytes, firstField)
+            && (skipsEmptyRows || tokenizer.getFieldCount() - firstField != columnCount));
+  }
+
+  /** Accepts further fields if they are empty, as after a delimiter at the end of each line. */
+  private boolean hasColumnCount(byte[] bytes, int firstField) {
+    return tokenizer.getFieldCount() - firstField >= columnCount
+        && tokenizer.areBlank(bytes, firstField + columnCount);
+  }
+
+  private LinealException createFieldCountError(int rowEnd, int firstField) {
+    int fieldCount = tokenizer.getFieldCount() - firstField;
+    return input.createError(
+        fieldCount < columnCount ? rowEnd : tokenizer.getStart(firstField + columnCount),
+        "the row has %d fields separated by '%c', but the %s has %d. Correct the row, or set the option delimiter or skip_rows"
+            .formatted(
+                fieldCount,
+                (char) (layout.dialect().delimiter() & 0xFF),
+                layout.hasHeader() ? "header" : "first row",
+                columnCount));
+  }
+
+  /** Parses from index 1, or from index 0, where a quote stands for the unseen start of a value. */
+  private Evidence weighEvidence(byte[] text, int start, int limit) {
+    int position = start;
+    while (position < limit) {
+      tokenizer.truncateFields(0);
+      int next = tokenizer.parseRecord(text, position, limit);
+      if (next == CsvTokenizer.INCOMPLETE) {
+        break;
+      }
+      boolean isRemainderOfRow = position == 0 && tokenizer.getFieldCount() <= columnCount;
+      if (next == CsvTokenizer.MALFORMED
+          || !(isRemainderOfRow || isSkipped(text, position, 0) || hasColumnCount(text, 0))) {
+        return Evidence.CONTRADICTED;
+      }
+      position = next;
+    }
+    return position == start ? Evidence.NO_RECORD_END : Evidence.CONSISTENT;
+  }
+}

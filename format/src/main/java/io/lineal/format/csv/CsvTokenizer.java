@@ -1,0 +1,162 @@
+package io.lineal.format.csv;
+
+import io.lineal.format.text.ByteSearch;
+import java.util.Arrays;
+
+/** Finds the fields of records in a {@link TextInput} window, and collects their byte ranges. */
+final class CsvTokenizer {
+  /** The result for a record that extends past the limit. */
+  static final int INCOMPLETE = -1;
+
+  /** The result for a record with text after a closing quote. */
+  static final int MALFORMED = -2;
+
+  static final byte UNQUOTED = 0;
+  static final byte QUOTED = 1;
+  static final byte ESCAPED = 2;
+
+  private final CsvDialect dialect;
+  private final ByteSearch fieldEnds;
+  private final ByteSearch quoteEnds;
+
+  /** The start and end of each field, without its quotes. */
+  private int[] ranges = new int[256];
+
+  private byte[] kinds = new byte[128];
+  private int fieldCount;
+  private int errorPosition;
+
+  CsvTokenizer(CsvDialect dialect) {
+    this.dialect = dialect;
+    fieldEnds = ByteSearch.createWithLineFeed(dialect.delimiter(), '\r');
+    quoteEnds = ByteSearch.createWithLineFeed(dialect.quote(), dialect.escape());
+  }
+
+  int getFieldCount() {
+    return fieldCount;
+  }
+
+  /** Discards the fields from {@code count}. */
+  void truncateFields(int count) {
+    fieldCount = count;
+  }
+
+  int getStart(int field) {
+    return ranges[2 * field];
+  }
+
+  int getEnd(int field) {
+    return ranges[2 * field + 1];
+  }
+
+  byte getKind(int field) {
+    return kinds[field];
+  }
+
+  /** Returns the position of the unexpected text or the unclosed quote in the last record. */
+  int getErrorPosition() {
+    return errorPosition;
+  }
+
+  /**
+   * Appends the fields of the record at {@code start}, and returns the position after its line
+   * break. CR and LF each end a record, so CRLF ends with an empty one.
+   */
+  int parseRecord(byte[] bytes, int start, int limit) {
+    int position = start;
+    while (true) {
+      if (fieldCount == kinds.length) {
+        kinds = Arrays.copyOf(kinds, 2 * fieldCount);
+        ranges = Arrays.copyOf(ranges, 4 * fieldCount);
+      }
+      if (dialect.trims()) {
+        position = skipSpaces(bytes, position);
+      }
+      int end =
+          bytes[position] == dialect.quote()
+              ? parseQuotedField(bytes, position, limit)
+              : parseUnquotedField(bytes, position);
+      if (end < 0) {
+        return end;
+      }
+      position = end + 1;
+      if (bytes[end] != dialect.delimiter()) {
+        return end == limit ? INCOMPLETE : position;
+      }
+    }
+  }
+
+  /** Returns whether the fields from {@code first} are all unquoted and hold only spaces. */
+  boolean areBlank(byte[] bytes, int first) {
+    for (int field = first; field < fieldCount; field++) {
+      if (kinds[field] != UNQUOTED || skipSpaces(bytes, getStart(field)) < getEnd(field)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns a field's value without its escapes. */
+  byte[] decodeField(byte[] bytes, int field) {
+    int end = getEnd(field);
+    byte[] value = new byte[end - getStart(field)];
+    int length = 0;
+    for (int position = getStart(field); position < end; position++) {
+      position += kinds[field] == ESCAPED && isEscape(bytes, position) ? 1 : 0;
+      value[length++] = bytes[position];
+    }
+    return Arrays.copyOf(value, length);
+  }
+
+  private int parseUnquotedField(byte[] bytes, int start) {
+    int end = fieldEnds.findNext(bytes, start);
+    int valueEnd = end;
+    while (dialect.trims() && valueEnd > start && bytes[valueEnd - 1] == ' ') {
+      valueEnd--;
+    }
+    addField(start, valueEnd, UNQUOTED);
+    return end;
+  }
+
+  private int parseQuotedField(byte[] bytes, int openingQuote, int limit) {
+    byte kind = QUOTED;
+    int position = quoteEnds.findNext(bytes, openingQuote + 1);
+    while (position < limit && (bytes[position] != dialect.quote() || isEscape(bytes, position))) {
+      boolean isEscape = isEscape(bytes, position);
+      kind = isEscape ? ESCAPED : kind;
+      position = quoteEnds.findNext(bytes, position + (isEscape ? 2 : 1));
+    }
+    if (position >= limit) {
+      errorPosition = openingQuote;
+      return INCOMPLETE;
+    }
+    addField(openingQuote + 1, position, kind);
+    int end = skipSpaces(bytes, position + 1);
+    errorPosition = end;
+    return bytes[end] == dialect.delimiter() || bytes[end] == '\n' || bytes[end] == '\r'
+        ? end
+        : MALFORMED;
+  }
+
+  private boolean isEscape(byte[] bytes, int position) {
+    byte next = bytes[position + 1];
+    return bytes[position] == dialect.quote()
+        ? next == dialect.quote()
+        : bytes[position] == dialect.escape()
+            && (next == dialect.quote() || next == dialect.escape());
+  }
+
+  private int skipSpaces(byte[] bytes, int start) {
+    int position = start;
+    while (bytes[position] == ' ' && dialect.delimiter() != ' ') {
+      position++;
+    }
+    return position;
+  }
+
+  private void addField(int start, int end, byte kind) {
+    ranges[2 * fieldCount] = start;
+    ranges[2 * fieldCount + 1] = end;
+    kinds[fieldCount++] = kind;
+  }
+}

@@ -1,0 +1,240 @@
+package io.lineal.format.csv;
+
+import io.lineal.core.type.Field;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.FieldNames;
+import io.lineal.format.text.ByteSearch;
+import io.lineal.format.text.TextInput;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a CSV file's dialect and header from its first window, so every batch finds the same. */
+final class LayoutDetector {
+  static final ByteSearch LINE_ENDS = ByteSearch.createWithLineFeed('\r', '\r');
+
+  private static final int MAX_ROW_COUNT = 50;
+  private static final Pattern TYPED_VALUE =
+      Pattern.compile("[+-]?\\.?\\d[\\d.,:/ TZeE+-]*(?<![eE])|(?i:true|false)");
+
+  /** Values that are also common as the column names of a pivoted table. */
+  private static final Pattern YEAR_OR_DATE = Pattern.compile("(?:19|20)\\d\\d(?:-\\d\\d){0,2}");
+
+  private record Row(int start, int end, List<String> cells, boolean followsBlankRow) {
+    boolean hasTypedValue() {
+      return cells.stream().anyMatch(TYPED_VALUE.asMatchPredicate());
+    }
+  }
+
+  private final TextInput input;
+  private final ReadOptions options;
+  private final @Nullable List<Field> declaredSchema;
+
+  private LayoutDetector(TextInput input, ReadOptions options) {
+    this.input = input;
+    this.options = options;
+    this.declaredSchema = options.findSchema();
+  }
+
+  /** Leaves {@code input}, which must be at its start, at the first row of data. */
+  static CsvLayout detectLayout(TextInput input, ReadOptions options) {
+    return new LayoutDetector(input, options).readLayout();
+  }
+
+  private CsvLayout readLayout() {
+    Integer skippedRowCount = options.findSkippedRowCount();
+    for (int i = 0;
+        skippedRowCount != null && i < skippedRowCount && input.getPosition() < input.getLimit();
+        i++) {
+      skipLine();
+    }
+    Byte delimiter = readDelimiter();
+    DialectDetector.Fit fit = DialectDetector.detectDialect(input, options, delimiter);
+    List<Row> rows = readRows(fit.dialect());
+    while (rows.isEmpty() && input.readMore()) {
+      fit = DialectDetector.detectDialect(input, options, delimiter);
+      rows = readRows(fit.dialect());
+    }
+    if (rows.isEmpty()) {
+      return new CsvLayout(fit.dialect(), false, List.of(), false, input.getOffset());
+    }
+    Boolean header = options.findFlag("header");
+    int headerIndex =
+        skippedRowCount != null || Boolean.FALSE.equals(header)
+            ? 0
+            : countTitleRows(rows, fit.fieldCount());
+    Row first = rows.get(headerIndex);
+    boolean hasHeader =
+        header != null ? header : headerIndex > 0 || isHeader(first, rows.subList(1, rows.size()));
+    List<String> names = createNames(first, hasHeader);
+    input.consumeText(hasHeader ? first.end() : input.getPosition());
+    return new CsvLayout(
+        fit.dialect(), hasHeader, names, first.cells().getLast().isEmpty(), input.getOffset());
+  }
+
+  /**
+   * Returns the declared delimiter, or the one in the line {@code sep=;} that Excel understands.
+   */
+  private @Nullable Byte readDelimiter() {
+    Byte declared = options.findCharacter("delimiter");
+    String start =
+        new String(
+            input.getBytes(),
+            input.getPosition(),
+            Math.min(6, input.getLimit() - input.getPosition()),
+            StandardCharsets.ISO_8859_1);
+    if (!start.matches("sep=\\p{ASCII}[\r\n]")
+        || start.charAt(4) == '\r'
+        || start.charAt(4) == '\n') {
+      return declared;
+    }
+    skipLine();
+    return Objects.requireNonNullElse(declared, (byte) start.charAt(4));
+  }
+
+  private void skipLine() {
+    input.skipLine(LINE_ENDS);
+    int position = input.getPosition();
+    if (position < input.getLimit()
+        && input.getBytes()[position - 1] == '\r'
+        && input.getBytes()[position] == '\n') {
+      input.consumeText(position + 1);
+    }
+  }
+
+  /** Returns the first rows that are not blank. */
+  private List<Row> readRows(CsvDialect dialect) {
+    CsvTokenizer tokenizer = new CsvTokenizer(dialect);
+    byte[] bytes = input.getBytes();
+    List<Row> rows = new ArrayList<>();
+    boolean followsBlankRow = false;
+    for (int start = input.getPosition();
+        start < input.getLimit() && rows.size() < MAX_ROW_COUNT; ) {
+      tokenizer.truncateFields(0);
+      int end = tokenizer.parseRecord(bytes, start, input.getLimit());
+      if (end < 0) {
+        if (rows.isEmpty() && (end == CsvTokenizer.MALFORMED || input.isAtEnd())) {
+          throw CsvRecords.createQuoteError(input, tokenizer, end);
+        }
+        break;
+      }
+      if (tokenizer.areBlank(bytes, 0)) {
+        followsBlankRow |= start > 0 && !(bytes[start] == '\n' && bytes[start - 1] == '\r');
+      } else {
+        List<String> cells =
+            IntStream.range(0, tokenizer.getFieldCount())
+                .mapToObj(
+                    i ->
+                        new String(tokenizer.decodeField(bytes, i), StandardCharsets.UTF_8).strip())
+                .toList();
+        rows.add(new Row(start, end, cells, followsBlankRow));
+        followsBlankRow = false;
+      }
+      start = end;
+    }
+    return rows;
+  }
+
+  /** Rows above the first full one are a title only if that one is evidently a header. */
+  private int countTitleRows(List<Row> rows, int fieldCount) {
+    int index = 0;
+    while (index < rows.size() && !isFull(rows.get(index), fieldCount)) {
+      index++;
+    }
+    if (index == 0
+        || index == rows.size()
+        || rows.get(index).hasTypedValue()
+        || isDeclaredHeader(rows.getFirst())) {
+      return 0;
+    }
+    Row header = rows.get(index);
+    boolean isEvident =
+        header.followsBlankRow()
+            || rows.getFirst().cells().getFirst().startsWith("#")
+            || isDeclaredHeader(header)
+            || (index + 1 < rows.size()
+                && rows.get(index + 1).hasTypedValue()
+                && !header.cells().subList(0, fieldCount - 1).contains(""));
+    return isEvident ? index : 0;
+  }
+
+  /**
+   * A spreadsheet pads a title to the table's width, while an exported index column has no name.
+   */
+  private static boolean isFull(Row row, int fieldCount) {
+    List<String> cells = row.cells();
+    long filledCount = cells.stream().filter(cell -> !cell.isEmpty()).count();
+    return cells.size() == fieldCount
+        && (2 * filledCount > fieldCount
+            || (cells.getFirst().isEmpty() && filledCount == fieldCount - 1));
+  }
+
+  private boolean isDeclaredHeader(Row row) {
+    return declaredSchema != null
+        && row.cells().stream().anyMatch(cell -> FieldNames.findField(declaredSchema, cell) >= 0);
+  }
+
+  private boolean isHeader(Row first, List<Row> others) {
+    List<String> cells = first.cells();
+    if (declaredSchema != null) {
+      return isDeclaredHeader(first)
+          || (!first.hasTypedValue()
+              && IntStream.range(0, Math.min(cells.size(), declaredSchema.size()))
+                  .anyMatch(
+                      i ->
+                          declaredSchema.get(i).type().isNumeric()
+                              && !CsvColumn.isNullMarker(cells.get(i))));
+    }
+    if (!first.hasTypedValue()
+        || (!others.isEmpty()
+            && IntStream.range(0, cells.size())
+                .anyMatch(i -> isNameOfTypedColumn(first, others, i)))) {
+      return true;
+    }
+    List<String> typedCells = cells.stream().filter(TYPED_VALUE.asMatchPredicate()).toList();
+    if (typedCells.size() < cells.size()
+        && typedCells.stream().allMatch(YEAR_OR_DATE.asMatchPredicate())) {
+      throw input.createError(
+          first.start(),
+          "the first row can be a header or data, because it has the value '"
+              + typedCells.getFirst()
+              + "'. Set the option header=true or header=false");
+    }
+    return false;
+  }
+
+  private static boolean isNameOfTypedColumn(Row first, List<Row> others, int column) {
+    String cell = first.cells().get(column);
+    return !CsvColumn.isNullMarker(cell)
+        && !TYPED_VALUE.matcher(cell).matches()
+        && others.stream()
+            .allMatch(
+                row ->
+                    column < row.cells().size()
+                        && TYPED_VALUE.matcher(row.cells().get(column)).matches());
+  }
+
+  private List<String> createNames(Row row, boolean isHeader) {
+    List<String> names =
+        IntStream.range(0, row.cells().size())
+            .mapToObj(
+                i ->
+                    isHeader && !row.cells().get(i).isEmpty()
+                        ? row.cells().get(i)
+                        : CsvLayout.createDefaultName(i))
+            .toList();
+    String duplicate = FieldNames.findDuplicate(names);
+    if (duplicate != null && declaredSchema == null) {
+      throw input.createError(
+          row.start(),
+          "the header has the name '"
+              + duplicate
+              + "' twice. Rename a column, declare the option schema, or set header=false if the row is data");
+    }
+    return names;
+  }
+}

@@ -1,0 +1,130 @@
+package io.lineal.format.json;
+
+import io.lineal.core.column.ArrayColumnBuilder;
+import io.lineal.core.column.BytesColumnBuilder;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.StructColumnBuilder;
+import io.lineal.core.text.ValueParser;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.text.TextInput;
+import io.lineal.format.text.ValueFormats;
+import java.util.Arrays;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** Appends JSON values of one column or nested field to a builder. */
+final class JsonDecoder {
+  private final String path;
+  private final DataType type;
+  private final ReadOptions options;
+  private final @Nullable ValueParser parser;
+  private final @Nullable JsonDecoder elements;
+  private final @Nullable ObjectDecoder members;
+
+  JsonDecoder(String path, DataType type, ReadOptions options, boolean rejectsUnknownKeys) {
+    this.path = path;
+    this.type = type;
+    this.options = options;
+    TypeKind kind = type.kind();
+    parser =
+        type.children().isEmpty()
+            ? ValueFormats.createParser(type, options.findFormat(path, type), options.getTimeZone())
+            : null;
+    elements =
+        kind == TypeKind.ARRAY
+            ? new JsonDecoder(path + ".element", type.getElementType(), options, rejectsUnknownKeys)
+            : null;
+    members =
+        kind == TypeKind.STRUCT
+            ? new ObjectDecoder(
+                path + ".", type.children(), type.children(), options, rejectsUnknownKeys)
+            : null;
+  }
+
+  void readValue(JsonScanner scanner, ColumnBuilder builder) {
+    byte first = scanner.peekToken();
+    int start = scanner.getPosition();
+    boolean isAccepted =
+        switch (first) {
+          case '"' -> readString(scanner, builder);
+          case '{', '[' -> readContainer(scanner, builder, first);
+          default -> readScalar(scanner, builder);
+        };
+    if (!isAccepted) {
+      throw scanner.createError(
+          start,
+          ValueFormats.describeMismatch(
+              TextInput.quoteText(scanner.getBytes(), start, scanner.getPosition()),
+              path,
+              type,
+              options));
+    }
+  }
+
+  private boolean readString(JsonScanner scanner, ColumnBuilder builder) {
+    scanner.readString();
+    int start = scanner.getTextStart();
+    int end = scanner.getTextEnd();
+    if (type.kind() == TypeKind.STRING) {
+      ((BytesColumnBuilder) builder).appendBytes(scanner.getText(), start, end - start);
+      return true;
+    }
+    if (type.kind() == TypeKind.BINARY) {
+      return appendBase64(
+          Arrays.copyOfRange(scanner.getText(), start, end), (BytesColumnBuilder) builder);
+    }
+    return parser != null && parser.appendValue(scanner.getText(), start, end, builder);
+  }
+
+  private boolean readScalar(JsonScanner scanner, ColumnBuilder builder) {
+    int start = scanner.getPosition();
+    JsonScanner.Scalar scalar = scanner.readScalar();
+    if (scalar == JsonScanner.Scalar.NULL) {
+      builder.appendNull();
+      return true;
+    }
+    boolean isCompatible =
+        type.kind() == TypeKind.STRING
+            || (scalar == JsonScanner.Scalar.BOOLEAN
+                ? type.kind() == TypeKind.BOOLEAN
+                : type.isNumeric());
+    return isCompatible
+        && parser != null
+        && parser.appendValue(scanner.getBytes(), start, scanner.getPosition(), builder);
+  }
+
+  /** A STRING column takes the JSON text of an array or object. */
+  private boolean readContainer(JsonScanner scanner, ColumnBuilder builder, byte opening) {
+    if (opening == '[' && elements != null && builder instanceof ArrayColumnBuilder array) {
+      for (boolean hasItem = scanner.startItems(']');
+          hasItem;
+          hasItem = scanner.continueItems(']')) {
+        elements.readValue(scanner, array.getElementBuilder());
+      }
+      array.finishRow();
+    } else if (opening == '{' && members != null && builder instanceof StructColumnBuilder struct) {
+      members.readObject(scanner, struct);
+    } else {
+      int start = scanner.getPosition();
+      scanner.skipValue();
+      if (type.kind() != TypeKind.STRING) {
+        return false;
+      }
+      ((BytesColumnBuilder) builder)
+          .appendBytes(scanner.getBytes(), start, scanner.getPosition() - start);
+    }
+    return true;
+  }
+
+  private static boolean appendBase64(byte[] text, BytesColumnBuilder builder) {
+    try {
+      byte[] value = Base64.getDecoder().decode(text);
+      builder.appendBytes(value, 0, value.length);
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+}

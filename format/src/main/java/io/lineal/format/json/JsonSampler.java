@@ -1,0 +1,61 @@
+package io.lineal.format.json;
+
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.Layout;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.FileSummary;
+import io.lineal.format.schema.ParallelReads;
+import io.lineal.format.schema.TableSample;
+import io.lineal.format.text.TextInput;
+import io.lineal.format.text.TextSampling;
+import io.lineal.storage.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Infers the schema of JSON files from samples of their objects. */
+public final class JsonSampler {
+  private record FileTypes(String uri, ObservedType types, TextSampling.Extent extent) {}
+
+  private JsonSampler() {}
+
+  public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
+    long byteCount = TextSampling.getBytesPerFile(options, files.size());
+    List<FileTypes> samples =
+        ParallelReads.readFiles(files, file -> observeFile(store, file, options, byteCount));
+    ObservedType merged = new ObservedType("");
+    samples.forEach(sample -> merged.mergeType(sample.types()));
+    List<Field> schema = Objects.requireNonNullElseGet(options.findSchema(), merged::inferFields);
+    return new TableSample(
+        schema, Map.of(), samples.stream().map(sample -> summarizeFile(sample, schema)).toList());
+  }
+
+  private static FileTypes observeFile(
+      Store store, InputFile file, ReadOptions options, long byteCount) {
+    ObservedType types = new ObservedType("");
+    try (TextInput input = new TextInput(store, file, options)) {
+      return new FileTypes(
+          file.uri(),
+          types,
+          TextSampling.readSample(
+              input, new JsonRecords(input, types::observeValue), options, byteCount, _ -> {}));
+    }
+  }
+
+  private static FileSummary summarizeFile(FileTypes sample, List<Field> schema) {
+    long rowCount = sample.extent().recordCount();
+    List<Catalog.ColumnStatistics> statistics =
+        schema.stream()
+            .map(
+                field ->
+                    field.type().getLayout() == Layout.LONG
+                        ? Long.BYTES * rowCount
+                        : sample.types().getFieldBytes(field.name()) + Integer.BYTES * rowCount)
+            .map(byteCount -> new Catalog.ColumnStatistics(byteCount, null, null, null))
+            .toList();
+    return new FileSummary(
+        sample.uri(), schema, sample.extent().storedBytes(), rowCount, statistics);
+  }
+}

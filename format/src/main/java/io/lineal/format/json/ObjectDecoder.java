@@ -1,0 +1,120 @@
+package io.lineal.format.json;
+
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.StructColumnBuilder;
+import io.lineal.core.type.Field;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.FieldNames;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Appends JSON objects to a struct builder. Each key predicts the next, which saves its lookup. */
+final class ObjectDecoder {
+  /** Bounds the cache where objects are maps with ever new keys. */
+  private static final int MAX_CACHED_KEYS = 4096;
+
+  /** One spelling of a key, from after the preceding comma or brace to its colon. */
+  private static final class Key {
+    final byte[] source;
+    final int fieldIndex;
+    @Nullable Key successor;
+
+    Key(byte[] source, int fieldIndex) {
+      this.source = source;
+      this.fieldIndex = fieldIndex;
+    }
+  }
+
+  private final String pathPrefix;
+  private final List<Field> fields;
+  private final List<Field> knownFields;
+  private final JsonDecoder[] decoders;
+  private final boolean rejectsUnknownKeys;
+  private final Map<ByteBuffer, Key> keys = new HashMap<>();
+  private final Key objectStart = new Key(new byte[0], -1);
+
+  /** Creates a decoder of {@code fields}; keys of other {@code knownFields} are never rejected. */
+  ObjectDecoder(
+      String pathPrefix,
+      List<Field> fields,
+      List<Field> knownFields,
+      ReadOptions options,
+      boolean rejectsUnknownKeys) {
+    this.pathPrefix = pathPrefix;
+    this.fields = fields;
+    this.knownFields = knownFields;
+    this.rejectsUnknownKeys = rejectsUnknownKeys;
+    decoders =
+        fields.stream()
+            .map(
+                field ->
+                    new JsonDecoder(
+                        pathPrefix + field.name(), field.type(), options, rejectsUnknownKeys))
+            .toArray(JsonDecoder[]::new);
+  }
+
+  void readObject(JsonScanner scanner, StructColumnBuilder builder) {
+    int row = builder.getRowCount();
+    int valueCount = 0;
+    Key key = objectStart;
+    for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
+      int keyStart = scanner.getPosition();
+      Key predicted = key.successor;
+      key =
+          predicted != null && scanner.trySkipBytes(predicted.source)
+              ? predicted
+              : readKey(scanner, key);
+      if (key.fieldIndex < 0) {
+        scanner.skipValue();
+        continue;
+      }
+      ColumnBuilder fieldBuilder = builder.getFieldBuilder(key.fieldIndex);
+      if (fieldBuilder.getRowCount() != row) {
+        throw scanner.createError(
+            keyStart,
+            "the object has the key '"
+                + pathPrefix
+                + fields.get(key.fieldIndex).name()
+                + "' twice, ignoring letter case");
+      }
+      decoders[key.fieldIndex].readValue(scanner, fieldBuilder);
+      valueCount++;
+    }
+    for (int i = 0; valueCount < decoders.length; i++) {
+      if (builder.getFieldBuilder(i).getRowCount() == row) {
+        builder.getFieldBuilder(i).appendNull();
+        valueCount++;
+      }
+    }
+    builder.finishRow();
+  }
+
+  private Key readKey(JsonScanner scanner, Key previous) {
+    int start = scanner.getPosition();
+    scanner.readKey();
+    Key key = keys.get(ByteBuffer.wrap(scanner.getBytes(), start, scanner.getPosition() - start));
+    if (key == null) {
+      String name = scanner.decodeText();
+      if (rejectsUnknownKeys && FieldNames.findField(knownFields, name) < 0) {
+        throw scanner.createError(
+            start,
+            "the key '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or raise sample_bytes or sample_files"
+                .formatted(pathPrefix + name));
+      }
+      key =
+          new Key(
+              Arrays.copyOfRange(scanner.getBytes(), start, scanner.getPosition()),
+              FieldNames.findField(fields, name));
+      if (keys.size() == MAX_CACHED_KEYS) {
+        return key;
+      }
+      keys.put(ByteBuffer.wrap(key.source), key);
+    }
+    previous.successor = key;
+    return key;
+  }
+}

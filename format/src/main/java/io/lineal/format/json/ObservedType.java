@@ -1,0 +1,152 @@
+package io.lineal.format.json;
+
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of value that a sample has at one path, and their size. */
+final class ObservedType {
+  /** An object with more distinct keys is a map, and stays JSON text. */
+  private static final int MAX_FIELD_COUNT = 2000;
+
+  private static final int MAX_SAFE_LONG_DIGITS = 18;
+
+  /** Numbers are listed from the narrowest to the widest. */
+  private enum Kind {
+    BOOLEAN,
+    LONG,
+    WIDE_INTEGER,
+    DOUBLE,
+    STRING,
+    ARRAY,
+    OBJECT
+  }
+
+  private static final Set<Kind> NUMBERS = EnumSet.of(Kind.LONG, Kind.WIDE_INTEGER, Kind.DOUBLE);
+
+  private final String name;
+  private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+  private final Map<String, ObservedType> children = new LinkedHashMap<>();
+  private final Map<String, ObservedType> fieldsBySpelling = new HashMap<>();
+  private @Nullable ObservedType element;
+  private long byteCount;
+
+  ObservedType(String name) {
+    this.name = name;
+  }
+
+  void observeValue(JsonScanner scanner) {
+    byte first = scanner.peekToken();
+    int start = scanner.getPosition();
+    switch (first) {
+      case '"' -> {
+        kinds.add(Kind.STRING);
+        scanner.readString();
+      }
+      case '{' -> observeObject(scanner);
+      case '[' -> {
+        kinds.add(Kind.ARRAY);
+        for (boolean hasItem = scanner.startItems(']');
+            hasItem;
+            hasItem = scanner.continueItems(']')) {
+          getElement().observeValue(scanner);
+        }
+      }
+      default -> observeScalar(scanner);
+    }
+    byteCount += scanner.getPosition() - start;
+  }
+
+  void mergeType(ObservedType other) {
+    kinds.addAll(other.kinds);
+    other.children.values().forEach(child -> getField(child.name).mergeType(child));
+    if (other.element != null) {
+      getElement().mergeType(other.element);
+    }
+  }
+
+  /** Returns the fields of the objects, in the order of their first occurrence. */
+  List<Field> inferFields() {
+    return children.values().stream()
+        .map(child -> new Field(child.name, child.inferType()))
+        .toList();
+  }
+
+  /** Returns the size of the JSON text of a field's values. */
+  long getFieldBytes(String fieldName) {
+    return getField(fieldName).byteCount;
+  }
+
+  /** Values of different kinds, and paths without any value, are STRING. */
+  private DataType inferType() {
+    if (kinds.isEmpty() || (kinds.size() > 1 && !NUMBERS.containsAll(kinds))) {
+      return DataType.STRING;
+    }
+    return switch (Collections.max(kinds)) {
+      case BOOLEAN -> DataType.BOOLEAN;
+      case LONG -> DataType.BIGINT;
+      case WIDE_INTEGER -> DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, 0);
+      case DOUBLE -> DataType.DOUBLE;
+      case STRING -> DataType.STRING;
+      case ARRAY -> DataType.createArray(getElement().inferType());
+      case OBJECT ->
+          children.isEmpty() || children.size() > MAX_FIELD_COUNT
+              ? DataType.STRING
+              : DataType.createStruct(inferFields());
+    };
+  }
+
+  private void observeObject(JsonScanner scanner) {
+    kinds.add(Kind.OBJECT);
+    for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
+      scanner.readKey();
+      fieldsBySpelling.computeIfAbsent(scanner.decodeText(), this::getField).observeValue(scanner);
+    }
+  }
+
+  private void observeScalar(JsonScanner scanner) {
+    int start = scanner.getPosition();
+    switch (scanner.readScalar()) {
+      case NULL -> {}
+      case BOOLEAN -> kinds.add(Kind.BOOLEAN);
+      case FRACTION -> kinds.add(Kind.DOUBLE);
+      case INTEGER ->
+          kinds.add(classifyInteger(scanner.getBytes(), start, scanner.getPosition() - start));
+    }
+  }
+
+  private static Kind classifyInteger(byte[] bytes, int start, int length) {
+    if (length <= MAX_SAFE_LONG_DIGITS) {
+      return Kind.LONG;
+    }
+    if (length > DataType.MAX_DECIMAL_PRECISION) {
+      return Kind.DOUBLE;
+    }
+    return new BigInteger(new String(bytes, start, length, StandardCharsets.US_ASCII)).bitLength()
+            < Long.SIZE
+        ? Kind.LONG
+        : Kind.WIDE_INTEGER;
+  }
+
+  private ObservedType getField(String fieldName) {
+    return children.computeIfAbsent(
+        fieldName.toLowerCase(Locale.ROOT), _ -> new ObservedType(fieldName));
+  }
+
+  private ObservedType getElement() {
+    if (element == null) {
+      element = new ObservedType("element");
+    }
+    return element;
+  }
+}

@@ -1,0 +1,184 @@
+package io.lineal.format.scan;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.text.TypeParser;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.format.schema.FieldNames;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The options of a table of plain files. {@code docs/formats.md} describes them. */
+public record ReadOptions(Map<String, String> values) {
+  public static final String COLUMN_FORMAT_PREFIX = "format.";
+
+  private static final List<String> COMMON_NAMES = List.of("schema", "sample_files");
+  private static final List<String> TEXT_NAMES =
+      List.of("sample_bytes", "encoding", "split", "time_zone", "date_format", "timestamp_format");
+  private static final List<String> CSV_NAMES =
+      List.of(
+          "delimiter",
+          "quote",
+          "escape",
+          "header",
+          "skip_rows",
+          "trim",
+          "null_value",
+          "decimal_separator",
+          "skip_empty_rows");
+  private static final long MAX_SAMPLE_BYTES = 256 << 20;
+
+  /** Throws INVALID_ARGUMENT for an option that {@code format} does not have. */
+  public void checkNames(FileFormat format) {
+    List<String> names = new ArrayList<>(COMMON_NAMES);
+    names.addAll(format == FileFormat.PARQUET ? List.of() : TEXT_NAMES);
+    names.addAll(format == FileFormat.CSV ? CSV_NAMES : List.of());
+    for (String name : values.keySet()) {
+      if (!names.contains(name)
+          && (format == FileFormat.PARQUET || !name.startsWith(COLUMN_FORMAT_PREFIX))) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Unknown option '%s'; the options of %s files are %s"
+                .formatted(name, format, String.join(", ", names)));
+      }
+    }
+  }
+
+  public boolean hasDeclaredSchema() {
+    return values.containsKey("schema");
+  }
+
+  public @Nullable List<Field> findSchema() {
+    return parseOption(
+        "schema",
+        "columns with distinct names, such as 'id BIGINT, name STRING'",
+        text -> {
+          List<Field> fields = TypeParser.parseSchema(text);
+          return FieldNames.findDuplicate(fields.stream().map(Field::name).toList()) == null
+              ? fields
+              : null;
+        });
+  }
+
+  public int getSampleFileCount(int defaultCount) {
+    Integer count =
+        parseOption(
+            "sample_files",
+            "a positive number or 'all'",
+            text ->
+                text.equalsIgnoreCase("all")
+                    ? Integer.valueOf(Integer.MAX_VALUE)
+                    : parseInteger(text, 1));
+    return Objects.requireNonNullElse(count, defaultCount);
+  }
+
+  public long getSampleBytes() {
+    Long size =
+        parseOption(
+            "sample_bytes",
+            "a size from 1 to 256m",
+            text ->
+                Optional.of(Settings.parseSize(text))
+                    .filter(bytes -> bytes > 0 && bytes <= MAX_SAMPLE_BYTES)
+                    .orElse(null));
+    return Objects.requireNonNullElse(size, 4L << 20);
+  }
+
+  public Charset getEncoding() {
+    return Objects.requireNonNullElse(
+        parseOption("encoding", "a character set such as UTF-16 or windows-1252", Charset::forName),
+        StandardCharsets.UTF_8);
+  }
+
+  public ZoneId getTimeZone() {
+    return Objects.requireNonNullElse(
+        parseOption("time_zone", "a zone such as Europe/Paris", ZoneId::of), ZoneOffset.UTC);
+  }
+
+  public @Nullable Integer findSkippedRowCount() {
+    return parseOption("skip_rows", "a number of lines", text -> parseInteger(text, 0));
+  }
+
+  /** Returns the declared or detected spelling of a column's values, or null for the default. */
+  public @Nullable String findFormat(String columnName, DataType type) {
+    for (Map.Entry<String, String> entry : values.entrySet()) {
+      if (entry.getKey().equalsIgnoreCase(COLUMN_FORMAT_PREFIX + columnName)) {
+        return entry.getValue();
+      }
+    }
+    return switch (type.kind()) {
+      case DATE -> values.get("date_format");
+      case TIMESTAMP, TIMESTAMP_NTZ -> values.get("timestamp_format");
+      default -> null;
+    };
+  }
+
+  public @Nullable Boolean findFlag(String name) {
+    return parseOption(
+        name,
+        "true or false",
+        text -> Map.of("true", true, "false", false).get(text.toLowerCase(Locale.ROOT)));
+  }
+
+  public boolean getFlag(String name, boolean defaultValue) {
+    return Objects.requireNonNullElse(findFlag(name), defaultValue);
+  }
+
+  /** Returns an ASCII character; {@code none} gives a byte that UTF-8 never uses. */
+  public @Nullable Byte findCharacter(String name) {
+    return parseOption(
+        name,
+        "one ASCII character other than a line break, 'tab', 'space' or 'none'",
+        text ->
+            switch (text.toLowerCase(Locale.ROOT)) {
+              case "tab", "\\t" -> Byte.valueOf((byte) '\t');
+              case "space" -> Byte.valueOf((byte) ' ');
+              case "none" -> Byte.valueOf((byte) 0xFF);
+              default ->
+                  text.matches("[\\p{ASCII}&&[^\\r\\n]]")
+                      ? Byte.valueOf((byte) text.charAt(0))
+                      : null;
+            });
+  }
+
+  private static @Nullable Integer parseInteger(String text, int minimum) {
+    int value = Integer.parseInt(text);
+    return value < minimum ? null : value;
+  }
+
+  /**
+   * Returns null if the option is absent. The parser returns null or throws for an invalid value.
+   */
+  private <T> @Nullable T parseOption(
+      String name, String expected, Function<String, @Nullable T> parser) {
+    String text = values.get(name);
+    if (text == null) {
+      return null;
+    }
+    String message =
+        "Invalid value '%s' for option %s; expected %s".formatted(text, name, expected);
+    try {
+      T value = parser.apply(text);
+      if (value == null) {
+        throw new LinealException(ErrorCode.INVALID_ARGUMENT, message);
+      }
+      return value;
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+      throw new LinealException(ErrorCode.INVALID_ARGUMENT, message, e);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.lineal.format.schema;
+
+import io.lineal.core.type.Field;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of sampling files of one format.
+ *
+ * @param detectedOptions options that the scan needs in order to read the files as the sample did
+ */
+public record TableSample(
+    List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files) {}

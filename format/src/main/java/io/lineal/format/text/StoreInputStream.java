@@ -1,0 +1,76 @@
+package io.lineal.format.text;
+
+import io.lineal.core.table.InputFile;
+import io.lineal.storage.Store;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.function.LongSupplier;
+
+/** Reads a pinned file from an offset, with large ranged requests. */
+final class StoreInputStream extends InputStream {
+  private static final int MIN_REQUEST_BYTES = 256 << 10;
+  private static final int MAX_REQUEST_BYTES = 8 << 20;
+
+  private final Store store;
+  private final InputFile file;
+  private final LongSupplier readAheadEnd;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private long offset;
+
+  /**
+   * Creates a stream; {@code readAheadEnd} gives the offset up to which the caller expects to read.
+   */
+  StoreInputStream(Store store, InputFile file, long offset, LongSupplier readAheadEnd) {
+    this.store = store;
+    this.file = file;
+    this.offset = offset;
+    this.readAheadEnd = readAheadEnd;
+  }
+
+  long getOffset() {
+    return offset;
+  }
+
+  /** Returns whether the unread bytes start with {@code prefix}; call it before the first read. */
+  boolean startsWith(byte[] prefix) {
+    return fillBuffer()
+        && buffer.remaining() >= prefix.length
+        && buffer.slice(0, prefix.length).equals(ByteBuffer.wrap(prefix));
+  }
+
+  @Override
+  public int available() {
+    return Math.clamp(file.size() - offset, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public int read() {
+    byte[] value = new byte[1];
+    return read(value, 0, 1) < 0 ? -1 : value[0] & 0xFF;
+  }
+
+  @Override
+  public int read(byte[] target, int targetOffset, int length) {
+    if (!fillBuffer()) {
+      return -1;
+    }
+    int count = Math.min(length, buffer.remaining());
+    buffer.get(target, targetOffset, count);
+    offset += count;
+    return count;
+  }
+
+  private boolean fillBuffer() {
+    if (!buffer.hasRemaining() && available() > 0) {
+      int size =
+          Math.min(
+              available(),
+              Math.clamp(readAheadEnd.getAsLong() - offset, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES));
+      if (buffer.capacity() < size) {
+        buffer = ByteBuffer.allocate(size);
+      }
+      store.readRange(file.uri(), file.version(), offset, buffer.clear().limit(size).slice());
+    }
+    return buffer.hasRemaining();
+  }
+}

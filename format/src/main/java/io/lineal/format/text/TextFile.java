@@ -1,0 +1,130 @@
+package io.lineal.format.text;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.InputFile;
+import io.lineal.storage.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+
+/** A pinned text file, as a stream of UTF-8 bytes. Offsets count those bytes. */
+final class TextFile {
+  private static final byte[] GZIP_MAGIC = HexFormat.of().parseHex("1f8b");
+  private static final byte[] ZSTD_MAGIC = HexFormat.of().parseHex("28b52ffd");
+
+  /** The skippable frame with which pzstd starts a file. */
+  private static final byte[] PARALLEL_ZSTD_MAGIC = HexFormat.of().parseHex("502a4d18");
+
+  private final Store store;
+  private final InputFile file;
+  private final Charset encoding;
+  private StoreInputStream source;
+  private InputStream stream;
+  private long readAheadEnd;
+
+  TextFile(Store store, InputFile file, Charset encoding) {
+    this.store = store;
+    this.file = file;
+    this.encoding = encoding;
+    source = openSource(0);
+    stream = decodeStream(source);
+  }
+
+  InputFile getFile() {
+    return file;
+  }
+
+  /** Returns whether offsets are those of the stored bytes, so that seeking is cheap. */
+  boolean isSeekable() {
+    return stream instanceof StoreInputStream;
+  }
+
+  /** Returns the offset in the stored bytes up to which they have been decoded. */
+  long getStoredOffset() {
+    return source.getOffset();
+  }
+
+  void setReadAheadEnd(long storedOffset) {
+    readAheadEnd = storedOffset;
+  }
+
+  /** Moves in a seekable file. */
+  void seekTo(long offset) {
+    source = openSource(offset);
+    stream = source;
+  }
+
+  /** Returns fewer than {@code length} bytes only at the end of the file. */
+  int readBytes(byte[] target, int offset, int length) {
+    try {
+      return stream.readNBytes(target, offset, length);
+    } catch (IOException e) {
+      throw createDecodingError(e);
+    }
+  }
+
+  /**
+   * Returns "line L, column C" for an offset. It reads the file from its start, so it is for errors
+   * only.
+   */
+  String describeOffset(long offset) {
+    readAheadEnd = offset;
+    long line = 1;
+    long column = 1;
+    try (InputStream text = decodeStream(openSource(0))) {
+      byte[] bytes = new byte[64 << 10];
+      byte previous = 0;
+      for (long start = 0; start < offset; start += bytes.length) {
+        int count = text.readNBytes(bytes, 0, (int) Math.min(bytes.length, offset - start));
+        for (int i = 0; i < count; previous = bytes[i++]) {
+          boolean isLineBreak = bytes[i] == '\n' || bytes[i] == '\r';
+          line += isLineBreak && !(bytes[i] == '\n' && previous == '\r') ? 1 : 0;
+          column = isLineBreak ? 1 : column + ((bytes[i] & 0xC0) == 0x80 ? 0 : 1);
+        }
+      }
+    } catch (IOException e) {
+      throw createDecodingError(e);
+    }
+    return "line " + line + ", column " + column;
+  }
+
+  void close() {
+    try {
+      stream.close();
+    } catch (IOException e) {
+      throw createDecodingError(e);
+    }
+  }
+
+  private StoreInputStream openSource(long offset) {
+    return new StoreInputStream(store, file, offset, () -> readAheadEnd);
+  }
+
+  private InputStream decodeStream(StoreInputStream stored) {
+    try {
+      InputStream bytes = stored;
+      if (stored.startsWith(GZIP_MAGIC)) {
+        bytes = new StrictGzipInputStream(stored);
+      } else if (stored.startsWith(ZSTD_MAGIC) || stored.startsWith(PARALLEL_ZSTD_MAGIC)) {
+        bytes = new ZstdInputStreamNoFinalizer(stored);
+      }
+      return encoding.equals(StandardCharsets.UTF_8)
+          ? bytes
+          : new TranscodingInputStream(bytes, encoding);
+    } catch (IOException e) {
+      throw createDecodingError(e);
+    }
+  }
+
+  private LinealException createDecodingError(IOException cause) {
+    return new LinealException(
+        ErrorCode.CORRUPT_INPUT,
+        "Cannot decompress or decode %s as %s: %s. The file is truncated or damaged, or needs another option encoding"
+            .formatted(file.uri(), encoding, cause),
+        cause);
+  }
+}

@@ -1,0 +1,192 @@
+package io.lineal.format.text;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.InputFile;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.storage.Store;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * A sliding window over a text file. The byte at the limit is always a line feed and is followed by
+ * padding, so scanning loops need no bounds test. A file's last line always ends with a line feed.
+ */
+public final class TextInput implements AutoCloseable {
+  public static final int PADDING = 32;
+
+  private static final int WINDOW_BYTES = 512 << 10;
+  private static final int MAX_RECORD_BYTES = 128 << 20;
+  private static final byte[] BYTE_ORDER_MARK = HexFormat.of().parseHex("efbbbf");
+
+  private final TextFile file;
+  private final CharsetDecoder validator = StandardCharsets.UTF_8.newDecoder();
+  private final CharBuffer discardedCharacters = CharBuffer.allocate(4096);
+  private byte[] bytes;
+  private long windowOffset;
+  private int position;
+  private int limit;
+  private boolean isAtEnd;
+
+  /** Opens the file and loads its first window. */
+  public TextInput(Store store, InputFile input, ReadOptions options) {
+    file = new TextFile(store, input, options.getEncoding());
+    bytes =
+        new byte
+            [(int) (file.isSeekable() ? Math.min(input.size() + 1, WINDOW_BYTES) : WINDOW_BYTES)
+                + PADDING];
+    readMore();
+    if (Arrays.equals(
+        bytes, 0, BYTE_ORDER_MARK.length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
+      position = BYTE_ORDER_MARK.length;
+    }
+    // A file in another encoding should be reported as such, and not by its apparent syntax.
+    checkEncoding(position, Math.min(limit, position + 4096));
+  }
+
+  /** Returns the window, which {@link #readMore} may replace. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public int getLimit() {
+    return limit;
+  }
+
+  public InputFile getFile() {
+    return file.getFile();
+  }
+
+  public boolean isSeekable() {
+    return file.isSeekable();
+  }
+
+  /** Returns whether the window includes the end of the file. */
+  public boolean isAtEnd() {
+    return isAtEnd;
+  }
+
+  /** Returns the file offset of the position. */
+  public long getOffset() {
+    return windowOffset + position;
+  }
+
+  /** Returns the index of a file offset in the window, or the limit if it is beyond it. */
+  public int clampOffset(long offset) {
+    return Math.clamp(offset - windowOffset, 0, limit);
+  }
+
+  /** Returns the number of stored bytes per byte of text so far. */
+  public double getCompressionRatio() {
+    return isSeekable() ? 1 : (double) file.getStoredOffset() / Math.max(windowOffset + limit, 1);
+  }
+
+  /** Lets requests to the store extend up to an offset of the stored bytes. */
+  public void setReadAheadEnd(long storedOffset) {
+    file.setReadAheadEnd(storedOffset);
+  }
+
+  /** Moves the position forward over text, which must be valid UTF-8. */
+  public void consumeText(int newPosition) {
+    checkEncoding(position, newPosition);
+    position = newPosition;
+  }
+
+  /** Moves to an offset of a seekable file. */
+  public void seekTo(long offset) {
+    if (offset >= windowOffset && offset <= windowOffset + limit) {
+      position = (int) (offset - windowOffset);
+      return;
+    }
+    file.seekTo(offset);
+    windowOffset = offset;
+    position = 0;
+    limit = 0;
+    isAtEnd = false;
+    bytes[0] = '\n';
+  }
+
+  /**
+   * Moves the bytes from the position to the window's start and appends more. Returns false at the
+   * end.
+   */
+  public boolean readMore() {
+    if (isAtEnd) {
+      return false;
+    }
+    int remaining = limit - position;
+    if (remaining >= MAX_RECORD_BYTES) {
+      throw createError(
+          position,
+          "the record is longer than the limit of 128 MiB; a closing quote or a line break may be missing");
+    }
+    byte[] source = bytes;
+    if (remaining > (bytes.length - PADDING) / 2) {
+      bytes = new byte[Math.min(2 * bytes.length, MAX_RECORD_BYTES + PADDING)];
+    }
+    System.arraycopy(source, position, bytes, 0, remaining);
+    windowOffset += position;
+    position = 0;
+    limit = remaining + file.readBytes(bytes, remaining, bytes.length - PADDING - remaining);
+    isAtEnd = limit < bytes.length - PADDING;
+    if (isAtEnd && limit > 0 && bytes[limit - 1] != '\n') {
+      bytes[limit++] = '\n';
+    }
+    bytes[limit] = '\n';
+    return true;
+  }
+
+  /** Moves past the next byte that {@code lineEnds} finds, or to the end of the file. */
+  public void skipLine(ByteSearch lineEnds) {
+    int end = lineEnds.findNext(bytes, position);
+    while (end == limit && readMore()) {
+      end = lineEnds.findNext(bytes, position);
+    }
+    position = Math.min(end + 1, limit);
+  }
+
+  /** Returns the error for malformed text at an index of the window. */
+  public LinealException createError(int index, String reason) {
+    return new LinealException(
+        ErrorCode.CORRUPT_INPUT,
+        "Malformed input in %s, %s: %s"
+            .formatted(getFile().uri(), file.describeOffset(windowOffset + index), reason));
+  }
+
+  /** Returns the start of some text, quoted for an error message. */
+  public static String quoteText(byte[] text, int start, int end) {
+    int length = Math.min(end - start, 80);
+    return "'"
+        + new String(text, start, length, StandardCharsets.UTF_8).replaceAll("\\p{Cntrl}", "?")
+        + (length < end - start ? "...'" : "'");
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  /** Accepts an incomplete character at the end. */
+  private void checkEncoding(int start, int end) {
+    ByteBuffer text = ByteBuffer.wrap(bytes, start, end - start);
+    CoderResult result;
+    do {
+      result = validator.reset().decode(text, discardedCharacters.clear(), false);
+    } while (result.isOverflow());
+    if (result.isError()) {
+      throw createError(
+          text.position(),
+          "byte 0x%02X is not valid UTF-8. Name the file's character set with the option encoding, such as UTF-16 or windows-1252"
+              .formatted(bytes[text.position()]));
+    }
+  }
+}

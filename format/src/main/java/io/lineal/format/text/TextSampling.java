@@ -1,0 +1,56 @@
+package io.lineal.format.text;
+
+import io.lineal.format.scan.ReadOptions;
+import java.util.function.IntConsumer;
+
+/** Reads the parts of a text file from which its schema and size are estimated. */
+public final class TextSampling {
+  /** The share of each file in the sample is at least this, unless the whole sample is smaller. */
+  private static final long MIN_FILE_BYTES = 64 << 10;
+
+  /** The records of a sample, and the number of stored bytes that they take. */
+  public record Extent(long recordCount, long storedBytes) {}
+
+  private TextSampling() {}
+
+  public static long getBytesPerFile(ReadOptions options, int fileCount) {
+    return Math.max(
+        options.getSampleBytes() / Math.max(fileCount, 1),
+        Math.min(options.getSampleBytes(), MIN_FILE_BYTES));
+  }
+
+  /**
+   * Reads the file's start and, where it can seek, its middle and end, whose values often differ.
+   *
+   * @param consumer called with the count of each group of records read
+   */
+  public static Extent readSample(
+      TextInput input,
+      RecordSource records,
+      ReadOptions options,
+      long byteCount,
+      IntConsumer consumer) {
+    long size = input.getFile().size();
+    boolean isSpread = size > byteCount && records.isSplittable() && options.getFlag("split", true);
+    long[] starts = isSpread ? new long[] {0, size / 2, size - byteCount / 3} : new long[] {0};
+    long recordCount = 0;
+    long textBytes = 0;
+    for (long start : starts) {
+      if (input.getOffset() < start) {
+        records.seekRecord(start);
+      }
+      long firstOffset = input.getOffset();
+      long endOffset = firstOffset + Math.ceilDiv(byteCount, starts.length);
+      for (int count = records.readRecords(endOffset);
+          count > 0;
+          count = records.readRecords(endOffset)) {
+        recordCount += count;
+        consumer.accept(count);
+      }
+      textBytes += input.getOffset() - firstOffset;
+    }
+    boolean isComplete = !isSpread && input.isAtEnd() && input.getPosition() == input.getLimit();
+    return new Extent(
+        recordCount, isComplete ? size : Math.round(textBytes * input.getCompressionRatio()));
+  }
+}

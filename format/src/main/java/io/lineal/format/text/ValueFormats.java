@@ -1,0 +1,123 @@
+package io.lineal.format.text;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.text.ValueParser;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.format.scan.ReadOptions;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the parsers of values in text files. Unlike a cast, they never drop part of a value. */
+public final class ValueFormats {
+  /** The number formats, named by an example. The first allows spaces between groups too. */
+  public static final String DECIMAL_COMMA = "1.234,5";
+
+  public static final String GROUPED_DECIMAL_POINT = "1,234.5";
+
+  private static final Pattern DECIMAL_COMMA_SYNTAX =
+      Pattern.compile("[+-]?(?:0|[1-9]\\d*|[1-9]\\d{0,2}(?:[. \\u00A0\\u202F]\\d{3})+)(?:,\\d+)?");
+  private static final Pattern DECIMAL_POINT_SYNTAX =
+      Pattern.compile("[+-]?(?:0|[1-9]\\d*|[1-9]\\d{0,2}(?:,\\d{3})+)(?:\\.\\d+)?");
+
+  private ValueFormats() {}
+
+  /**
+   * Returns the parser for a primitive type; {@code format} is a number format or a date pattern.
+   */
+  public static ValueParser createParser(DataType type, @Nullable String format, ZoneId zone) {
+    if (!type.children().isEmpty()) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A CSV column cannot have the type " + type + "; declare it as STRING");
+    }
+    ValueParser cast = ValueParser.create(type, zone);
+    return switch (type.kind()) {
+      case DATE, TIMESTAMP, TIMESTAMP_NTZ ->
+          format != null
+              ? new PatternParser(format, type.kind(), zone)
+              : (bytes, start, end, builder) ->
+                  hasIsoShape(bytes, start, end, type.kind())
+                      && cast.appendValue(bytes, start, end, builder);
+      case DECIMAL ->
+          applyNumberFormat(
+              type.scale() > 0
+                  ? cast
+                  : (bytes, start, end, builder) ->
+                      isWholeNumber(bytes, start, end)
+                          && cast.appendValue(bytes, start, end, builder),
+              format);
+      default -> type.isNumeric() ? applyNumberFormat(cast, format) : cast;
+    };
+  }
+
+  /** Returns the reason for an error about a value that its parser rejects. */
+  public static String describeMismatch(
+      String quotedText, String columnName, DataType type, ReadOptions options) {
+    String format = options.findFormat(columnName, type);
+    String remedy =
+        options.hasDeclaredSchema()
+            ? "Correct the value or the option schema"
+            : "The type was inferred from a sample; correct the value, declare the types with the option schema, or raise sample_bytes";
+    return "%s in column '%s' is not a valid %s%s. %s"
+        .formatted(
+            quotedText, columnName, type, format == null ? "" : " of the format " + format, remedy);
+  }
+
+  private static ValueParser applyNumberFormat(ValueParser parser, @Nullable String format) {
+    if (format == null) {
+      return parser;
+    }
+    if (!format.equals(DECIMAL_COMMA) && !format.equals(GROUPED_DECIMAL_POINT)) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid number format '%s'; expected %s or %s"
+              .formatted(format, DECIMAL_COMMA, GROUPED_DECIMAL_POINT));
+    }
+    char separator = format.equals(DECIMAL_COMMA) ? ',' : '.';
+    Matcher syntax = (separator == ',' ? DECIMAL_COMMA_SYNTAX : DECIMAL_POINT_SYNTAX).matcher("");
+    return (bytes, start, end, builder) -> {
+      byte[] plain = new byte[end - start];
+      int length = 0;
+      for (int i = start; i < end; i++) {
+        if (bytes[i] == separator || bytes[i] == '-' || (bytes[i] >= '0' && bytes[i] <= '9')) {
+          plain[length++] = bytes[i] == separator ? (byte) '.' : bytes[i];
+        }
+      }
+      return syntax
+              .reset(new String(bytes, start, end - start, StandardCharsets.UTF_8).strip())
+              .matches()
+          && parser.appendValue(plain, 0, length, builder);
+    };
+  }
+
+  /** A cast would also accept a year alone, and ignore the time of a DATE. */
+  private static boolean hasIsoShape(byte[] bytes, int start, int end, TypeKind kind) {
+    int first = start;
+    int last = end;
+    while (first < last && bytes[first] == ' ') {
+      first++;
+    }
+    while (first < last && bytes[last - 1] == ' ') {
+      last--;
+    }
+    return last - first >= "2024-1-1".length()
+        && bytes[first + 4] == '-'
+        && (kind != TypeKind.DATE || last - first <= "2024-01-01".length());
+  }
+
+  private static boolean isWholeNumber(byte[] bytes, int start, int end) {
+    boolean isInFraction = false;
+    for (int i = start; i < end; i++) {
+      isInFraction |= bytes[i] == '.';
+      if (bytes[i] > '9' || (isInFraction && bytes[i] > '0')) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

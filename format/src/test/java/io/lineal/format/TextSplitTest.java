@@ -1,0 +1,174 @@
+package io.lineal.format;
+
+import static io.lineal.format.TestFiles.*;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextSplitTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void assignsEachCsvRowToOneTaskInAnyBatch(long seed) {
+    Random random = new Random(seed);
+    List<String> fragments = List.of("a", ",", "\n", "\r\n", "\"", "7,x\n", "é", " ");
+    List<List<Object>> expected = new ArrayList<>();
+    StringBuilder text = new StringBuilder("id,text\n");
+    for (long id = 0; id < (seed <= 3 ? 60 : 60_000); id++) {
+      String value =
+          random
+              .ints(random.nextInt(9), 0, fragments.size())
+              .mapToObj(fragments::get)
+              .collect(Collectors.joining());
+      expected.add(createRow(id, value));
+      text.append(id)
+          .append(",\"")
+          .append(value.replace("\"", "\"\""))
+          .append(random.nextBoolean() ? "\"\n" : "\"\r\n");
+    }
+    TableScan scan = planScan(writeText(directory.resolve("t.csv"), text.toString()));
+    int taskCount = seed <= 3 ? text.length() : 101;
+
+    assertThat(readRows(scan, taskCount, 1)).isEqualTo(expected);
+    assertThat(readTasks(scan, taskCount, 1)).isEqualTo(readTasks(scan, taskCount, 17));
+  }
+
+  @Test
+  void readsRowsLongerThanTheWindow() {
+    String value = "line of text\n".repeat(100_000);
+    TableScan scan =
+        planScan(
+            writeText(
+                directory.resolve("t.csv"),
+                "id,text\n1,\"%s\"\n2,%s\n3,x\n".formatted(value, "y".repeat(700_000))));
+
+    assertThat(readRows(scan, 13, 1))
+        .containsExactly(
+            createRow(1L, value), createRow(2L, "y".repeat(700_000)), createRow(3L, "x"));
+  }
+
+  @Test
+  void failsWhereALongQuotedValueLooksLikeRows() {
+    String value = "5,x\n".repeat(100_000);
+    Path file = writeText(directory.resolve("t.csv"), "id,text\n1,\"%s\"\n2,y\n".formatted(value));
+
+    assertFailure(() -> readRows(planScan(file), 4, 1), ErrorCode.CORRUPT_INPUT, "split=false");
+    assertThat(readRows(planScan(Map.of("split", "false"), file), 4, 1))
+        .containsExactly(createRow(1L, value), createRow(2L, "y"));
+  }
+
+  @Test
+  void assignsEachJsonLineToOneTask() {
+    String text =
+        "\uFEFF"
+            + IntStream.range(0, 40)
+                .mapToObj(i -> "{\"id\":" + i + "}" + "\r\n".repeat(i % 3 + 1))
+                .collect(Collectors.joining())
+                .strip();
+    TableScan scan = planScan(writeText(directory.resolve("t.json"), text));
+
+    assertThat(readRows(scan, text.length() + 2, 1))
+        .isEqualTo(LongStream.range(0, 40).mapToObj(TestFiles::createRow).toList());
+    assertThat(readTasks(scan, 50, 1)).isEqualTo(readTasks(scan, 50, 50));
+  }
+
+  @Test
+  void readsConcatenatedCompressedMembersOnce() throws IOException {
+    String rows =
+        LongStream.range(0, 100_000).mapToObj(i -> i + ",text\n").collect(Collectors.joining());
+    byte[] first = ("id,name\n" + rows).getBytes(StandardCharsets.UTF_8);
+    byte[] second = rows.getBytes(StandardCharsets.UTF_8);
+    Path gzip =
+        writeBytes(
+            directory.resolve("a.csv.gz"),
+            concatenateBytes(compressGzip(first), compressGzip(second)));
+    Path zstd =
+        writeBytes(
+            directory.resolve("b.csv.zst"),
+            concatenateBytes(Zstd.compress(first), Zstd.compress(second)));
+
+    List<List<Object>> result = readRows(selectColumns(planScan(gzip, zstd), 0), 11, 3);
+
+    assertThat(result)
+        .isEqualTo(LongStream.range(0, 400_000).mapToObj(i -> createRow(i % 100_000)).toList());
+  }
+
+  @Test
+  void failsOnDamagedCompressedFiles() throws IOException {
+    byte[] text = "{\"id\":1}\n".repeat(1000).getBytes(StandardCharsets.UTF_8);
+    byte[] gzip = compressGzip(text);
+    byte[] zstd = Zstd.compress(text);
+
+    for (byte[] content :
+        List.of(
+            Arrays.copyOf(gzip, gzip.length - 3),
+            concatenateBytes(gzip, Arrays.copyOf(gzip, 5)),
+            concatenateBytes(gzip, Arrays.copyOfRange(gzip, 1, gzip.length)),
+            Arrays.copyOf(zstd, zstd.length - 3),
+            concatenateBytes(zstd, Arrays.copyOf(zstd, 5)))) {
+      Path file = writeBytes(directory.resolve("t.json.gz"), content);
+      assertFailure(
+          () -> readRows(planScan(file)),
+          ErrorCode.CORRUPT_INPUT,
+          "t.json.gz",
+          "truncated or damaged");
+    }
+  }
+
+  @Test
+  void estimatesRowCountFromPartOfAFile() throws IOException {
+    Random random = new Random(1);
+    byte[] text =
+        ("id,value\n"
+                + IntStream.range(0, 200_000)
+                    .mapToObj(i -> i + "," + random.nextLong() + "\n")
+                    .collect(Collectors.joining()))
+            .getBytes(StandardCharsets.UTF_8);
+
+    for (byte[] content : List.of(text, compressGzip(text), Zstd.compress(text))) {
+      List<InputFile> files = List.of(pinFile(writeBytes(directory.resolve("t.csv"), content)));
+      assertThat(
+              FileSample.read(
+                      STORE, FileFormat.CSV, Map.of("sample_bytes", "1m"), files, ZoneOffset.UTC)
+                  .rowCount())
+          .isBetween(160_000L, 240_000L);
+    }
+  }
+
+  private static byte[] compressGzip(byte[] content) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GZIPOutputStream(output)) {
+      gzip.write(content);
+    }
+    return output.toByteArray();
+  }
+
+  private static byte[] concatenateBytes(byte[] first, byte[] second) {
+    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+  }
+}
