@@ -1,0 +1,49 @@
+package io.lineal.cli;
+
+import java.util.ArrayList;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import io.lineal.cli.launch.ScratchDirectory;
+import java.util.stream.Stream;
+import io.lineal.cli.option.TextFiles;
+/**
+ * The training run of the JDK's ahead-of-time cache, which records the classes that it loads and
+ * the profiles of the methods that it runs.
+ */
+public final class AotTraining {
+  private static final String REPORT_QUERY = """
+      SELECT c.channel, upper(substring(c.country, 1, 1)) AS initial, date_trunc('day', c.click_ts) AS day,
+             count(DISTINCT c.visitor_id) AS visitors, sum(o.revenue * (1 - 0.19)) AS net, avg(c.cost_micros) AS cost,
+             rank() OVER (PARTITION BY c.channel ORDER BY count(*) DESC) AS position
+      FROM clicks c JOIN orders o ON c.visitor_id = o.visitor_id
+      WHERE c.landing_url LIKE '%/p/1%' AND o.order_ts >= DATE '2026-12-10'
+        AND NOT EXISTS (SELECT 1 FROM hot_visitors h WHERE h.visitor_id = c.visitor_id)
+      GROUP BY 1, 2, 3 ORDER BY net DESC LIMIT 10""";
+
+  private AotTraining() {}
+
+  public static void main(String[] arguments) throws IOException {
+    Logging.configureLogging(java.util.logging.Level.WARNING);
+    try (ScratchDirectory scratch = ScratchDirectory.create(null)) {
+      Path data = scratch.getPath();
+      String job = Files.writeString(data.resolve("job.sql"), TextFiles.readResource("attribution.sql")).toString();
+      runCommand(List.of("generate", "--clicks=2000000", "--output=" + data));
+      List<String> options = new ArrayList<>(List.of("--warehouse=" + data.resolve("warehouse"), "--set=join.broadcast_threshold=1m"));
+      Stream.of("clicks", "orders", "hot_visitors", "salts").forEach(table -> options.add("--table=" + table + "=" + data.resolve(table)));
+      for (List<String> command : List.of(List.of("explain", job), List.of("run", job, "--worker-cores=2", "--report=" + data.resolve("report.json")),
+          List.of("run", job, "--worker-cores=2", "--set=checkpoint=always"), List.of("query", REPORT_QUERY))) {
+        runCommand(Stream.concat(command.stream(), options.stream()).toList());
+      }
+    }
+    Termination.exitProcess(ExitCodes.SUCCESS);
+  }
+
+  private static void runCommand(List<String> arguments) {
+    int exitCode = Main.executeCommand(arguments.toArray(String[]::new));
+    if (exitCode != ExitCodes.SUCCESS) {
+      Termination.exitProcess(exitCode);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.lineal.cli;
+
+import java.io.PrintWriter;
+import io.lineal.cli.output.TerminalText;
+import java.util.logging.Formatter;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.io.StringWriter;
+
+/** Writes log records to standard error, one line each. */
+public final class Logging {
+  private Logging() {}
+
+  public static void configureLogging(Level level) {
+    Logger root = Logger.getLogger("");
+    root.setLevel(level);
+    for (Handler handler : root.getHandlers()) {
+      handler.setLevel(level);
+      handler.setFormatter(new LineFormatter());
+    }
+  }
+
+  private static final class LineFormatter extends Formatter {
+    @Override
+    public String format(LogRecord record) {
+      StringWriter text = new StringWriter();
+      PrintWriter writer = new PrintWriter(text);
+      writer.println(record.getInstant().truncatedTo(java.time.temporal.ChronoUnit.MILLIS) + " " + record.getLevel() + " " + TerminalText.escapeControls(formatMessage(record)));
+      if (record.getThrown() != null) {
+        record.getThrown().printStackTrace(writer);
+      }
+      return text.toString();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.lineal.cli.command;
+
+import java.util.ArrayList;
+import io.lineal.cli.launch.ClusterSupervisor;
+import io.lineal.cli.option.Converters;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import io.lineal.cli.launch.LocalCluster;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.lineal.cli.output.ReportFormat;
+import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.output.TerminalText;
+import io.lineal.storage.Uris;
+import io.lineal.cli.option.WorkerOptions;
+import picocli.CommandLine.Command;import picocli.CommandLine.Option;import picocli.CommandLine.Mixin;import picocli.CommandLine.Spec;
+import picocli.CommandLine.Model.CommandSpec;
+
+@Command(name = "cluster", description = "Manages a cluster of processes on this machine.")
+@SuppressWarnings("NullAway.Init")
+public final class ClusterCommand {
+  private static final String FOREGROUND_OPTION = "--foreground";
+  private static final int DEFAULT_WORKER_COUNT = 2;
+
+  @Spec CommandSpec command;
+
+  /** The options that all cluster commands share. */
+  static final class CommonOptions {
+    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "Holds the cluster's logs, disks and state.")
+    Path directory;
+
+    @Option(names = "--format", defaultValue = "text", description = "text or json.")
+    ReportFormat format;
+
+    @Mixin SecurityOptions security;
+
+    LocalCluster getCluster() {
+      return new LocalCluster(directory.toAbsolutePath().normalize());
+    }
+  }
+
+  @Command(name = "start", description = "Starts the processes, and restarts each one that dies; a worker gets an empty disk.")
+  void startCluster(@Mixin CommonOptions options, @Mixin WorkerOptions workers,
+      @Option(names = "--coordinators", paramLabel = "N", defaultValue = "1", converter = Converters.Count.class, description = "One leads; the others are standbys.") int coordinatorCount,
+      @Option(names = "--restart-delay", paramLabel = "DURATION", defaultValue = "2s", description = "The time before a dead process restarts.") Duration restartDelay,
+      @Option(names = "--state", paramLabel = "DIR", description = "The job log, checkpoints and history; local or s3://. By default DIR/state.") @Nullable String state,
+      @Option(names = FOREGROUND_OPTION, description = "Runs until SIGTERM instead of returning.") boolean foreground) throws IOException {
+    LocalCluster cluster = options.getCluster();
+    Files.createDirectories(cluster.directory());
+    String stateUri = Uris.normalizeUri(state != null ? state : cluster.directory().resolve("state").toString());
+    if (foreground) {
+      new ClusterSupervisor(new ClusterSupervisor.Config(cluster.directory(), stateUri, coordinatorCount, workers.getResources(DEFAULT_WORKER_COUNT), restartDelay, options.security.getTlsArguments())).runCluster();
+      return;
+    }
+    List<String> arguments = new ArrayList<>(command.root().commandLine().getParseResult().originalArgs());
+    arguments.add(FOREGROUND_OPTION);
+    cluster.startCluster(arguments, options.security.loadTlsContext());
+    printStatus(options);
+  }
+
+  @Command(name = "status", description = "Prints the leader's URL and the live processes.")
+  void printStatus(@Mixin CommonOptions options) throws IOException {
+    LocalCluster.Status status = options.getCluster().getStatus(options.security.loadTlsContext());
+    if (options.format == ReportFormat.JSON) {
+      TerminalText.printJson(status);
+      return;
+    }
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("Role", "PID", "Location")));
+    status.coordinators().forEach(entry -> rows.add(List.of(entry.role(), Long.toString(entry.pid()), entry.url())));
+    status.workers().forEach(entry -> rows.add(List.of("worker", Long.toString(entry.pid()), entry.dataDirectory())));
+    System.out.print("Cluster URL: " + status.url() + "\n" + TerminalText.formatTable(rows));
+  }
+
+  @Command(name = "stop", description = "Stops the processes. Unfinished jobs continue at the next start.")
+  void stopCluster(@Mixin CommonOptions options) throws IOException {
+    options.getCluster().stopCluster();
+  }
+}

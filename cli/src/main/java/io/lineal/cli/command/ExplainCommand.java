@@ -1,0 +1,49 @@
+package io.lineal.cli.command;
+
+import java.util.concurrent.Callable;
+import io.lineal.cli.launch.Engine;
+import io.lineal.cli.option.EngineOptions;
+import io.lineal.cli.ExitCodes;
+import io.lineal.client.ExplainFormat;
+import java.io.IOException;
+import io.lineal.cli.option.JobOptions;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobStatus;
+import java.nio.file.Path;
+import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.option.TextFiles;
+import picocli.CommandLine.Command;import picocli.CommandLine.Option;import picocli.CommandLine.Parameters;import picocli.CommandLine.Mixin;
+
+@Command(name = "explain", description = "Prints a script's stages with their determinism.")
+@SuppressWarnings("NullAway.Init")
+public final class ExplainCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JOB.sql", description = "The script; - reads standard input.")
+  Path sqlFile;
+
+  @Mixin JobOptions job;
+  @Mixin EngineOptions engineOptions;
+
+  @Option(names = "--format", defaultValue = "text", description = "text or json.")
+  ExplainFormat format;
+
+  @Option(names = "--analyze", description = "Runs the script, commits included, and adds each stage's measurements.")
+  boolean analyze;
+
+  @Override
+  public Integer call() throws IOException {
+    JobRequest request = job.createRequest(TextFiles.readText(sqlFile));
+    if (!analyze) {
+      System.out.println(engineOptions.explainJob(request, format));
+      return ExitCodes.SUCCESS;
+    }
+    try (Engine engine = engineOptions.openEngine(request.warehouse())) {
+      JobStatus status = engine.runJob(request, _ -> {});
+      if (format == ExplainFormat.JSON) {
+        TerminalText.printJson(status);
+      } else {
+        System.out.println(engine.getJobService().getAnalyzedPlan(status.jobId()));
+      }
+      return ExitCodes.reportOutcome(status);
+    }
+  }
+}

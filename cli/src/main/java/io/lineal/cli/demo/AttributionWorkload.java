@@ -1,0 +1,57 @@
+package io.lineal.cli.demo;
+
+import io.lineal.core.error.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.lineal.client.JobRequest;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import io.lineal.cli.option.TextFiles;
+/** The jobs of the attribution example: its input generator, the job itself and its check. */
+public final class AttributionWorkload {
+  private static final List<String> INPUT_TABLES = List.of("clicks", "orders", "hot_visitors", "salts");
+
+  private AttributionWorkload() {}
+
+  /** Returns a job that writes the four input tables to {@code warehouse}. */
+  public static JobRequest createGenerateRequest(long clickCount, long seed, String warehouse, Map<String, String> settings) {
+    Map<String, String> parameters = Map.of("click_count", Long.toString(clickCount), "order_count", Long.toString(clickCount / 10),
+        "visitor_count", Long.toString(Math.max(clickCount / 20, 2000)), "seed", "CAST('" + seed + "' AS BIGINT)");
+    return new JobRequest(TextFiles.readResource("generate.sql"), Map.of(), warehouse, settings, parameters, List.of(), null);
+  }
+
+  public static JobRequest createAttributionRequest(String warehouse) {
+    return new JobRequest(TextFiles.readResource("attribution.sql"), Map.of(), warehouse);
+  }
+
+  /** Returns a query for the number of wrong rows and the number of attempt tags. */
+  public static JobRequest createCheckRequest(String warehouse) {
+    return new JobRequest(TextFiles.readResource("attribution_check.sql"), Map.of(), warehouse);
+  }
+
+  /** Replaces each input table of {@code outputDirectory} by a directory of plain Parquet files. */
+  public static void exportTables(Path warehouse, Path outputDirectory) throws IOException {
+    for (String table : INPUT_TABLES) {
+      Path exportDirectory = Files.createDirectory(warehouse.resolve(table + "-export"));
+      try (Stream<Path> paths = Files.walk(warehouse.resolve(table))) {
+        List<Path> files = paths.filter(path -> path.toString().endsWith(".parquet")).sorted().toList();
+        for (int index = 0; index < files.size(); index++) {
+          Files.move(files.get(index), exportDirectory.resolve("part-%05d.parquet".formatted(index)));
+        }
+      }
+      Files.move(exportDirectory, outputDirectory.resolve(table));
+    }
+  }
+
+  /** Refuses a directory whose tables {@link #exportTables} would have to delete. */
+  public static void checkNoTableExists(Path outputDirectory) {
+    for (String table : INPUT_TABLES) {
+      if (Files.exists(outputDirectory.resolve(table))) {
+        throw new LinealException(ErrorCode.INVALID_ARGUMENT, outputDirectory.resolve(table) + " exists; delete it or choose another --output");
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.lineal.cli.launch;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import io.lineal.cli.Main;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import io.lineal.protocol.Secret;
+import io.lineal.cli.option.SecurityOptions;
+import java.lang.management.ManagementFactory;
+
+/** Builds {@code lineal} commands that run with this process's JDK, options and class path. */
+public final class ChildProcesses {
+  /** Makes a child exit when its standard input closes, so that it never outlives its parent. */
+  public static final String SUPERVISED_OPTION = "--supervised";
+
+  private ChildProcesses() {}
+
+  static ProcessBuilder createCommand(List<String> jvmOptions, List<String> arguments, Path logFile) {
+    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(jvmOptions);
+    command.add(Main.class.getName());
+    command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder;
+  }
+
+  static SupervisedProcess createWorker(WorkerResources resources, List<String> extraArguments, Secret secret, Path dataDirectory, Path logFile) {
+    List<String> arguments = new ArrayList<>(List.of("worker", SUPERVISED_OPTION, "--cores=" + resources.coreCount(), "--data-directory=" + dataDirectory));
+    arguments.addAll(extraArguments);
+    ProcessBuilder command = createCommand(resources.getJvmOptions(), arguments, logFile);
+    command.environment().put(SecurityOptions.WORKER_SECRET_VARIABLE, secret.revealText());
+    command.environment().remove("LINEAL_CONFIG");
+    return new SupervisedProcess(command, dataDirectory);
+  }
+
+  /** In a supervised child, runs {@code action} once the parent has exited. */
+  public static void onParentExit(Runnable action) {
+    Thread.ofPlatform().daemon().name("parent-monitor").start(() -> {
+      try {
+        System.in.transferTo(OutputStream.nullOutputStream());
+      } catch (IOException _) {
+        // A broken pipe means the same as its end.
+      }
+      action.run();
+    });
+  }
+}

@@ -1,0 +1,28 @@
+package io.lineal.cli.launch;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.io.IOException;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
+import io.lineal.cli.Termination;
+/** A coordinator with workers. Closing it stops the processes that it started. */
+public interface Engine extends AutoCloseable {
+  Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+
+  JobService getJobService();
+
+  /** Runs a job to its end. SIGINT and SIGTERM cancel it. */
+  default JobStatus runJob(JobRequest request, Consumer<JobStatus> listener) {
+    JobService service = getJobService();
+    CompletableFuture<String> jobId = new CompletableFuture<>();
+    Termination.addSignalAction(() -> service.cancelJob(jobId.join()));
+    jobId.complete(service.submitJob(request).jobId());
+    return service.followJob(jobId.join(), PROGRESS_INTERVAL, listener);
+  }
+
+  @Override
+  default void close() throws IOException {}
+}

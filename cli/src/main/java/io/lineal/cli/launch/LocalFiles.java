@@ -1,0 +1,48 @@
+package io.lineal.cli.launch;
+
+import java.util.Comparator;
+import io.lineal.core.error.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.lineal.core.error.LinealException;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.lineal.core.Serialization;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Operations on the launcher's own files. */
+public final class LocalFiles {
+  private LocalFiles() {}
+
+  public static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.deleteIfExists(path);
+        }
+      }
+    }
+  }
+
+  /** Atomically replaces a file with JSON that only this user can read. */
+  static void writePrivateJson(Path file, Object value) throws IOException {
+    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp", PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Serialization.JSON.writeValue(temporaryFile.toFile(), value);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns null if the file does not exist. */
+  static <T> @Nullable T readJson(Path file, Class<T> type) {
+    try {
+      return Serialization.JSON.readValue(Files.readAllBytes(file), type);
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException e) {
+      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Cannot read " + file + ": " + e, e);
+    }
+  }
+}

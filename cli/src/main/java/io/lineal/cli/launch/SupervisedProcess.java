@@ -1,0 +1,87 @@
+package io.lineal.cli.launch;
+
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+/** A child process that is restarted, with an empty data directory, whenever it exits. */
+final class SupervisedProcess {
+  private static final System.Logger LOG = System.getLogger(SupervisedProcess.class.getName());
+
+  private final ProcessBuilder command;
+  private final @Nullable Path dataDirectory;
+  private @Nullable Process process;
+  private boolean stopped;
+  private int exitCount;
+
+  SupervisedProcess(ProcessBuilder command, @Nullable Path dataDirectory) {
+    this.command = command;
+    this.dataDirectory = dataDirectory;
+  }
+
+  /** Starts the process; {@code onStart} runs after each later restart. */
+  void startSupervising(Duration restartDelay, Runnable onRestart) throws IOException {
+    startProcess();
+    Thread.ofPlatform().daemon().name("supervisor").start(() -> {
+      try {
+        while (waitForExit()) {
+          Thread.sleep(restartDelay);
+          restartProcess(onRestart);
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    });
+  }
+
+  /** Kills the process for good, and returns a future of its exit. */
+  synchronized CompletableFuture<Process> killProcess() {
+    stopped = true;
+    return getProcess().destroyForcibly().onExit();
+  }
+
+  synchronized Process getProcess() {
+    return Objects.requireNonNull(process);
+  }
+
+  synchronized int getExitCount() {
+    return exitCount;
+  }
+
+  @Nullable Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  Path getLogFile() {
+    return command.redirectOutput().file().toPath();
+  }
+
+  private boolean waitForExit() throws InterruptedException {
+    getProcess().waitFor();
+    synchronized (this) {
+      exitCount++;
+      return !stopped;
+    }
+  }
+
+  private void restartProcess(Runnable onRestart) {
+    try {
+      startProcess();
+      onRestart.run();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.log(System.Logger.Level.WARNING, "Cannot restart the process that logs to " + getLogFile(), e);
+    }
+  }
+
+  private synchronized void startProcess() throws IOException {
+    if (!stopped) {
+      if (dataDirectory != null) {
+        LocalFiles.deleteRecursively(dataDirectory);
+      }
+      process = command.start();
+    }
+  }
+}

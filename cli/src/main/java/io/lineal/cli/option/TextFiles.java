@@ -1,0 +1,37 @@
+package io.lineal.cli.option;
+
+import io.lineal.core.error.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStream;
+import io.lineal.core.error.LinealException;
+import io.lineal.cli.Main;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
+/** Reads the text that commands take from files and from the archive. */
+public final class TextFiles {
+  private TextFiles() {}
+
+  /** Reads UTF-8 without a byte order mark; the name {@code -} is standard input. */
+  public static String readText(Path file) {
+    try {
+      String text = file.toString().equals("-") ? new String(System.in.readAllBytes(), StandardCharsets.UTF_8) : Files.readString(file);
+      return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    } catch (NoSuchFileException e) {
+      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "File " + file + " does not exist", e);
+    } catch (IOException e) {
+      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Cannot read " + file + " as UTF-8 text: " + e, e);
+    }
+  }
+
+  public static String readResource(String name) {
+    try (InputStream input = Objects.requireNonNull(Main.class.getResourceAsStream(name), name)) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
