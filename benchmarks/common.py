@@ -1,10 +1,16 @@
 """Shared parts of the benchmark scripts: paths, input data and checked runs of the main job."""
+import argparse
+import contextlib
 import json
 import os
+import random
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
+import threading
+import time
 from pathlib import Path
 
 import attribution
@@ -13,7 +19,17 @@ HOME = Path(__file__).resolve().parent.parent
 LINEAL = HOME / "bin" / "lineal"
 MAIN_JOB = HOME / "examples" / "attribution.sql"
 INPUT_TABLES = ["clicks", "orders", "hot_visitors", "salts"]
-DEFAULT_DIRECTORY = Path(tempfile.gettempdir()) / "lineal-benchmarks"
+
+
+def create_common_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(add_help=False)
+    parser.add_argument("--clicks", type=int, default=100_000_000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))))
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--directory", type=Path, default=Path(tempfile.gettempdir()) / "lineal-benchmarks",
+                        help="keeps the generated input between invocations")
+    return parser
 
 
 def prepare_data(directory: Path, click_count: int, seed: int) -> Path:
@@ -52,3 +68,57 @@ def check_and_delete_output(data_directory: Path, output_directory: Path) -> int
     byte_count = sum(path.stat().st_size for path in output_directory.rglob("*.parquet"))
     shutil.rmtree(output_directory)
     return byte_count
+
+
+class LocalCluster:
+    """A cluster of processes on the first core_count cores, stopped at the end of a with statement."""
+
+    def __init__(self, directory: Path, worker_count: int, worker_cores: int, core_count: int, options: tuple = ()):
+        self.directory_option = f"--directory={directory}"
+        command = [LINEAL, "cluster", "start", self.directory_option, f"--workers={worker_count}",
+                   f"--worker-cores={worker_cores}", "--format=json", *options]
+        self.url = json.loads(subprocess.check_output(pin_command(command, core_count)))["url"]
+
+    def list_worker_pids(self) -> list[int]:
+        status = json.loads(subprocess.check_output([LINEAL, "cluster", "status", self.directory_option, "--format=json"]))
+        return [worker["pid"] for worker in status["workers"]]
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        subprocess.run([LINEAL, "cluster", "stop", self.directory_option], check=True)
+
+
+class KillSchedule:
+    """Sends SIGKILL to kill_count random workers every interval_seconds (None: never), from a random phase."""
+
+    def __init__(self, cluster: LocalCluster, interval_seconds: float | None, kill_count: int):
+        self.cluster, self.interval_seconds, self.kill_count = cluster, interval_seconds, kill_count
+        self.killed_count = 0
+        self.stopped = threading.Event()
+        self.thread = threading.Thread(target=self.kill_workers)
+
+    def kill_workers(self) -> None:
+        if self.interval_seconds is None:
+            return
+        kill_time = time.monotonic() + random.uniform(0, self.interval_seconds)
+        while True:
+            pids = self.cluster.list_worker_pids()
+            if self.stopped.wait(max(0, kill_time - time.monotonic())):
+                return
+            for pid in random.sample(pids, min(self.kill_count, len(pids))):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+                    self.killed_count += 1
+            kill_time += self.interval_seconds
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.stopped.set()
+        self.thread.join()
+        if self.interval_seconds is not None:
+            print(f"killed {self.killed_count} workers")

@@ -3,7 +3,6 @@
 Options that this script does not know, such as --set, are passed to `lineal run`.
 """
 import argparse
-import os
 import re
 import statistics
 import subprocess
@@ -35,7 +34,7 @@ def measure_run(engine: str, args: argparse.Namespace, data_directory: Path) -> 
     with tempfile.TemporaryDirectory(dir=args.directory) as warehouse:
         output_directory = Path(warehouse) / "attributed_clicks"
         if engine in PEERS:
-            result = run_peer(engine, args.cores, data_directory, output_directory)
+            result = run_peer(engine, args.cores, data_directory, Path(warehouse))
         else:
             lineal = common.LINEAL if engine == "lineal" else Path(engine)
             result = run_lineal(lineal, args, data_directory, Path(warehouse))
@@ -47,15 +46,10 @@ def format_result(result: dict) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--clicks", type=int, default=100_000_000)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))))
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False, parents=[common.create_common_parser()])
     parser.add_argument("--memory-per-core", type=int, default=2048, help="MiB")
-    parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--engines", default="lineal",
                         help=f"comma-separated: lineal, {', '.join(PEERS)} or the path of another bin/lineal")
-    parser.add_argument("--directory", type=Path, default=common.DEFAULT_DIRECTORY)
     args, run_options = parser.parse_known_args()
     args.run_options = run_options
     data_directory = common.prepare_data(args.directory, args.clicks, args.seed)
