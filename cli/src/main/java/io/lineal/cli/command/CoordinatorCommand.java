@@ -50,7 +50,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     InetSocketAddress http = Addresses.resolveAddress(httpAddress);
     CoordinatorConfig config = new CoordinatorConfig(Uris.normalizeUri(state), Addresses.resolveAddress(controlAddress), security.getWorkerSecurity(),
         new CoordinatorConfig.Http(http, advertisedHost != null ? advertisedHost : getDefaultHost(http), security.getClientSecurity(), anonymousReads),
-        warehouse == null ? null : TableDefinition.normalizeDefinition(warehouse), 1, historyRetention, false);
+        warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse), 1, historyRetention, false);
     if (supervised) {
       ChildProcesses.onParentExit(() -> Runtime.getRuntime().halt(ExitCodes.SUCCESS));
     }

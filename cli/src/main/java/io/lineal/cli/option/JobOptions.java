@@ -43,7 +43,7 @@ public final class JobOptions {
     tables.forEach((name, definition) -> definitions.put(name, TableDefinition.normalizeDefinition(definition)));
     Map<String, String> allSettings = ConfigurationFile.getJobSettings(command);
     allSettings.putAll(settings);
-    return new JobRequest(sql, definitions, warehouse == null ? null : TableDefinition.normalizeDefinition(warehouse),
+    return new JobRequest(sql, definitions, warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
         Settings.parse(allSettings).values(), parameters, jars.stream().map(Uris::normalizeUri).toList(), submissionKey);
   }
 }

@@ -1,0 +1,59 @@
+#!/usr/bin/env bash
+# Runs one role of a multi-machine benchmark on this machine. The caller sets LINEAL_TOKEN,
+# LINEAL_WORKER_SECRET, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the same values everywhere.
+#
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS store DIRECTORY          needs minio on PATH
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS coordinator OWN_HOST
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS worker DIRECTORY [REPLACEMENT_DELAY_SECONDS]
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS wait WORKER_COUNT
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS generate CLICK_COUNT [OPTION ...]
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS run REPORT_FILE [OPTION ...]     prints the output's summary
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS lineal COMMAND [OPTION ...]
+#
+# Hosts have commas between them. The first store holds the job log; the others share tables and
+# checkpoints. BENCHMARK_NAME separates clusters that share stores, and JOB_FILE replaces the main job.
+set -euo pipefail
+home=$(realpath "$(dirname "$0")/../..")
+lineal=$home/bin/lineal
+store_hosts=$1 coordinator_hosts=$2 role=$3
+shift 3
+
+format_hosts() { sed -E "s|[^,]+|$2|g" <<< "$1"; }
+
+name=${BENCHMARK_NAME:-main}
+urls=$(format_hosts "$coordinator_hosts" 'http://&:7400')
+warehouse=s3://data/$name
+export AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
+export LINEAL_S3_ENDPOINTS="state=http://${store_hosts%%,*}:9000;data=$(format_hosts "${store_hosts#*,}" 'http://&:9000')"
+
+case $role in
+  store)
+    mkdir -p "$1/state" "$1/data"
+    MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_UPDATE=off MINIO_BROWSER=off \
+      MINIO_CALLHOME_ENABLE=off MINIO_API_REQUESTS_MAX=2000 MINIO_SCANNER_SPEED=slowest exec minio server --address :9000 "$1" ;;
+  coordinator)
+    exec "$lineal" coordinator "--state=s3://state/$name" "--checkpoint-directory=s3://data/$name-checkpoints" \
+      --http-address=0.0.0.0:7400 --control-address=0.0.0.0:7401 "--advertised-host=$1" ;;
+  worker)
+    while true; do
+      rm -rf "$1"
+      "$lineal" worker "--coordinator-address=$(format_hosts "$coordinator_hosts" '&:7401')" \
+        --shuffle-address=0.0.0.0:7402 "--data-directory=$1" || true
+      sleep "${2:-60}"
+    done ;;
+  wait)
+    for _ in {1..300}; do
+      worker_count=$(curl -sL --location-trusted -H @- "${urls%%,*}/api/v1/cluster" <<< "Authorization: Bearer $LINEAL_TOKEN" |
+        grep -o '"ACTIVE"' | wc -l) || true
+      ((worker_count >= $1)) && exit
+      sleep 1
+    done
+    echo "Only $worker_count of $1 workers registered" >&2
+    exit 1 ;;
+  generate) exec "$lineal" generate "--coordinator=$urls" "--output=$warehouse" "--clicks=$1" "${@:2}" ;;
+  run)
+    "$lineal" run "${JOB_FILE:-$home/examples/attribution.sql}" "--coordinator=$urls" "--warehouse=$warehouse" "--report=$1" "${@:2}"
+    exec "$lineal" query - "--coordinator=$urls" "--warehouse=$warehouse" --format=csv < "$home/benchmarks/cluster/summary.sql" ;;
+  lineal) exec "$lineal" "$@" ;;
+  *) echo "Unknown role $role; see the start of $0" >&2; exit 2 ;;
+esac
