@@ -1,19 +1,21 @@
 package io.lineal.cli;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import io.lineal.cli.launch.ScratchDirectory;
-import java.util.stream.Stream;
 import io.lineal.cli.option.TextFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * The training run of the JDK's ahead-of-time cache, which records the classes that it loads and
  * the profiles of the methods that it runs.
  */
 public final class AotTraining {
-  private static final String REPORT_QUERY = """
+  private static final String REPORT_QUERY =
+      """
       SELECT c.channel, upper(substring(c.country, 1, 1)) AS initial, date_trunc('day', c.click_ts) AS day,
              count(DISTINCT c.visitor_id) AS visitors, sum(o.revenue * (1 - 0.19)) AS net, avg(c.cost_micros) AS cost,
              rank() OVER (PARTITION BY c.channel ORDER BY count(*) DESC) AS position
@@ -28,12 +30,22 @@ public final class AotTraining {
     Logging.configureLogging(java.util.logging.Level.WARNING);
     try (ScratchDirectory scratch = ScratchDirectory.create(null)) {
       Path data = scratch.getPath();
-      String job = Files.writeString(data.resolve("job.sql"), TextFiles.readResource("attribution.sql")).toString();
+      String job =
+          Files.writeString(data.resolve("job.sql"), TextFiles.readResource("attribution.sql"))
+              .toString();
       runCommand(List.of("generate", "--clicks=2000000", "--output=" + data));
-      List<String> options = new ArrayList<>(List.of("--warehouse=" + data.resolve("warehouse"), "--set=join.broadcast_threshold=1m"));
-      Stream.of("clicks", "orders", "hot_visitors", "salts").forEach(table -> options.add("--table=" + table + "=" + data.resolve(table)));
-      for (List<String> command : List.of(List.of("explain", job), List.of("run", job, "--worker-cores=2", "--report=" + data.resolve("report.json")),
-          List.of("run", job, "--worker-cores=2", "--set=checkpoint=always"), List.of("query", REPORT_QUERY))) {
+      List<String> options =
+          new ArrayList<>(
+              List.of(
+                  "--warehouse=" + data.resolve("warehouse"), "--set=join.broadcast_threshold=1m"));
+      Stream.of("clicks", "orders", "hot_visitors", "salts")
+          .forEach(table -> options.add("--table=" + table + "=" + data.resolve(table)));
+      for (List<String> command :
+          List.of(
+              List.of("explain", job),
+              List.of("run", job, "--worker-cores=2", "--report=" + data.resolve("report.json")),
+              List.of("run", job, "--worker-cores=2", "--set=checkpoint=always"),
+              List.of("query", REPORT_QUERY))) {
         runCommand(Stream.concat(command.stream(), options.stream()).toList());
       }
     }

@@ -1,8 +1,9 @@
 package io.lineal.cli;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+
 /** The exit codes of all commands. */
 public final class ExitCodes {
   public static final int SUCCESS = 0;

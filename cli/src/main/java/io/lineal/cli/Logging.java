@@ -1,13 +1,13 @@
 package io.lineal.cli;
 
-import java.io.PrintWriter;
 import io.lineal.cli.output.TerminalText;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.logging.Formatter;
 import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
-import java.io.StringWriter;
 
 /** Writes log records to standard error, one line each. */
 public final class Logging {
@@ -27,7 +27,12 @@ public final class Logging {
     public String format(LogRecord record) {
       StringWriter text = new StringWriter();
       PrintWriter writer = new PrintWriter(text);
-      writer.println(record.getInstant().truncatedTo(java.time.temporal.ChronoUnit.MILLIS) + " " + record.getLevel() + " " + TerminalText.escapeControls(formatMessage(record)));
+      writer.println(
+          record.getInstant().truncatedTo(java.time.temporal.ChronoUnit.MILLIS)
+              + " "
+              + record.getLevel()
+              + " "
+              + TerminalText.escapeControls(formatMessage(record)));
       if (record.getThrown() != null) {
         record.getThrown().printStackTrace(writer);
       }

@@ -1,36 +1,59 @@
 package io.lineal.cli;
 
-import io.lineal.protocol.Addresses;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
-import io.lineal.cli.option.ConfigurationFile;
-import io.lineal.cli.option.Converters;
 import io.lineal.cli.command.CoordinatorCommand;
 import io.lineal.cli.command.DemoCommand;
-import java.time.Duration;
 import io.lineal.cli.command.ExplainCommand;
 import io.lineal.cli.command.GenerateCommand;
-import java.net.InetSocketAddress;
 import io.lineal.cli.command.JobCommand;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.lineal.cli.command.QueryCommand;
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.cli.command.RunCommand;
+import io.lineal.cli.command.WorkerCommand;
+import io.lineal.cli.option.ConfigurationFile;
+import io.lineal.cli.option.Converters;
+import io.lineal.protocol.Addresses;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code lineal} command. */
-@Command(name = "lineal", description = "A distributed SQL batch engine for preemptible machines.", mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT, versionProvider = Main.VersionProvider.class, usageHelpAutoWidth = true, sortOptions = false, showDefaultValues = true)
+@Command(
+    name = "lineal",
+    description = "A distributed SQL batch engine for preemptible machines.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Main.VersionProvider.class,
+    usageHelpAutoWidth = true,
+    sortOptions = false,
+    showDefaultValues = true)
 public final class Main {
-  private static final List<Class<?>> COMMANDS = List.of(DemoCommand.class, RunCommand.class, QueryCommand.class, ExplainCommand.class, GenerateCommand.class,
-      JobCommand.class, ClusterCommand.class, CoordinatorCommand.class, WorkerCommand.class, ReferenceCommand.class, CompletionCommand.class);
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          RunCommand.class,
+          QueryCommand.class,
+          ExplainCommand.class,
+          GenerateCommand.class,
+          JobCommand.class,
+          ClusterCommand.class,
+          CoordinatorCommand.class,
+          WorkerCommand.class,
+          ReferenceCommand.class,
+          CompletionCommand.class);
 
-  @Option(names = "--config", paramLabel = "FILE", scope = ScopeType.INHERIT, description = "Configuration file with option defaults; else $LINEAL_CONFIG.")
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      scope = ScopeType.INHERIT,
+      description = "Configuration file with option defaults; else $LINEAL_CONFIG.")
   @Nullable Path configurationFile;
 
   static final class VersionProvider implements CommandLine.IVersionProvider {
@@ -48,7 +71,13 @@ public final class Main {
   /** Runs a command in this process and returns its exit code. */
   static int executeCommand(String... arguments) {
     // Building the model of every command would add to each start.
-    List<Class<?>> named = COMMANDS.stream().filter(type -> arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0])).toList();
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
     return createCommandLine(named.isEmpty() ? COMMANDS : named).execute(arguments);
   }
 
@@ -67,10 +96,13 @@ public final class Main {
         .registerConverter(Duration.class, Converters::parseDuration)
         .registerConverter(InetSocketAddress.class, Addresses::parseAddress)
         .setDefaultValueProvider(new ConfigurationFile(() -> main.configurationFile))
-        .setParameterExceptionHandler((error, _) -> {
-          System.err.printf("%s%nRun '%s --help' for usage.%n", error.getMessage(), error.getCommandLine().getCommandSpec().qualifiedName());
-          return ExitCodes.USAGE;
-        })
+        .setParameterExceptionHandler(
+            (error, _) -> {
+              System.err.printf(
+                  "%s%nRun '%s --help' for usage.%n",
+                  error.getMessage(), error.getCommandLine().getCommandSpec().qualifiedName());
+              return ExitCodes.USAGE;
+            })
         .setExecutionExceptionHandler((error, _, _) -> ExitCodes.reportFailure(error));
   }
 }

@@ -1,8 +1,9 @@
 package io.lineal.cli;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+
 /** Lets a command react to SIGINT and SIGTERM, and still exit with its own code. */
 public final class Termination {
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(3);
@@ -12,12 +13,22 @@ public final class Termination {
 
   /** On a signal, runs {@code action}, which must make the command return. */
   public static void addSignalAction(Runnable action) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-      if (!EXIT_CODE.isDone()) {
-        Thread.startVirtualThread(action);
-        Runtime.getRuntime().halt(EXIT_CODE.completeOnTimeout(ExitCodes.OUTCOME_UNKNOWN, EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join());
-      }
-    }));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (!EXIT_CODE.isDone()) {
+                    Thread.startVirtualThread(action);
+                    Runtime.getRuntime()
+                        .halt(
+                            EXIT_CODE
+                                .completeOnTimeout(
+                                    ExitCodes.OUTCOME_UNKNOWN,
+                                    EXIT_TIMEOUT.toMillis(),
+                                    TimeUnit.MILLISECONDS)
+                                .join());
+                  }
+                }));
   }
 
   static void exitProcess(int exitCode) {

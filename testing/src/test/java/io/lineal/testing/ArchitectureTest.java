@@ -1,43 +1,84 @@
 package io.lineal.testing;
 
-import java.time.Instant;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
   /** A module may depend only on the modules after it. */
-  private static final List<String> MODULES = List.of("cli", "coordinator", "worker", "planner", "execution", "table", "shuffle", "format", "functions", "scheduler", "client", "protocol", "storage", "core");
+  private static final List<String> MODULES =
+      List.of(
+          "cli",
+          "coordinator",
+          "worker",
+          "planner",
+          "execution",
+          "table",
+          "shuffle",
+          "format",
+          "functions",
+          "scheduler",
+          "client",
+          "protocol",
+          "storage",
+          "core");
 
-  private static final JavaClasses CLASSES = new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages(MODULES.stream().map(module -> "io.lineal." + module).toList());
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages(MODULES.stream().map(module -> "io.lineal." + module).toList());
 
   @Test
   void moduleDependenciesPointDown() {
     slices().matching("io.lineal.(*)..").should().beFreeOfCycles().check(CLASSES);
     for (int index = 1; index < MODULES.size(); index++) {
-      String[] higherPackages = MODULES.subList(0, index).stream().map(module -> "io.lineal." + module + "..").toArray(String[]::new);
-      noClasses().that().resideInAPackage("io.lineal." + MODULES.get(index) + "..").should().dependOnClassesThat().resideInAnyPackage(higherPackages).check(CLASSES);
+      String[] higherPackages =
+          MODULES.subList(0, index).stream()
+              .map(module -> "io.lineal." + module + "..")
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage("io.lineal." + MODULES.get(index) + "..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(higherPackages)
+          .check(CLASSES);
     }
   }
 
   @Test
   void schedulerUsesNoInputOutputClockOrThread() {
-    noClasses().that().resideInAPackage("io.lineal.scheduler..")
-        .should().dependOnClassesThat().resideInAnyPackage("java.nio.file..", "java.net..", "java.util.concurrent..", "io.lineal.storage..")
-        .orShould().dependOnClassesThat().belongToAnyOf(Thread.class, java.time.Clock.class)
-        .orShould().callMethod(System.class, "nanoTime")
-        .orShould().callMethod(System.class, "currentTimeMillis")
-        .orShould().callMethod(Instant.class, "now")
+    noClasses()
+        .that()
+        .resideInAPackage("io.lineal.scheduler..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.nio.file..", "java.net..", "java.util.concurrent..", "io.lineal.storage..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, java.time.Clock.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
         .check(CLASSES);
   }
 
   @Test
   void productUsesNoJavaDeserialization() {
-    noClasses().should().dependOnClassesThat().belongToAnyOf(java.io.ObjectInputStream.class).check(CLASSES);
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(java.io.ObjectInputStream.class)
+        .check(CLASSES);
   }
 }

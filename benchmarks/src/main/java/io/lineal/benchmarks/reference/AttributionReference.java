@@ -1,11 +1,11 @@
 package io.lineal.benchmarks.reference;
 
 import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.LongStream;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Computes the summary of {@code cluster/summary.sql} for generated input on one machine. It
@@ -16,8 +16,10 @@ public final class AttributionReference {
 
   private final GeneratedRows rows;
   private final AtomicLongArray deliveredClicks;
+
   /** Each visitor's orders as a linked list. Entries are an index plus 1, so that 0 means none. */
   private final AtomicIntegerArray firstOrders;
+
   private final int[] nextOrders;
   private final AtomicLongArray lastTouches;
 
@@ -36,19 +38,38 @@ public final class AttributionReference {
 
   /** Arguments: the click count and the seed. */
   public static void main(String[] arguments) {
-    System.out.println(new AttributionReference(new GeneratedRows(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]))).computeSummary());
+    System.out.println(
+        new AttributionReference(
+                new GeneratedRows(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])))
+            .computeSummary());
   }
 
   private String computeSummary() {
-    LongStream.range(0, rows.clickCount()).parallel().map(rows::getDeliveredClick).forEach(click -> deliveredClicks.accumulateAndGet((int) (click / 64), 1L << (click % 64), (bits, bit) -> bits | bit));
-    IntStream.range(0, rows.getOrderCount()).parallel().filter(order -> rows.getOrderVisitor(order) >= 0).forEach(order -> nextOrders[order] = firstOrders.getAndSet(rows.getOrderVisitor(order), order + 1));
+    LongStream.range(0, rows.clickCount())
+        .parallel()
+        .map(rows::getDeliveredClick)
+        .forEach(
+            click ->
+                deliveredClicks.accumulateAndGet(
+                    (int) (click / 64), 1L << (click % 64), (bits, bit) -> bits | bit));
+    IntStream.range(0, rows.getOrderCount())
+        .parallel()
+        .filter(order -> rows.getOrderVisitor(order) >= 0)
+        .forEach(
+            order ->
+                nextOrders[order] = firstOrders.getAndSet(rows.getOrderVisitor(order), order + 1));
     streamUniqueClicks().forEach(this::updateLastTouches);
     streamUniqueClicks().forEach(this::addOutputRow);
     return rowCount + "," + creditedClickCount + "," + totalCents + "," + checksum + ",1";
   }
 
   private LongStream streamUniqueClicks() {
-    return LongStream.range(0, rows.clickCount()).parallel().filter(click -> (deliveredClicks.get((int) (click / 64)) >>> (click % 64) & 1) != 0 && rows.isValidClick(click));
+    return LongStream.range(0, rows.clickCount())
+        .parallel()
+        .filter(
+            click ->
+                (deliveredClicks.get((int) (click / 64)) >>> (click % 64) & 1) != 0
+                    && rows.isValidClick(click));
   }
 
   private void updateLastTouches(long click) {
@@ -56,7 +77,8 @@ public final class AttributionReference {
     for (int order = getFirstOrder(click); order >= 0; order = nextOrders[order] - 1) {
       long ageMillis = rows.getOrderMillis(order) - clickMillis;
       if (ageMillis >= 0 && ageMillis < WINDOW_MILLIS) {
-        lastTouches.updateAndGet(order, touch -> touch == 0 || isLater(click, touch - 1) ? click + 1 : touch);
+        lastTouches.updateAndGet(
+            order, touch -> touch == 0 || isLater(click, touch - 1) ? click + 1 : touch);
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.lineal.benchmarks.reference;
 
-import java.util.List;
-import java.nio.charset.StandardCharsets;
 import io.airlift.compress.v3.xxhash.XxHash64Hasher;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** The rows of {@code lineal generate} as functions of their index, written without the engine. */
 record GeneratedRows(long clickCount, long seed) {
@@ -10,8 +10,10 @@ record GeneratedRows(long clickCount, long seed) {
 
   private static final long MONTH_START_MILLIS = 1_796_083_200_000L;
   private static final long MONTH_MILLIS = 2_592_000_000L;
-  private static final List<String> CHANNELS = List.of("search", "social", "display", "video", "email", "affiliate");
-  private static final List<String> COUNTRIES = List.of("US", "GB", "DE", "FR", "BR", "IN", "JP", "CA", "AU", "MX");
+  private static final List<String> CHANNELS =
+      List.of("search", "social", "display", "video", "email", "affiliate");
+  private static final List<String> COUNTRIES =
+      List.of("US", "GB", "DE", "FR", "BR", "IN", "JP", "CA", "AU", "MX");
 
   int getOrderCount() {
     return Math.toIntExact(clickCount / 10);
@@ -39,7 +41,10 @@ record GeneratedRows(long clickCount, long seed) {
     if (drawBelow(click, 2, 200) == 0) {
       return -1;
     }
-    return (int) (drawBelow(click, 3, 5) == 0 ? drawZipf(click, 4, 1000) : drawBelow(click, 4, getVisitorCount()));
+    return (int)
+        (drawBelow(click, 3, 5) == 0
+            ? drawZipf(click, 4, 1000)
+            : drawBelow(click, 4, getVisitorCount()));
   }
 
   long getClickMillis(long click) {
@@ -48,7 +53,9 @@ record GeneratedRows(long clickCount, long seed) {
 
   /** Returns -1 for an order that has no visitor or is not completed. */
   int getOrderVisitor(int order) {
-    return drawBelow(order, 21, 100) == 0 || drawBelow(order, 25, 20) < 2 ? -1 : (int) drawBelow(order, 22, getVisitorCount());
+    return drawBelow(order, 21, 100) == 0 || drawBelow(order, 25, 20) < 2
+        ? -1
+        : (int) drawBelow(order, 22, getVisitorCount());
   }
 
   long getOrderMillis(int order) {
@@ -72,8 +79,12 @@ record GeneratedRows(long clickCount, long seed) {
     if (country < COUNTRIES.size()) {
       hash = hashString(COUNTRIES.get(country), hash);
     }
-    hash = hashString("https://shop.example/p/" + drawZipf(click, 8, 500_000) + "?utm_campaign=" + campaign, hash);
-    return hashLong(1000 * getClickMillis(click), hashLong(10_000 + drawBelow(click, 10, 2_000_000), hash));
+    hash =
+        hashString(
+            "https://shop.example/p/" + drawZipf(click, 8, 500_000) + "?utm_campaign=" + campaign,
+            hash);
+    return hashLong(
+        1000 * getClickMillis(click), hashLong(10_000 + drawBelow(click, 10, 2_000_000), hash));
   }
 
   static long hashLong(long value, long hashSeed) {

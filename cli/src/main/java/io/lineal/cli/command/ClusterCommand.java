@@ -1,22 +1,25 @@
 package io.lineal.cli.command;
 
-import java.util.ArrayList;
 import io.lineal.cli.launch.ClusterSupervisor;
-import io.lineal.cli.option.Converters;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import io.lineal.cli.launch.LocalCluster;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.lineal.cli.output.ReportFormat;
+import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.option.WorkerOptions;
+import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.output.TerminalText;
 import io.lineal.storage.Uris;
-import io.lineal.cli.option.WorkerOptions;
-import picocli.CommandLine.Command;import picocli.CommandLine.Option;import picocli.CommandLine.Mixin;import picocli.CommandLine.Spec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "cluster", description = "Manages a cluster of processes on this machine.")
 @SuppressWarnings("NullAway.Init")
@@ -28,7 +31,11 @@ public final class ClusterCommand {
 
   /** The options that all cluster commands share. */
   static final class CommonOptions {
-    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "Holds the cluster's logs, disks and state.")
+    @Option(
+        names = "--directory",
+        paramLabel = "DIR",
+        required = true,
+        description = "Holds the cluster's logs, disks and state.")
     Path directory;
 
     @Option(names = "--format", defaultValue = "text", description = "text or json.")
@@ -41,20 +48,53 @@ public final class ClusterCommand {
     }
   }
 
-  @Command(name = "start", description = "Starts the processes, and restarts each one that dies; a worker gets an empty disk.")
-  void startCluster(@Mixin CommonOptions options, @Mixin WorkerOptions workers,
-      @Option(names = "--coordinators", paramLabel = "N", defaultValue = "1", converter = Converters.Count.class, description = "One leads; the others are standbys.") int coordinatorCount,
-      @Option(names = "--restart-delay", paramLabel = "DURATION", defaultValue = "2s", description = "The time before a dead process restarts.") Duration restartDelay,
-      @Option(names = "--state", paramLabel = "DIR", description = "The job log, checkpoints and history; local or s3://. By default DIR/state.") @Nullable String state,
-      @Option(names = FOREGROUND_OPTION, description = "Runs until SIGTERM instead of returning.") boolean foreground) throws IOException {
+  @Command(
+      name = "start",
+      description =
+          "Starts the processes, and restarts each one that dies; a worker gets an empty disk.")
+  void startCluster(
+      @Mixin CommonOptions options,
+      @Mixin WorkerOptions workers,
+      @Option(
+              names = "--coordinators",
+              paramLabel = "N",
+              defaultValue = "1",
+              converter = Converters.Count.class,
+              description = "One leads; the others are standbys.")
+          int coordinatorCount,
+      @Option(
+              names = "--restart-delay",
+              paramLabel = "DURATION",
+              defaultValue = "2s",
+              description = "The time before a dead process restarts.")
+          Duration restartDelay,
+      @Option(
+              names = "--state",
+              paramLabel = "DIR",
+              description =
+                  "The job log, checkpoints and history; local or s3://. By default DIR/state.")
+          @Nullable String state,
+      @Option(names = FOREGROUND_OPTION, description = "Runs until SIGTERM instead of returning.")
+          boolean foreground)
+      throws IOException {
     LocalCluster cluster = options.getCluster();
     Files.createDirectories(cluster.directory());
-    String stateUri = Uris.normalizeUri(state != null ? state : cluster.directory().resolve("state").toString());
+    String stateUri =
+        Uris.normalizeUri(state != null ? state : cluster.directory().resolve("state").toString());
     if (foreground) {
-      new ClusterSupervisor(new ClusterSupervisor.Config(cluster.directory(), stateUri, coordinatorCount, workers.getResources(DEFAULT_WORKER_COUNT), restartDelay, options.security.getTlsArguments())).runCluster();
+      new ClusterSupervisor(
+              new ClusterSupervisor.Config(
+                  cluster.directory(),
+                  stateUri,
+                  coordinatorCount,
+                  workers.getResources(DEFAULT_WORKER_COUNT),
+                  restartDelay,
+                  options.security.getTlsArguments()))
+          .runCluster();
       return;
     }
-    List<String> arguments = new ArrayList<>(command.root().commandLine().getParseResult().originalArgs());
+    List<String> arguments =
+        new ArrayList<>(command.root().commandLine().getParseResult().originalArgs());
     arguments.add(FOREGROUND_OPTION);
     cluster.startCluster(arguments, options.security.loadTlsContext());
     printStatus(options);
@@ -68,12 +108,20 @@ public final class ClusterCommand {
       return;
     }
     List<List<String>> rows = new ArrayList<>(List.of(List.of("Role", "PID", "Location")));
-    status.coordinators().forEach(entry -> rows.add(List.of(entry.role(), Long.toString(entry.pid()), entry.url())));
-    status.workers().forEach(entry -> rows.add(List.of("worker", Long.toString(entry.pid()), entry.dataDirectory())));
+    status
+        .coordinators()
+        .forEach(entry -> rows.add(List.of(entry.role(), Long.toString(entry.pid()), entry.url())));
+    status
+        .workers()
+        .forEach(
+            entry ->
+                rows.add(List.of("worker", Long.toString(entry.pid()), entry.dataDirectory())));
     System.out.print("Cluster URL: " + status.url() + "\n" + TerminalText.formatTable(rows));
   }
 
-  @Command(name = "stop", description = "Stops the processes. Unfinished jobs continue at the next start.")
+  @Command(
+      name = "stop",
+      description = "Stops the processes. Unfinished jobs continue at the next start.")
   void stopCluster(@Mixin CommonOptions options) throws IOException {
     options.getCluster().stopCluster();
   }

@@ -1,18 +1,21 @@
 package io.lineal.cli.command;
 
-import java.util.concurrent.Callable;
+import io.lineal.cli.ExitCodes;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.EngineOptions;
-import io.lineal.cli.ExitCodes;
-import io.lineal.client.ExplainFormat;
-import java.io.IOException;
 import io.lineal.cli.option.JobOptions;
+import io.lineal.cli.option.TextFiles;
+import io.lineal.cli.output.TerminalText;
+import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
+import java.io.IOException;
 import java.nio.file.Path;
-import io.lineal.cli.output.TerminalText;
-import io.lineal.cli.option.TextFiles;
-import picocli.CommandLine.Command;import picocli.CommandLine.Option;import picocli.CommandLine.Parameters;import picocli.CommandLine.Mixin;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "explain", description = "Prints a script's stages with their determinism.")
 @SuppressWarnings("NullAway.Init")
@@ -26,7 +29,9 @@ public final class ExplainCommand implements Callable<Integer> {
   @Option(names = "--format", defaultValue = "text", description = "text or json.")
   ExplainFormat format;
 
-  @Option(names = "--analyze", description = "Runs the script, commits included, and adds each stage's measurements.")
+  @Option(
+      names = "--analyze",
+      description = "Runs the script, commits included, and adds each stage's measurements.")
   boolean analyze;
 
   @Override

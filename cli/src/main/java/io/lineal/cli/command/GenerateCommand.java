@@ -1,33 +1,50 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.demo.AttributionWorkload;
-import java.util.concurrent.Callable;
-import io.lineal.cli.launch.Engine;
-import io.lineal.cli.option.EngineOptions;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.cli.ExitCodes;
-import java.util.HashMap;
-import java.io.IOException;
-import io.lineal.core.error.LinealException;
-import java.util.Map;
-import java.nio.file.Path;
-import io.lineal.cli.output.ProgressPrinter;
+import io.lineal.cli.demo.AttributionWorkload;
+import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
+import io.lineal.cli.option.EngineOptions;
+import io.lineal.cli.output.ProgressPrinter;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
-import picocli.CommandLine.Command;import picocli.CommandLine.Option;import picocli.CommandLine.Mixin;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "generate", description = "Generates the attribution job's input: Parquet directories on a local path, Iceberg tables on S3.")
+@Command(
+    name = "generate",
+    description =
+        "Generates the attribution job's input: Parquet directories on a local path, Iceberg tables on S3.")
 @SuppressWarnings("NullAway.Init")
 public final class GenerateCommand implements Callable<Integer> {
   private static final long MIN_CLICK_COUNT = 10;
 
-  @Option(names = "--clicks", paramLabel = "N", defaultValue = "10000000", description = "The number of clicks; there is one order per 10.")
+  @Option(
+      names = "--clicks",
+      paramLabel = "N",
+      defaultValue = "10000000",
+      description = "The number of clicks; there is one order per 10.")
   long clickCount;
 
-  @Option(names = "--seed", paramLabel = "S", defaultValue = "1", description = "The same seed gives the same rows.")
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      defaultValue = "1",
+      description = "The same seed gives the same rows.")
   long seed;
 
-  @Option(names = "--output", paramLabel = "DIR", required = true, description = "Receives clicks, orders, hot_visitors and salts.")
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      required = true,
+      description = "Receives clicks, orders, hot_visitors and salts.")
   String output;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A job setting.")
@@ -38,7 +55,9 @@ public final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (clickCount < MIN_CLICK_COUNT) {
-      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "--clicks is %d, but must be at least %d".formatted(clickCount, MIN_CLICK_COUNT));
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--clicks is %d, but must be at least %d".formatted(clickCount, MIN_CLICK_COUNT));
     }
     String outputUri = Uris.normalizeUri(output);
     if (!outputUri.startsWith(Uris.FILE_PREFIX)) {
@@ -57,7 +76,10 @@ public final class GenerateCommand implements Callable<Integer> {
 
   private int generateTables(String warehouse) throws IOException {
     try (Engine engine = engineOptions.openEngine(warehouse)) {
-      return ExitCodes.reportOutcome(engine.runJob(AttributionWorkload.createGenerateRequest(clickCount, seed, warehouse, settings), new ProgressPrinter()));
+      return ExitCodes.reportOutcome(
+          engine.runJob(
+              AttributionWorkload.createGenerateRequest(clickCount, seed, warehouse, settings),
+              new ProgressPrinter()));
     }
   }
 }

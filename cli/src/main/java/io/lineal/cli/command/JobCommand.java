@@ -1,24 +1,27 @@
 package io.lineal.cli.command;
 
-import java.util.ArrayList;
-import io.lineal.cli.option.ClientOptions;
-import io.lineal.cli.launch.Engine;
 import io.lineal.cli.ExitCodes;
-import java.io.IOException;
-import java.time.Instant;
+import io.lineal.cli.launch.Engine;
+import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.JobOptions;
-import io.lineal.client.JobService;
-import io.lineal.client.JobStatus;
-import io.lineal.client.JobSummary;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.output.TerminalText;
-import io.lineal.cli.option.TextFiles;
-import picocli.CommandLine.Command;import picocli.CommandLine.Option;import picocli.CommandLine.Parameters;import picocli.CommandLine.Mixin;
+import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
+import io.lineal.client.JobSummary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "job", description = "Manages the jobs of a running cluster.")
 public final class JobCommand {
@@ -40,44 +43,84 @@ public final class JobCommand {
   }
 
   @Command(name = "submit", description = "Submits a script and prints its job id.")
-  void submitJob(@Parameters(paramLabel = "JOB.sql") Path sqlFile, @Mixin JobOptions job, @Mixin CommonOptions options) throws IOException {
-    JobStatus status = options.client.createClient().submitJob(job.createRequest(TextFiles.readText(sqlFile)));
+  void submitJob(
+      @Parameters(paramLabel = "JOB.sql") Path sqlFile,
+      @Mixin JobOptions job,
+      @Mixin CommonOptions options)
+      throws IOException {
+    JobStatus status =
+        options.client.createClient().submitJob(job.createRequest(TextFiles.readText(sqlFile)));
     options.printStatus(status, status.jobId() + "\n");
   }
 
-  @Command(name = "wait", description = "Waits for a job and exits with its exit code. A signal leaves the job running.")
-  int waitForJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options) throws IOException {
-    JobStatus status = options.client.createClient().followJob(jobId, Engine.PROGRESS_INTERVAL, new ProgressPrinter());
+  @Command(
+      name = "wait",
+      description =
+          "Waits for a job and exits with its exit code. A signal leaves the job running.")
+  int waitForJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options)
+      throws IOException {
+    JobStatus status =
+        options
+            .client
+            .createClient()
+            .followJob(jobId, Engine.PROGRESS_INTERVAL, new ProgressPrinter());
     options.printStatus(status, "");
     return ExitCodes.reportOutcome(status);
   }
 
   @Command(name = "status", description = "Prints a job's state and stages.")
-  void printStatus(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options) throws IOException {
+  void printStatus(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options)
+      throws IOException {
     JobStatus status = options.client.createClient().getJobStatus(jobId);
-    String error = status.errorCode() == null ? "" : status.errorCode() + ": " + status.errorMessage() + "\n";
+    String error =
+        status.errorCode() == null ? "" : status.errorCode() + ": " + status.errorMessage() + "\n";
     options.printStatus(status, ProgressPrinter.formatStatus(status) + error);
   }
 
-  @Command(name = "cancel", description = "Cancels a job and prints its final state; a commit under way can still succeed.")
-  void cancelJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options) throws IOException {
+  @Command(
+      name = "cancel",
+      description =
+          "Cancels a job and prints its final state; a commit under way can still succeed.")
+  void cancelJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options)
+      throws IOException {
     JobService service = options.client.createClient();
-    JobStatus status = service.followJob(service.cancelJob(jobId).jobId(), Engine.PROGRESS_INTERVAL, _ -> {});
+    JobStatus status =
+        service.followJob(service.cancelJob(jobId).jobId(), Engine.PROGRESS_INTERVAL, _ -> {});
     options.printStatus(status, status.state() + "\n");
   }
 
   @Command(name = "list", description = "Lists jobs, newest first.")
-  void listJobs(@Option(names = "--limit", paramLabel = "N", defaultValue = "50", description = "The most jobs to list.") int limit,
-      @Option(names = "--before", paramLabel = "JOB_ID", description = "Lists only jobs older than this one.") @Nullable String beforeJobId,
-      @Mixin CommonOptions options) throws IOException {
+  void listJobs(
+      @Option(
+              names = "--limit",
+              paramLabel = "N",
+              defaultValue = "50",
+              description = "The most jobs to list.")
+          int limit,
+      @Option(
+              names = "--before",
+              paramLabel = "JOB_ID",
+              description = "Lists only jobs older than this one.")
+          @Nullable String beforeJobId,
+      @Mixin CommonOptions options)
+      throws IOException {
     List<JobSummary> jobs = options.client.createClient().listJobs(limit, beforeJobId);
     if (options.format == ReportFormat.JSON) {
       TerminalText.printJson(jobs);
       return;
     }
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("Job", "State", "Submitted", "Seconds", "Rollbacks", "Description")));
+    List<List<String>> rows =
+        new ArrayList<>(
+            List.of(List.of("Job", "State", "Submitted", "Seconds", "Rollbacks", "Description")));
     for (JobSummary job : jobs) {
-      rows.add(List.of(job.jobId(), job.state().name(), Instant.ofEpochMilli(job.submitTimeMillis()).toString(), String.format(Locale.ROOT, "%.1f", job.wallSeconds()), Integer.toString(job.rollbackCount()), job.description()));
+      rows.add(
+          List.of(
+              job.jobId(),
+              job.state().name(),
+              Instant.ofEpochMilli(job.submitTimeMillis()).toString(),
+              String.format(Locale.ROOT, "%.1f", job.wallSeconds()),
+              Integer.toString(job.rollbackCount()),
+              job.description()));
     }
     System.out.print(TerminalText.formatTable(rows));
   }

@@ -1,27 +1,30 @@
 package io.lineal.cli.command;
 
-import java.util.concurrent.Callable;
+import io.lineal.cli.ExitCodes;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.EngineOptions;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.cli.ExitCodes;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.lineal.cli.option.JobOptions;
-import io.lineal.client.JobRequest;
-import io.lineal.client.JobState;
-import io.lineal.client.JobStatus;
-import io.lineal.core.error.LinealException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import java.nio.file.Path;
+import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ResultFormat;
 import io.lineal.cli.output.ResultPrinter;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
 import io.lineal.core.Serialization;
-import io.lineal.cli.option.TextFiles;
-import picocli.CommandLine.Command;import picocli.CommandLine.Option;import picocli.CommandLine.Parameters;import picocli.CommandLine.Mixin;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "run", description = "Runs a SQL script and commits its output tables.")
 @SuppressWarnings("NullAway.Init")
@@ -46,8 +49,17 @@ public final class RunCommand implements Callable<Integer> {
         ResultPrinter.printResult(engine.getJobService(), request, status, ResultFormat.TABLE);
         return ExitCodes.reportOutcome(status);
       } catch (LinealException e) {
-        String state = e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? "UNKNOWN" : JobState.FAILED.name();
-        report.write(Serialization.JSON.writeValueAsBytes(Map.of("state", state, "error_code", e.getCode(), "error_message", String.valueOf(e.getMessage()))));
+        String state =
+            e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? "UNKNOWN" : JobState.FAILED.name();
+        report.write(
+            Serialization.JSON.writeValueAsBytes(
+                Map.of(
+                    "state",
+                    state,
+                    "error_code",
+                    e.getCode(),
+                    "error_message",
+                    String.valueOf(e.getMessage()))));
         throw e;
       }
     }
@@ -55,9 +67,12 @@ public final class RunCommand implements Callable<Integer> {
 
   private OutputStream openReport() {
     try {
-      return reportFile == null ? OutputStream.nullOutputStream() : Files.newOutputStream(reportFile);
+      return reportFile == null
+          ? OutputStream.nullOutputStream()
+          : Files.newOutputStream(reportFile);
     } catch (IOException e) {
-      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Cannot write --report " + reportFile + ": " + e, e);
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT, "Cannot write --report " + reportFile + ": " + e, e);
     }
   }
 }

@@ -1,42 +1,71 @@
 package io.lineal.cli.command;
 
-import io.lineal.worker.Worker;import io.lineal.worker.WorkerConfig;import io.lineal.protocol.Addresses;
-import java.util.concurrent.Callable;
+import io.lineal.cli.ExitCodes;
+import io.lineal.cli.Logging;
+import io.lineal.cli.Termination;
 import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.option.Converters;
-import java.time.Duration;
-import io.lineal.cli.ExitCodes;
-import java.net.InetSocketAddress;
-import java.util.List;
-import io.lineal.cli.Logging;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.lineal.cli.option.SecurityOptions;
+import io.lineal.protocol.Addresses;
 import io.lineal.storage.Stores;
-import io.lineal.cli.Termination;
+import io.lineal.worker.Worker;
+import io.lineal.worker.WorkerConfig;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "worker", description = "Runs a worker. On SIGTERM it copies its data to the store, then exits.")
+@Command(
+    name = "worker",
+    description = "Runs a worker. On SIGTERM it copies its data to the store, then exits.")
 @SuppressWarnings("NullAway.Init")
 public final class WorkerCommand implements Callable<Integer> {
-  @Option(names = "--coordinator-address", paramLabel = "HOST:PORT", split = ",", defaultValue = "127.0.0.1:7401", description = "The control addresses of all coordinators.")
+  @Option(
+      names = "--coordinator-address",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      defaultValue = "127.0.0.1:7401",
+      description = "The control addresses of all coordinators.")
   List<InetSocketAddress> coordinators;
 
-  @Option(names = "--data-directory", paramLabel = "DIR", required = true, description = "The local disk for shuffle and spill files.")
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIR",
+      required = true,
+      description = "The local disk for shuffle and spill files.")
   Path dataDirectory;
 
-  @Option(names = "--cores", paramLabel = "C", converter = Converters.Count.class, description = "The number of batches that run at once; by default all cores.")
+  @Option(
+      names = "--cores",
+      paramLabel = "C",
+      converter = Converters.Count.class,
+      description = "The number of batches that run at once; by default all cores.")
   @Nullable Integer coreCount;
 
-  @Option(names = "--shuffle-address", paramLabel = "HOST:PORT", defaultValue = "127.0.0.1:0", description = "Where peers fetch segments; port 0 is any. Beyond loopback it needs a worker secret.")
+  @Option(
+      names = "--shuffle-address",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:0",
+      description =
+          "Where peers fetch segments; port 0 is any. Beyond loopback it needs a worker secret.")
   InetSocketAddress shuffleAddress;
 
-  @Option(names = "--advertised-host", paramLabel = "HOST", description = "The name by which other machines reach this process.")
+  @Option(
+      names = "--advertised-host",
+      paramLabel = "HOST",
+      description = "The name by which other machines reach this process.")
   @Nullable String advertisedHost;
 
-  @Option(names = "--drain-timeout", paramLabel = "DURATION", defaultValue = "25s", description = "The longest time from SIGTERM to exit.")
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "25s",
+      description = "The longest time from SIGTERM to exit.")
   Duration drainTimeout;
 
   @Option(names = ChildProcesses.SUPERVISED_OPTION, hidden = true)
@@ -48,9 +77,18 @@ public final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Logging.configureLogging(java.util.logging.Level.INFO);
     Runtime runtime = Runtime.getRuntime();
-    WorkerConfig config = new WorkerConfig(coordinators, Addresses.resolveAddress(shuffleAddress), advertisedHost, dataDirectory,
-        coreCount != null ? coreCount : runtime.availableProcessors(), runtime.maxMemory(), security.getWorkerSecurity(), drainTimeout);
-    try (Stores store = Stores.create(); Worker worker = Worker.startWorker(config, store)) {
+    WorkerConfig config =
+        new WorkerConfig(
+            coordinators,
+            Addresses.resolveAddress(shuffleAddress),
+            advertisedHost,
+            dataDirectory,
+            coreCount != null ? coreCount : runtime.availableProcessors(),
+            runtime.maxMemory(),
+            security.getWorkerSecurity(),
+            drainTimeout);
+    try (Stores store = Stores.create();
+        Worker worker = Worker.startWorker(config, store)) {
       Termination.addSignalAction(worker::drainAndClose);
       if (supervised) {
         ChildProcesses.onParentExit(worker::close);

@@ -1,26 +1,44 @@
 package io.lineal.cli.demo;
 
-import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
+import io.lineal.cli.option.TextFiles;
 import io.lineal.client.JobRequest;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.stream.Stream;
-import io.lineal.cli.option.TextFiles;
+
 /** The jobs of the attribution example: its input generator, the job itself and its check. */
 public final class AttributionWorkload {
-  private static final List<String> INPUT_TABLES = List.of("clicks", "orders", "hot_visitors", "salts");
+  private static final List<String> INPUT_TABLES =
+      List.of("clicks", "orders", "hot_visitors", "salts");
 
   private AttributionWorkload() {}
 
   /** Returns a job that writes the four input tables to {@code warehouse}. */
-  public static JobRequest createGenerateRequest(long clickCount, long seed, String warehouse, Map<String, String> settings) {
-    Map<String, String> parameters = Map.of("click_count", Long.toString(clickCount), "order_count", Long.toString(clickCount / 10),
-        "visitor_count", Long.toString(Math.max(clickCount / 20, 2000)), "seed", "CAST('" + seed + "' AS BIGINT)");
-    return new JobRequest(TextFiles.readResource("generate.sql"), Map.of(), warehouse, settings, parameters, List.of(), null);
+  public static JobRequest createGenerateRequest(
+      long clickCount, long seed, String warehouse, Map<String, String> settings) {
+    Map<String, String> parameters =
+        Map.of(
+            "click_count",
+            Long.toString(clickCount),
+            "order_count",
+            Long.toString(clickCount / 10),
+            "visitor_count",
+            Long.toString(Math.max(clickCount / 20, 2000)),
+            "seed",
+            "CAST('" + seed + "' AS BIGINT)");
+    return new JobRequest(
+        TextFiles.readResource("generate.sql"),
+        Map.of(),
+        warehouse,
+        settings,
+        parameters,
+        List.of(),
+        null);
   }
 
   public static JobRequest createAttributionRequest(String warehouse) {
@@ -37,9 +55,11 @@ public final class AttributionWorkload {
     for (String table : INPUT_TABLES) {
       Path exportDirectory = Files.createDirectory(warehouse.resolve(table + "-export"));
       try (Stream<Path> paths = Files.walk(warehouse.resolve(table))) {
-        List<Path> files = paths.filter(path -> path.toString().endsWith(".parquet")).sorted().toList();
+        List<Path> files =
+            paths.filter(path -> path.toString().endsWith(".parquet")).sorted().toList();
         for (int index = 0; index < files.size(); index++) {
-          Files.move(files.get(index), exportDirectory.resolve("part-%05d.parquet".formatted(index)));
+          Files.move(
+              files.get(index), exportDirectory.resolve("part-%05d.parquet".formatted(index)));
         }
       }
       Files.move(exportDirectory, outputDirectory.resolve(table));
@@ -50,7 +70,9 @@ public final class AttributionWorkload {
   public static void checkNoTableExists(Path outputDirectory) {
     for (String table : INPUT_TABLES) {
       if (Files.exists(outputDirectory.resolve(table))) {
-        throw new LinealException(ErrorCode.INVALID_ARGUMENT, outputDirectory.resolve(table) + " exists; delete it or choose another --output");
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            outputDirectory.resolve(table) + " exists; delete it or choose another --output");
       }
     }
   }

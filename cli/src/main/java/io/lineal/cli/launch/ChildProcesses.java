@@ -1,14 +1,14 @@
 package io.lineal.cli.launch;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
 import io.lineal.cli.Main;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import io.lineal.protocol.Secret;
 import io.lineal.cli.option.SecurityOptions;
+import io.lineal.protocol.Secret;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Builds {@code lineal} commands that run with this process's JDK, options and class path. */
 public final class ChildProcesses {
@@ -17,19 +17,36 @@ public final class ChildProcesses {
 
   private ChildProcesses() {}
 
-  static ProcessBuilder createCommand(List<String> jvmOptions, List<String> arguments, Path logFile) {
-    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+  static ProcessBuilder createCommand(
+      List<String> jvmOptions, List<String> arguments, Path logFile) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(jvmOptions);
     command.add(Main.class.getName());
     command.addAll(arguments);
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder;
   }
 
-  static SupervisedProcess createWorker(WorkerResources resources, List<String> extraArguments, Secret secret, Path dataDirectory, Path logFile) {
-    List<String> arguments = new ArrayList<>(List.of("worker", SUPERVISED_OPTION, "--cores=" + resources.coreCount(), "--data-directory=" + dataDirectory));
+  static SupervisedProcess createWorker(
+      WorkerResources resources,
+      List<String> extraArguments,
+      Secret secret,
+      Path dataDirectory,
+      Path logFile) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "worker",
+                SUPERVISED_OPTION,
+                "--cores=" + resources.coreCount(),
+                "--data-directory=" + dataDirectory));
     arguments.addAll(extraArguments);
     ProcessBuilder command = createCommand(resources.getJvmOptions(), arguments, logFile);
     command.environment().put(SecurityOptions.WORKER_SECRET_VARIABLE, secret.revealText());
@@ -39,13 +56,17 @@ public final class ChildProcesses {
 
   /** In a supervised child, runs {@code action} once the parent has exited. */
   public static void onParentExit(Runnable action) {
-    Thread.ofPlatform().daemon().name("parent-monitor").start(() -> {
-      try {
-        System.in.transferTo(OutputStream.nullOutputStream());
-      } catch (IOException _) {
-        // A broken pipe means the same as its end.
-      }
-      action.run();
-    });
+    Thread.ofPlatform()
+        .daemon()
+        .name("parent-monitor")
+        .start(
+            () -> {
+              try {
+                System.in.transferTo(OutputStream.nullOutputStream());
+              } catch (IOException _) {
+                // A broken pipe means the same as its end.
+              }
+              action.run();
+            });
   }
 }

@@ -1,29 +1,35 @@
 package io.lineal.cli.launch;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.lineal.cli.Termination;
+import io.lineal.cli.option.SecurityOptions;
 import io.lineal.core.error.ErrorCode;
-import java.nio.channels.FileChannel;
+import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Secret;
 import java.io.IOException;
 import java.net.InetAddress;
-import io.lineal.core.error.LinealException;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import io.lineal.protocol.Secret;
-import io.lineal.cli.option.SecurityOptions;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
-import io.lineal.cli.Termination;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.net.ServerSocket;
+import java.util.stream.Stream;
 
 /** Runs the coordinators and workers of a local cluster, and restarts each one that exits. */
 public final class ClusterSupervisor {
   /** The shape of a local cluster; {@code stateUri} holds its job log and checkpoints. */
-  public record Config(Path directory, String stateUri, int coordinatorCount, WorkerResources workers, Duration restartDelay, List<String> tlsArguments) {}
+  public record Config(
+      Path directory,
+      String stateUri,
+      int coordinatorCount,
+      WorkerResources workers,
+      Duration restartDelay,
+      List<String> tlsArguments) {}
 
   private final Config config;
   private final Map<String, SupervisedProcess> coordinatorsByUrl = new LinkedHashMap<>();
@@ -37,15 +43,22 @@ public final class ClusterSupervisor {
   /** Runs the cluster until SIGTERM. */
   public void runCluster() throws IOException {
     LocalCluster cluster = new LocalCluster(config.directory());
-    try (FileChannel lock = FileChannel.open(config.directory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel lock =
+        FileChannel.open(
+            config.directory().resolve("lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
       if (lock.tryLock() == null) {
-        throw new LinealException(ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + config.directory());
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + config.directory());
       }
       Termination.addSignalAction(() -> stopRequest.complete(null));
       Secret token = Secret.generateRandom();
       createProcesses(cluster, token);
-      new LocalCredentials(List.copyOf(coordinatorsByUrl.keySet()), token.revealText()).saveCredentials();
-      List<SupervisedProcess> processes = Stream.concat(coordinatorsByUrl.values().stream(), workers.stream()).toList();
+      new LocalCredentials(List.copyOf(coordinatorsByUrl.keySet()), token.revealText())
+          .saveCredentials();
+      List<SupervisedProcess> processes =
+          Stream.concat(coordinatorsByUrl.values().stream(), workers.stream()).toList();
       synchronized (this) {
         for (SupervisedProcess process : processes) {
           process.startSupervising(config.restartDelay(), () -> saveState(cluster));
@@ -53,7 +66,10 @@ public final class ClusterSupervisor {
         saveState(cluster);
       }
       stopRequest.join();
-      processes.stream().map(SupervisedProcess::killProcess).toList().forEach(CompletableFuture::join);
+      processes.stream()
+          .map(SupervisedProcess::killProcess)
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 
@@ -64,26 +80,57 @@ public final class ClusterSupervisor {
     for (int index = 0; index < config.coordinatorCount(); index++) {
       String httpAddress = "127.0.0.1:" + ports.get(2 * index);
       String controlAddress = "127.0.0.1:" + ports.get(2 * index + 1);
-      List<String> arguments = new ArrayList<>(List.of("coordinator", ChildProcesses.SUPERVISED_OPTION, "--anonymous-reads", "--state=" + config.stateUri(), "--http-address=" + httpAddress, "--control-address=" + controlAddress));
+      List<String> arguments =
+          new ArrayList<>(
+              List.of(
+                  "coordinator",
+                  ChildProcesses.SUPERVISED_OPTION,
+                  "--anonymous-reads",
+                  "--state=" + config.stateUri(),
+                  "--http-address=" + httpAddress,
+                  "--control-address=" + controlAddress));
       arguments.addAll(config.tlsArguments());
-      ProcessBuilder command = ChildProcesses.createCommand(List.of("-Xmx2g", "-XX:ParallelGCThreads=2"), arguments, cluster.getLogFile("coordinator-" + index));
+      ProcessBuilder command =
+          ChildProcesses.createCommand(
+              List.of("-Xmx2g", "-XX:ParallelGCThreads=2"),
+              arguments,
+              cluster.getLogFile("coordinator-" + index));
       command.environment().put(SecurityOptions.TOKEN_VARIABLE, token.revealText());
       command.environment().put(SecurityOptions.WORKER_SECRET_VARIABLE, workerSecret.revealText());
       command.environment().remove("LINEAL_CONFIG");
-      coordinatorsByUrl.put((config.tlsArguments().isEmpty() ? "http://" : "https://") + httpAddress, new SupervisedProcess(command, null));
+      coordinatorsByUrl.put(
+          (config.tlsArguments().isEmpty() ? "http://" : "https://") + httpAddress,
+          new SupervisedProcess(command, null));
       workerArguments.add("--coordinator-address=" + controlAddress);
     }
     for (int index = 0; index < config.workers().workerCount(); index++) {
       String name = "worker-" + index;
-      workers.add(ChildProcesses.createWorker(config.workers(), workerArguments, workerSecret, config.directory().resolve(name), cluster.getLogFile(name)));
+      workers.add(
+          ChildProcesses.createWorker(
+              config.workers(),
+              workerArguments,
+              workerSecret,
+              config.directory().resolve(name),
+              cluster.getLogFile(name)));
     }
   }
 
   private synchronized void saveState(LocalCluster cluster) {
-    cluster.saveState(new ClusterState(
-        new ClusterState.Member(ProcessHandle.current().pid(), config.directory().toString()),
-        coordinatorsByUrl.entrySet().stream().map(entry -> new ClusterState.Member(entry.getValue().getProcess().pid(), entry.getKey())).toList(),
-        workers.stream().map(worker -> new ClusterState.Member(worker.getProcess().pid(), String.valueOf(worker.getDataDirectory()))).toList()));
+    cluster.saveState(
+        new ClusterState(
+            new ClusterState.Member(ProcessHandle.current().pid(), config.directory().toString()),
+            coordinatorsByUrl.entrySet().stream()
+                .map(
+                    entry ->
+                        new ClusterState.Member(
+                            entry.getValue().getProcess().pid(), entry.getKey()))
+                .toList(),
+            workers.stream()
+                .map(
+                    worker ->
+                        new ClusterState.Member(
+                            worker.getProcess().pid(), String.valueOf(worker.getDataDirectory())))
+                .toList()));
   }
 
   /**
@@ -91,7 +138,13 @@ public final class ClusterSupervisor {
    * outgoing connection takes one meanwhile.
    */
   private static List<Integer> findFreePorts(int count) {
-    return ThreadLocalRandom.current().ints(10_000, 32_000).distinct().filter(ClusterSupervisor::isPortFree).limit(count).boxed().toList();
+    return ThreadLocalRandom.current()
+        .ints(10_000, 32_000)
+        .distinct()
+        .filter(ClusterSupervisor::isPortFree)
+        .limit(count)
+        .boxed()
+        .toList();
   }
 
   private static boolean isPortFree(int port) {

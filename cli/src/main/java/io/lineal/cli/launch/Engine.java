@@ -1,13 +1,14 @@
 package io.lineal.cli.launch;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.io.IOException;
+import io.lineal.cli.Termination;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
-import io.lineal.cli.Termination;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /** A coordinator with workers. Closing it stops the processes that it started. */
 public interface Engine extends AutoCloseable {
   Duration PROGRESS_INTERVAL = Duration.ofMillis(250);

@@ -1,26 +1,27 @@
 package io.lineal.cli.launch;
 
+import io.lineal.cli.option.TextFiles;
 import io.lineal.client.ClusterStatus;
-import java.time.Duration;
-import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.lineal.client.LinealClient;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.stream.Stream;
-import io.lineal.cli.option.TextFiles;
-import java.io.UncheckedIOException;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, inspects and stops the cluster that a directory describes. */
 public record LocalCluster(Path directory) {
   /** The output of {@code cluster status}; it lists the processes that are alive. */
-  public record Status(String url, List<CoordinatorEntry> coordinators, List<WorkerEntry> workers) {}
+  public record Status(
+      String url, List<CoordinatorEntry> coordinators, List<WorkerEntry> workers) {}
 
   public record CoordinatorEntry(long pid, String role, String url) {}
 
@@ -32,23 +33,29 @@ public record LocalCluster(Path directory) {
   public void startCluster(List<String> arguments, @Nullable SSLContext tls) throws IOException {
     ClusterState previous = findState();
     if (previous != null && previous.supervisor().findProcess().isPresent()) {
-      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + directory);
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + directory);
     }
     stopCluster();
     Path logFile = getLogFile("supervisor");
     Files.deleteIfExists(logFile);
-    ProcessBuilder command = ChildProcesses.createCommand(List.of("-Xmx64m", "-XX:ParallelGCThreads=1"), arguments, logFile);
+    ProcessBuilder command =
+        ChildProcesses.createCommand(
+            List.of("-Xmx64m", "-XX:ParallelGCThreads=1"), arguments, logFile);
     // In a session of its own, the cluster survives the terminal that started it.
     command.command().addFirst("setsid");
     Process supervisor = command.start();
     try {
-      Polling.waitUntil("the cluster in " + directory + " to start", () -> {
-        if (!supervisor.isAlive()) {
-          throw new LinealException(ErrorCode.INTERNAL, "The cluster cannot start:\n" + TextFiles.readText(logFile));
-        }
-        ClusterState state = findState();
-        return state != null && isReady(state, tls);
-      });
+      Polling.waitUntil(
+          "the cluster in " + directory + " to start",
+          () -> {
+            if (!supervisor.isAlive()) {
+              throw new LinealException(
+                  ErrorCode.INTERNAL, "The cluster cannot start:\n" + TextFiles.readText(logFile));
+            }
+            ClusterState state = findState();
+            return state != null && isReady(state, tls);
+          });
     } catch (LinealException e) {
       supervisor.destroy();
       throw e;
@@ -58,14 +65,33 @@ public record LocalCluster(Path directory) {
   public Status getStatus(@Nullable SSLContext tls) {
     ClusterState state = findState();
     if (state == null || state.supervisor().findProcess().isEmpty()) {
-      throw new LinealException(ErrorCode.COORDINATOR_UNAVAILABLE, "No cluster runs in " + directory);
+      throw new LinealException(
+          ErrorCode.COORDINATOR_UNAVAILABLE, "No cluster runs in " + directory);
     }
-    String leaderUrl = fetchClusterStatus(state, tls, STATUS_TIMEOUT).flatMap(status -> status.coordinators().stream().filter(ClusterStatus.CoordinatorStatus::leader).findFirst()).map(ClusterStatus.CoordinatorStatus::url).orElse(null);
+    String leaderUrl =
+        fetchClusterStatus(state, tls, STATUS_TIMEOUT)
+            .flatMap(
+                status ->
+                    status.coordinators().stream()
+                        .filter(ClusterStatus.CoordinatorStatus::leader)
+                        .findFirst())
+            .map(ClusterStatus.CoordinatorStatus::url)
+            .orElse(null);
     // Processes may have restarted while the request waited for a leader.
     ClusterState current = Objects.requireNonNullElse(findState(), state);
-    return new Status(Objects.requireNonNullElse(leaderUrl, state.getUrls().getFirst()),
-        listAlive(current.coordinators()).map(member -> new CoordinatorEntry(member.pid(), member.location().equals(leaderUrl) ? "leader" : "standby", member.location())).toList(),
-        listAlive(current.workers()).map(member -> new WorkerEntry(member.pid(), member.location())).toList());
+    return new Status(
+        Objects.requireNonNullElse(leaderUrl, state.getUrls().getFirst()),
+        listAlive(current.coordinators())
+            .map(
+                member ->
+                    new CoordinatorEntry(
+                        member.pid(),
+                        member.location().equals(leaderUrl) ? "leader" : "standby",
+                        member.location()))
+            .toList(),
+        listAlive(current.workers())
+            .map(member -> new WorkerEntry(member.pid(), member.location()))
+            .toList());
   }
 
   /** Stops all processes. Unfinished jobs continue at the next start. */
@@ -76,9 +102,11 @@ public record LocalCluster(Path directory) {
     }
     state.supervisor().findProcess().ifPresent(ProcessHandle::destroy);
     Polling.waitUntil("the supervisor to exit", () -> state.supervisor().findProcess().isEmpty());
-    for (ClusterState.Member member : Stream.concat(state.coordinators().stream(), state.workers().stream()).toList()) {
+    for (ClusterState.Member member :
+        Stream.concat(state.coordinators().stream(), state.workers().stream()).toList()) {
       member.findProcess().ifPresent(ProcessHandle::destroyForcibly);
-      Polling.waitUntil("process " + member.pid() + " to exit", () -> member.findProcess().isEmpty());
+      Polling.waitUntil(
+          "process " + member.pid() + " to exit", () -> member.findProcess().isEmpty());
     }
     for (ClusterState.Member worker : state.workers()) {
       LocalFiles.deleteRecursively(Path.of(worker.location()));
@@ -103,12 +131,18 @@ public record LocalCluster(Path directory) {
 
   private boolean isReady(ClusterState state, @Nullable SSLContext tls) {
     if (listAlive(state.coordinators()).findAny().isEmpty()) {
-      throw new LinealException(ErrorCode.INTERNAL, "The coordinator cannot start:\n" + TextFiles.readText(directory.resolve("logs/coordinator-0.log")));
+      throw new LinealException(
+          ErrorCode.INTERNAL,
+          "The coordinator cannot start:\n"
+              + TextFiles.readText(directory.resolve("logs/coordinator-0.log")));
     }
-    return fetchClusterStatus(state, tls, Duration.ZERO).filter(status -> status.workers().size() >= state.workers().size()).isPresent();
+    return fetchClusterStatus(state, tls, Duration.ZERO)
+        .filter(status -> status.workers().size() >= state.workers().size())
+        .isPresent();
   }
 
-  private static Optional<ClusterStatus> fetchClusterStatus(ClusterState state, @Nullable SSLContext tls, Duration timeout) {
+  private static Optional<ClusterStatus> fetchClusterStatus(
+      ClusterState state, @Nullable SSLContext tls, Duration timeout) {
     try {
       return Optional.of(new LinealClient(state.getUrls(), null, tls, timeout).getClusterStatus());
     } catch (LinealException e) {

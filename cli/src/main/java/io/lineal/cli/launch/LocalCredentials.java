@@ -1,12 +1,12 @@
 package io.lineal.cli.launch;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
 
 /** A local cluster's token, in a private file per URL so that its owner's commands find it. */
 public record LocalCredentials(List<String> urls, String token) {
@@ -25,7 +25,9 @@ public record LocalCredentials(List<String> urls, String token) {
   }
 
   private static Path getFile(String url) {
-    String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
+    String stateHome =
+        System.getenv()
+            .getOrDefault("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
     String canonicalUrl = url.replace("//localhost:", "//127.0.0.1:").replaceFirst("/+$", "");
     return Path.of(stateHome, "lineal", URLEncoder.encode(canonicalUrl, StandardCharsets.UTF_8));
   }

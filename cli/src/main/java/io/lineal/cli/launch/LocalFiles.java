@@ -1,17 +1,17 @@
 package io.lineal.cli.launch;
 
-import java.util.Comparator;
-import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.lineal.core.error.LinealException;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Operations on the launcher's own files. */
 public final class LocalFiles {
@@ -30,7 +30,12 @@ public final class LocalFiles {
   /** Atomically replaces a file with JSON that only this user can read. */
   static void writePrivateJson(Path file, Object value) throws IOException {
     Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
-    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp", PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Path temporaryFile =
+        Files.createTempFile(
+            directory,
+            ".",
+            ".tmp",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Serialization.JSON.writeValue(temporaryFile.toFile(), value);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -1,10 +1,10 @@
 package io.lineal.cli.launch;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Waits for other processes. */
 final class Polling {
@@ -17,7 +17,9 @@ final class Polling {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-        throw new LinealException(ErrorCode.NO_PROGRESS, "Waited %d s for %s".formatted(TIMEOUT.toSeconds(), description));
+        throw new LinealException(
+            ErrorCode.NO_PROGRESS,
+            "Waited %d s for %s".formatted(TIMEOUT.toSeconds(), description));
       }
       LockSupport.parkNanos(INTERVAL.toNanos());
     }

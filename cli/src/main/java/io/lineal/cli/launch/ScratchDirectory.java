@@ -1,13 +1,13 @@
 package io.lineal.cli.launch;
 
 import java.io.Closeable;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.DirectoryStream;
+import org.jspecify.annotations.Nullable;
 
 /** A private local directory that is deleted at close or, after a kill, by the next run. */
 public final class ScratchDirectory implements Closeable {
@@ -25,11 +25,16 @@ public final class ScratchDirectory implements Closeable {
 
   /** Creates a directory in {@code root}, or in the system's temporary directory if it is null. */
   public static ScratchDirectory create(@Nullable Path root) throws IOException {
-    Path parent = root != null ? root : Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
-    Path path = Files.createTempDirectory(Files.createDirectories(parent.toAbsolutePath()), OWN_PREFIX);
+    Path parent =
+        root != null
+            ? root
+            : Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+    Path path =
+        Files.createTempDirectory(Files.createDirectories(parent.toAbsolutePath()), OWN_PREFIX);
     // The file gets its name only once it is locked, so no other run takes this one for abandoned.
     Path newLockFile = path.resolve(LOCK_FILE + ".new");
-    FileChannel lock = FileChannel.open(newLockFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    FileChannel lock =
+        FileChannel.open(newLockFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     lock.lock();
     Files.move(newLockFile, path.resolve(LOCK_FILE));
     deleteAbandonedSiblings(path);
@@ -48,7 +53,8 @@ public final class ScratchDirectory implements Closeable {
   }
 
   private static void deleteAbandonedSiblings(Path path) throws IOException {
-    try (DirectoryStream<Path> siblings = Files.newDirectoryStream(path.resolveSibling("."), PREFIX + "*")) {
+    try (DirectoryStream<Path> siblings =
+        Files.newDirectoryStream(path.resolveSibling("."), PREFIX + "*")) {
       for (Path sibling : siblings) {
         // Closing a second channel on one of this process's lock files would release the lock.
         if (!sibling.getFileName().toString().startsWith(OWN_PREFIX)) {
@@ -59,8 +65,11 @@ public final class ScratchDirectory implements Closeable {
   }
 
   private static void deleteIfAbandoned(Path directory, Path ownDirectory) {
-    try (FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
-      if (Files.getOwner(directory, java.nio.file.LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(ownDirectory)) && channel.tryLock() != null) {
+    try (FileChannel channel =
+        FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
+      if (Files.getOwner(directory, java.nio.file.LinkOption.NOFOLLOW_LINKS)
+              .equals(Files.getOwner(ownDirectory))
+          && channel.tryLock() != null) {
         LocalFiles.deleteRecursively(directory);
       }
     } catch (IOException _) {

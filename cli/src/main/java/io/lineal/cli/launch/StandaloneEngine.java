@@ -1,23 +1,29 @@
 package io.lineal.cli.launch;
 
-import io.lineal.storage.Stores;import io.lineal.worker.Worker;import io.lineal.worker.WorkerConfig;import io.lineal.coordinator.Coordinator;import io.lineal.coordinator.CoordinatorConfig;import io.lineal.protocol.Addresses;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.lineal.core.error.ErrorCode;
-import java.io.IOException;
-import io.lineal.client.JobService;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.lineal.protocol.Secret;
 import io.lineal.cli.option.SecurityOptions;
-import io.lineal.table.TableDefinition;
 import io.lineal.cli.option.TextFiles;
+import io.lineal.client.JobService;
+import io.lineal.coordinator.Coordinator;
+import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Addresses;
+import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.TableDefinition;
+import io.lineal.worker.Worker;
+import io.lineal.worker.WorkerConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A coordinator in this process, with its workers, for the jobs of one command. */
 public final class StandaloneEngine implements Engine {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
@@ -29,36 +35,65 @@ public final class StandaloneEngine implements Engine {
   private final Stores workerStore = Stores.create();
   private @Nullable Worker inProcessWorker;
 
-  private StandaloneEngine(@Nullable String warehouse, ScratchDirectory scratch, TransportSecurity security, int slotCount) throws IOException {
+  private StandaloneEngine(
+      @Nullable String warehouse,
+      ScratchDirectory scratch,
+      TransportSecurity security,
+      int slotCount)
+      throws IOException {
     this.scratch = scratch;
     // A catalog URL is no store; without a warehouse directory the log is local.
-    boolean hasDirectory = warehouse != null && !TableDefinition.parseDefinition(warehouse).isCatalogUrl();
-    String stateRoot = hasDirectory ? Objects.requireNonNull(warehouse) : Uris.convertToUri(scratch.getPath());
+    boolean hasDirectory = warehouse != null && !TableDefinition.isCatalogUrl(warehouse);
+    String stateRoot =
+        hasDirectory ? Objects.requireNonNull(warehouse) : Uris.convertToUri(scratch.getPath());
     try {
-      coordinator = Coordinator.start(CoordinatorConfig.createStandalone(stateRoot, security, slotCount));
+      coordinator =
+          Coordinator.start(CoordinatorConfig.createStandalone(stateRoot, security, slotCount));
     } catch (RuntimeException e) {
       scratch.close();
       throw e;
     }
   }
 
-  public static StandaloneEngine startInProcess(@Nullable String warehouse, ScratchDirectory scratch, int coreCount) throws IOException {
+  public static StandaloneEngine startInProcess(
+      @Nullable String warehouse, ScratchDirectory scratch, int coreCount) throws IOException {
     TransportSecurity security = new TransportSecurity(Secret.generateRandom(), null);
     StandaloneEngine engine = new StandaloneEngine(warehouse, scratch, security, coreCount);
-    engine.inProcessWorker = Worker.startWorker(WorkerConfig.createLocal(List.of(engine.coordinator.getControlAddress()), scratch.getPath().resolve("worker"), coreCount, Runtime.getRuntime().maxMemory(), security), engine.workerStore);
+    engine.inProcessWorker =
+        Worker.startWorker(
+            WorkerConfig.createLocal(
+                List.of(engine.coordinator.getControlAddress()),
+                scratch.getPath().resolve("worker"),
+                coreCount,
+                Runtime.getRuntime().maxMemory(),
+                security),
+            engine.workerStore);
     return engine;
   }
 
   /** Returns once all workers have registered, so that a job's time excludes their start. */
-  public static StandaloneEngine startWithProcesses(@Nullable String warehouse, ScratchDirectory scratch, WorkerResources resources, SecurityOptions securityOptions) throws IOException {
+  public static StandaloneEngine startWithProcesses(
+      @Nullable String warehouse,
+      ScratchDirectory scratch,
+      WorkerResources resources,
+      SecurityOptions securityOptions)
+      throws IOException {
     Secret secret = Secret.generateRandom();
-    StandaloneEngine engine = new StandaloneEngine(warehouse, scratch, new TransportSecurity(secret, securityOptions.loadTlsContext()), resources.getSlotCount());
+    StandaloneEngine engine =
+        new StandaloneEngine(
+            warehouse,
+            scratch,
+            new TransportSecurity(secret, securityOptions.loadTlsContext()),
+            resources.getSlotCount());
     List<String> arguments = new ArrayList<>(securityOptions.getTlsArguments());
-    arguments.add("--coordinator-address=" + Addresses.formatAddress(engine.coordinator.getControlAddress()));
+    arguments.add(
+        "--coordinator-address=" + Addresses.formatAddress(engine.coordinator.getControlAddress()));
     try {
       for (int index = 0; index < resources.workerCount(); index++) {
         Path directory = scratch.getPath().resolve("worker-" + index);
-        SupervisedProcess worker = ChildProcesses.createWorker(resources, arguments, secret, directory, Path.of(directory + ".log"));
+        SupervisedProcess worker =
+            ChildProcesses.createWorker(
+                resources, arguments, secret, directory, Path.of(directory + ".log"));
         worker.startSupervising(RESTART_DELAY, () -> {});
         engine.workerProcesses.add(worker);
       }
@@ -83,8 +118,13 @@ public final class StandaloneEngine implements Engine {
   /** Stops the workers first, so that none writes after the coordinator's last cleanup. */
   @Override
   public void close() throws IOException {
-    try (scratch; coordinator; workerStore) {
-      workerProcesses.stream().map(SupervisedProcess::killProcess).toList().forEach(CompletableFuture::join);
+    try (scratch;
+        coordinator;
+        workerStore) {
+      workerProcesses.stream()
+          .map(SupervisedProcess::killProcess)
+          .toList()
+          .forEach(CompletableFuture::join);
       if (inProcessWorker != null) {
         inProcessWorker.close();
       }
@@ -92,13 +132,17 @@ public final class StandaloneEngine implements Engine {
   }
 
   private void waitForWorkers() throws IOException {
-    Polling.waitUntil(workerProcesses.size() + " workers to register", () -> {
-      for (SupervisedProcess worker : workerProcesses) {
-        if (worker.getExitCount() >= MAX_START_FAILURE_COUNT) {
-          throw new LinealException(ErrorCode.INTERNAL, "A worker cannot start:\n" + TextFiles.readText(worker.getLogFile()));
-        }
-      }
-      return getJobService().getClusterStatus().workers().size() >= workerProcesses.size();
-    });
+    Polling.waitUntil(
+        workerProcesses.size() + " workers to register",
+        () -> {
+          for (SupervisedProcess worker : workerProcesses) {
+            if (worker.getExitCount() >= MAX_START_FAILURE_COUNT) {
+              throw new LinealException(
+                  ErrorCode.INTERNAL,
+                  "A worker cannot start:\n" + TextFiles.readText(worker.getLogFile()));
+            }
+          }
+          return getJobService().getClusterStatus().workers().size() >= workerProcesses.size();
+        });
   }
 }

@@ -1,12 +1,13 @@
 package io.lineal.cli.launch;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A child process that is restarted, with an empty data directory, whenever it exits. */
 final class SupervisedProcess {
   private static final System.Logger LOG = System.getLogger(SupervisedProcess.class.getName());
@@ -25,16 +26,20 @@ final class SupervisedProcess {
   /** Starts the process; {@code onStart} runs after each later restart. */
   void startSupervising(Duration restartDelay, Runnable onRestart) throws IOException {
     startProcess();
-    Thread.ofPlatform().daemon().name("supervisor").start(() -> {
-      try {
-        while (waitForExit()) {
-          Thread.sleep(restartDelay);
-          restartProcess(onRestart);
-        }
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
-    });
+    Thread.ofPlatform()
+        .daemon()
+        .name("supervisor")
+        .start(
+            () -> {
+              try {
+                while (waitForExit()) {
+                  Thread.sleep(restartDelay);
+                  restartProcess(onRestart);
+                }
+              } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+              }
+            });
   }
 
   /** Kills the process for good, and returns a future of its exit. */
@@ -72,7 +77,10 @@ final class SupervisedProcess {
       startProcess();
       onRestart.run();
     } catch (IOException | UncheckedIOException e) {
-      LOG.log(System.Logger.Level.WARNING, "Cannot restart the process that logs to " + getLogFile(), e);
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "Cannot restart the process that logs to " + getLogFile(),
+          e);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.lineal.cli.launch;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A set of equal workers; {@code coreCount} and {@code memoryBytes} are per worker. */
 public record WorkerResources(int workerCount, int coreCount, long memoryBytes) {
@@ -11,13 +11,24 @@ public record WorkerResources(int workerCount, int coreCount, long memoryBytes) 
   private static final long MIN_NON_HEAP_BYTES = 128L << 20;
 
   /** Replaces a null core count or memory size by an equal share of this machine. */
-  public static WorkerResources divideMachine(int workerCount, @Nullable Integer coreCount, @Nullable Long memoryBytes) {
-    int cores = coreCount != null ? coreCount : Math.max(1, Runtime.getRuntime().availableProcessors() / workerCount);
+  public static WorkerResources divideMachine(
+      int workerCount, @Nullable Integer coreCount, @Nullable Long memoryBytes) {
+    int cores =
+        coreCount != null
+            ? coreCount
+            : Math.max(1, Runtime.getRuntime().availableProcessors() / workerCount);
     if (memoryBytes != null) {
       return new WorkerResources(workerCount, cores, memoryBytes);
     }
-    long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-    return new WorkerResources(workerCount, cores, Math.clamp(machineBytes * 7 / 10 / workerCount, 2 * MIN_NON_HEAP_BYTES, cores * DEFAULT_BYTES_PER_CORE));
+    long machineBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    return new WorkerResources(
+        workerCount,
+        cores,
+        Math.clamp(
+            machineBytes * 7 / 10 / workerCount,
+            2 * MIN_NON_HEAP_BYTES,
+            cores * DEFAULT_BYTES_PER_CORE));
   }
 
   public int getSlotCount() {
@@ -27,6 +38,9 @@ public record WorkerResources(int workerCount, int coreCount, long memoryBytes) 
   /** Leaves a part of the memory for compiled code, class data and native buffers. */
   List<String> getJvmOptions() {
     long heapMebibytes = (memoryBytes - Math.max(MIN_NON_HEAP_BYTES, memoryBytes / 8)) >> 20;
-    return List.of("-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-XX:ActiveProcessorCount=" + coreCount);
+    return List.of(
+        "-Xms" + heapMebibytes + "m",
+        "-Xmx" + heapMebibytes + "m",
+        "-XX:ActiveProcessorCount=" + coreCount);
   }
 }

@@ -1,21 +1,21 @@
 package io.lineal.cli.option;
 
-import java.util.stream.Collectors;
-import io.lineal.core.error.ErrorCode;
-import java.util.HashMap;
-import java.io.IOException;
-import io.lineal.core.error.LinealException;
 import io.lineal.cli.Main;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import java.util.Properties;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,17 +41,22 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
       return null;
     }
     Map<String, String> configured = getValues();
-    return configured.isEmpty() ? null : configured.getOrDefault(getQualifiedKey(option), configured.get(getKey(option)));
+    return configured.isEmpty()
+        ? null
+        : configured.getOrDefault(getQualifiedKey(option), configured.get(getKey(option)));
   }
 
   /** Returns the job settings of the file that configures {@code command}. */
   static Map<String, String> getJobSettings(CommandSpec command) {
     Map<String, String> settings = new TreeMap<>();
-    ((ConfigurationFile) command.defaultValueProvider()).getValues().forEach((key, value) -> {
-      if (key.startsWith(SETTING_PREFIX)) {
-        settings.put(key.substring(SETTING_PREFIX.length()), value);
-      }
-    });
+    ((ConfigurationFile) command.defaultValueProvider())
+        .getValues()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(SETTING_PREFIX)) {
+                settings.put(key.substring(SETTING_PREFIX.length()), value);
+              }
+            });
     return settings;
   }
 
@@ -74,11 +79,16 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Set<String> validKeys = listOptions(Main.createCommandLine()).flatMap(option -> Stream.of(getKey(option), getQualifiedKey(option))).collect(Collectors.toSet());
+    Set<String> validKeys =
+        listOptions(Main.createCommandLine())
+            .flatMap(option -> Stream.of(getKey(option), getQualifiedKey(option)))
+            .collect(Collectors.toSet());
     Map<String, String> result = new HashMap<>();
     for (String key : properties.stringPropertyNames()) {
       if (!validKeys.contains(key) && !key.startsWith(SETTING_PREFIX)) {
-        throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Unknown key '%s' in %s; 'lineal reference' lists the keys".formatted(key, file));
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Unknown key '%s' in %s; 'lineal reference' lists the keys".formatted(key, file));
       }
       result.put(key, properties.getProperty(key).strip());
     }
@@ -86,7 +96,9 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
   }
 
   private static Stream<OptionSpec> listOptions(CommandLine command) {
-    return Stream.concat(command.getCommandSpec().options().stream(), command.getSubcommands().values().stream().flatMap(ConfigurationFile::listOptions));
+    return Stream.concat(
+        command.getCommandSpec().options().stream(),
+        command.getSubcommands().values().stream().flatMap(ConfigurationFile::listOptions));
   }
 
   private static String getKey(OptionSpec option) {
@@ -94,6 +106,8 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
   }
 
   private static String getQualifiedKey(OptionSpec option) {
-    return option.command().qualifiedName(".").replaceFirst("^lineal\\.", "") + "." + getKey(option);
+    return option.command().qualifiedName(".").replaceFirst("^lineal\\.", "")
+        + "."
+        + getKey(option);
   }
 }

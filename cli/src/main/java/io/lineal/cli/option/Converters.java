@@ -1,18 +1,20 @@
 package io.lineal.cli.option;
 
+import io.lineal.core.plan.Settings;
 import java.time.Duration;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.lineal.core.plan.Settings;
 import picocli.CommandLine;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parsers of option values. */
 public final class Converters {
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)\\s*(ms|s|m|h|d|)");
-  private static final Map<String, Long> UNIT_MILLIS = Map.of("ms", 1L, "", 1000L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)\\s*(ms|s|m|h|d|)");
+  private static final Map<String, Long> UNIT_MILLIS =
+      Map.of("ms", 1L, "", 1000L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
   private Converters() {}
 
@@ -20,9 +22,13 @@ public final class Converters {
   public static Duration parseDuration(String text) {
     Matcher matcher = DURATION.matcher(text.strip());
     if (!matcher.matches()) {
-      throw new TypeConversionException("'" + text + "' is not a duration such as 500ms, 2s, 10m, 1h or 30d");
+      throw new TypeConversionException(
+          "'" + text + "' is not a duration such as 500ms, 2s, 10m, 1h or 30d");
     }
-    return Duration.ofMillis(Math.round(Double.parseDouble(matcher.group(1)) * Objects.requireNonNull(UNIT_MILLIS.get(matcher.group(2)))));
+    return Duration.ofMillis(
+        Math.round(
+            Double.parseDouble(matcher.group(1))
+                * Objects.requireNonNull(UNIT_MILLIS.get(matcher.group(2)))));
   }
 
   /** A process's memory, such as {@code 2g}. */

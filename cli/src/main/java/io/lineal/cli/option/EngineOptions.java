@@ -1,14 +1,17 @@
 package io.lineal.cli.option;
 
 import io.lineal.cli.launch.Engine;
-import io.lineal.core.error.ErrorCode;
-import java.io.IOException;
-import io.lineal.client.JobService;
-import io.lineal.core.error.LinealException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.launch.StandaloneEngine;
+import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.coordinator.JobPlanner;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -17,7 +20,11 @@ public final class EngineOptions {
   @Mixin WorkerOptions workers = new WorkerOptions();
   @Mixin ClientOptions client = new ClientOptions();
 
-  @Option(names = "--scratch-directory", paramLabel = "DIR", description = "The local disk for shuffle and spill files; by default the temporary directory.")
+  @Option(
+      names = "--scratch-directory",
+      paramLabel = "DIR",
+      description =
+          "The local disk for shuffle and spill files; by default the temporary directory.")
   @Nullable Path scratchRoot;
 
   /**
@@ -29,11 +36,15 @@ public final class EngineOptions {
     if (!client.hasCoordinator()) {
       ScratchDirectory scratch = ScratchDirectory.create(scratchRoot);
       return workers.requiresProcesses()
-          ? StandaloneEngine.startWithProcesses(warehouse, scratch, workers.getResources(1), client.security)
-          : StandaloneEngine.startInProcess(warehouse, scratch, workers.getResources(1).coreCount());
+          ? StandaloneEngine.startWithProcesses(
+              warehouse, scratch, workers.getResources(1), client.security)
+          : StandaloneEngine.startInProcess(
+              warehouse, scratch, workers.getResources(1).coreCount());
     }
     if (workers.requiresProcesses()) {
-      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "--coordinator cannot be combined with --workers or --worker-memory");
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--coordinator cannot be combined with --workers or --worker-memory");
     }
     JobService service = client.createClient();
     return () -> service;
@@ -41,6 +52,8 @@ public final class EngineOptions {
 
   /** Plans a job for the engine, without starting one. */
   public String explainJob(JobRequest request, ExplainFormat format) {
-    return client.hasCoordinator() ? client.createClient().explainJob(request, format) : io.lineal.coordinator.JobPlanner.explainJob(request, format, workers.getResources(1).getSlotCount());
+    return client.hasCoordinator()
+        ? client.createClient().explainJob(request, format)
+        : JobPlanner.explainJob(request, format, workers.getResources(1).getSlotCount());
   }
 }

@@ -1,15 +1,15 @@
 package io.lineal.cli.option;
 
+import io.lineal.client.JobRequest;
+import io.lineal.core.plan.Settings;
+import io.lineal.storage.Uris;
+import io.lineal.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
-import io.lineal.client.JobRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.lineal.core.plan.Settings;
-import io.lineal.table.TableDefinition;
-import io.lineal.storage.Uris;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -17,33 +17,54 @@ import picocli.CommandLine.Spec;
 /** The inputs and settings of a job. */
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 public final class JobOptions {
-  @Spec(Spec.Target.MIXEE) CommandSpec command;
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
 
-  @Option(names = "--table", paramLabel = "NAME=PATH", description = "An input table: a file, directory, glob or Iceberg table; local or s3://.")
+  @Option(
+      names = "--table",
+      paramLabel = "NAME=PATH",
+      description = "An input table: a file, directory, glob or Iceberg table; local or s3://.")
   Map<String, String> tables = new LinkedHashMap<>();
 
-  @Option(names = "--warehouse", paramLabel = "DIR", description = "The directory of Iceberg tables; local or s3://.")
+  @Option(
+      names = "--warehouse",
+      paramLabel = "DIR",
+      description = "The directory of Iceberg tables; local or s3://.")
   @Nullable String warehouse;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A job setting.")
   Map<String, String> settings = new LinkedHashMap<>();
 
-  @Option(names = "--param", paramLabel = "NAME=VALUE", description = "The value of :NAME or $${NAME} in the SQL text.")
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "The value of :NAME or $${NAME} in the SQL text.")
   Map<String, String> parameters = new LinkedHashMap<>();
 
   @Option(names = "--jar", paramLabel = "FILE", description = "An archive of user functions.")
   List<String> jars = new ArrayList<>();
 
-  @Option(names = "--submission-key", paramLabel = "KEY", description = "A repeated submit with this key attaches to the same job of a cluster.")
+  @Option(
+      names = "--submission-key",
+      paramLabel = "KEY",
+      description = "A repeated submit with this key attaches to the same job of a cluster.")
   @Nullable String submissionKey;
 
   /** Returns a request whose locations do not depend on the working directory. */
   public JobRequest createRequest(String sql) {
     Map<String, String> definitions = new HashMap<>();
-    tables.forEach((name, definition) -> definitions.put(name, TableDefinition.normalizeDefinition(definition)));
+    tables.forEach(
+        (name, definition) ->
+            definitions.put(name, TableDefinition.normalizeDefinition(definition)));
     Map<String, String> allSettings = ConfigurationFile.getJobSettings(command);
     allSettings.putAll(settings);
-    return new JobRequest(sql, definitions, warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
-        Settings.parse(allSettings).values(), parameters, jars.stream().map(Uris::normalizeUri).toList(), submissionKey);
+    return new JobRequest(
+        sql,
+        definitions,
+        warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
+        Settings.parse(allSettings).values(),
+        parameters,
+        jars.stream().map(Uris::normalizeUri).toList(),
+        submissionKey);
   }
 }

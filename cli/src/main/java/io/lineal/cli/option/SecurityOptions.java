@@ -1,11 +1,11 @@
 package io.lineal.cli.option;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
+import java.nio.file.Path;
+import java.util.List;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Credentials come from files or the environment, because other users can read a command line. */
@@ -13,13 +13,22 @@ public final class SecurityOptions {
   public static final String TOKEN_VARIABLE = "LINEAL_TOKEN";
   public static final String WORKER_SECRET_VARIABLE = "LINEAL_WORKER_SECRET";
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "The clients' credential; else $LINEAL_TOKEN.")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "The clients' credential; else $LINEAL_TOKEN.")
   @Nullable Path tokenFile;
 
-  @Option(names = "--worker-secret-file", paramLabel = "FILE", description = "The credential of coordinators and workers; else $LINEAL_WORKER_SECRET.")
+  @Option(
+      names = "--worker-secret-file",
+      paramLabel = "FILE",
+      description = "The credential of coordinators and workers; else $LINEAL_WORKER_SECRET.")
   @Nullable Path workerSecretFile;
 
-  @Option(names = "--tls-key-store", paramLabel = "FILE", description = "A PKCS12 file that enables TLS; its password is $LINEAL_TLS_PASSWORD.")
+  @Option(
+      names = "--tls-key-store",
+      paramLabel = "FILE",
+      description = "A PKCS12 file that enables TLS; its password is $LINEAL_TLS_PASSWORD.")
   @Nullable Path keyStoreFile;
 
   public TransportSecurity getClientSecurity() {
@@ -27,16 +36,22 @@ public final class SecurityOptions {
   }
 
   public TransportSecurity getWorkerSecurity() {
-    return new TransportSecurity(findSecret(workerSecretFile, WORKER_SECRET_VARIABLE), loadTlsContext());
+    return new TransportSecurity(
+        findSecret(workerSecretFile, WORKER_SECRET_VARIABLE), loadTlsContext());
   }
 
   /** Returns the arguments that enable the same TLS configuration in a child process. */
   public List<String> getTlsArguments() {
-    return keyStoreFile == null ? List.of() : List.of("--tls-key-store=" + keyStoreFile.toAbsolutePath());
+    return keyStoreFile == null
+        ? List.of()
+        : List.of("--tls-key-store=" + keyStoreFile.toAbsolutePath());
   }
 
   public @Nullable SSLContext loadTlsContext() {
-    return keyStoreFile == null ? null : TransportSecurity.loadTlsContext(keyStoreFile, System.getenv().getOrDefault("LINEAL_TLS_PASSWORD", "").toCharArray());
+    return keyStoreFile == null
+        ? null
+        : TransportSecurity.loadTlsContext(
+            keyStoreFile, System.getenv().getOrDefault("LINEAL_TLS_PASSWORD", "").toCharArray());
   }
 
   private static @Nullable Secret findSecret(@Nullable Path file, String variable) {

@@ -1,16 +1,17 @@
 package io.lineal.cli.option;
 
+import io.lineal.cli.Main;
 import io.lineal.core.error.ErrorCode;
-import java.nio.file.Files;
+import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.io.InputStream;
-import io.lineal.core.error.LinealException;
-import io.lineal.cli.Main;
-import java.nio.file.NoSuchFileException;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+
 /** Reads the text that commands take from files and from the archive. */
 public final class TextFiles {
   private TextFiles() {}
@@ -18,12 +19,16 @@ public final class TextFiles {
   /** Reads UTF-8 without a byte order mark; the name {@code -} is standard input. */
   public static String readText(Path file) {
     try {
-      String text = file.toString().equals("-") ? new String(System.in.readAllBytes(), StandardCharsets.UTF_8) : Files.readString(file);
+      String text =
+          file.toString().equals("-")
+              ? new String(System.in.readAllBytes(), StandardCharsets.UTF_8)
+              : Files.readString(file);
       return text.startsWith("\uFEFF") ? text.substring(1) : text;
     } catch (NoSuchFileException e) {
       throw new LinealException(ErrorCode.INVALID_ARGUMENT, "File " + file + " does not exist", e);
     } catch (IOException e) {
-      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Cannot read " + file + " as UTF-8 text: " + e, e);
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT, "Cannot read " + file + " as UTF-8 text: " + e, e);
     }
   }
 

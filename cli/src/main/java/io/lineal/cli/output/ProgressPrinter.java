@@ -1,15 +1,16 @@
 package io.lineal.cli.output;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.HashSet;
 import io.lineal.client.JobStatus;
+import io.lineal.client.StageStatus;
+import io.lineal.client.TimelineEvent;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import io.lineal.client.StageStatus;
-import io.lineal.client.TimelineEvent;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
 /** Shows a job on standard error: redrawn on a terminal, and as occasional lines elsewhere. */
 public final class ProgressPrinter implements Consumer<JobStatus> {
   private static final double LINE_INTERVAL_SECONDS = 10;
@@ -54,26 +55,55 @@ public final class ProgressPrinter implements Consumer<JobStatus> {
 
   /** Returns the stage table and a summary line. */
   public static String formatStatus(JobStatus status) {
-    return formatStages(status) + String.format(Locale.ROOT, "Job %s %s: %.2f s, %.1f CPU s, %d rollbacks%n", status.jobId(), status.state(), status.wallSeconds(), status.cpuSeconds(), status.rollbackCount());
+    return formatStages(status)
+        + String.format(
+            Locale.ROOT,
+            "Job %s %s: %.2f s, %.1f CPU s, %d rollbacks%n",
+            status.jobId(),
+            status.state(),
+            status.wallSeconds(),
+            status.cpuSeconds(),
+            status.rollbackCount());
   }
 
   private static String formatStages(JobStatus status) {
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("Stage", "Determinism", "Attempt", "Tasks", "Rows")));
+    List<List<String>> rows =
+        new ArrayList<>(List.of(List.of("Stage", "Determinism", "Attempt", "Tasks", "Rows")));
     for (StageStatus stage : status.stages()) {
-      String description = stage.description().length() > MAX_DESCRIPTION_LENGTH ? stage.description().substring(0, MAX_DESCRIPTION_LENGTH - 3) + "..." : stage.description();
-      String label = stage.determinism() == stage.effectiveDeterminism() ? stage.determinism().name() : "reads " + stage.effectiveDeterminism();
-      rows.add(List.of(stage.id() + " " + description, label, Integer.toString(stage.attemptCount()), stage.completedTaskCount() + "/" + stage.taskCount(), String.format(Locale.ROOT, "%,d", stage.rowCount())));
+      String description =
+          stage.description().length() > MAX_DESCRIPTION_LENGTH
+              ? stage.description().substring(0, MAX_DESCRIPTION_LENGTH - 3) + "..."
+              : stage.description();
+      String label =
+          stage.determinism() == stage.effectiveDeterminism()
+              ? stage.determinism().name()
+              : "reads " + stage.effectiveDeterminism();
+      rows.add(
+          List.of(
+              stage.id() + " " + description,
+              label,
+              Integer.toString(stage.attemptCount()),
+              stage.completedTaskCount() + "/" + stage.taskCount(),
+              String.format(Locale.ROOT, "%,d", stage.rowCount())));
     }
     return TerminalText.formatTable(rows);
   }
 
   private static String formatRunningStages(JobStatus status) {
-    String stages = status.stages().stream().filter(stage -> stage.runningTaskCount() > 0).map(stage -> "stage %d: %d/%d tasks".formatted(stage.id(), stage.completedTaskCount(), stage.taskCount())).collect(Collectors.joining(", "));
+    String stages =
+        status.stages().stream()
+            .filter(stage -> stage.runningTaskCount() > 0)
+            .map(
+                stage ->
+                    "stage %d: %d/%d tasks"
+                        .formatted(stage.id(), stage.completedTaskCount(), stage.taskCount()))
+            .collect(Collectors.joining(", "));
     return formatLine(status.wallSeconds(), status.state() + " " + stages);
   }
 
   private static String formatLine(double seconds, String message) {
-    return String.format(Locale.ROOT, "[%6.1f s] %s%n", seconds, TerminalText.escapeControls(message));
+    return String.format(
+        Locale.ROOT, "[%6.1f s] %s%n", seconds, TerminalText.escapeControls(message));
   }
 
   /** Returns the escape sequence that erases the stage table, if one is drawn. */

@@ -1,5 +1,7 @@
 package io.lineal.cli.output;
 
-
 /** The representation of a status. */
-public enum ReportFormat { TEXT, JSON }
+public enum ReportFormat {
+  TEXT,
+  JSON
+}

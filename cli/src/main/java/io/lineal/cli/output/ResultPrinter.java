@@ -1,64 +1,74 @@
 package io.lineal.cli.output;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
-import io.lineal.core.type.DataType;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.type.Field;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.lineal.core.column.JavaValues;
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import java.io.PrintWriter;
 import io.lineal.client.ResultJson;
 import io.lineal.core.Serialization;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
-import java.nio.charset.StandardCharsets;
-import io.lineal.core.type.TypeKind;
-import java.io.UncheckedIOException;
 import io.lineal.core.text.ValueFormatter;
-import java.time.ZoneId;
-import com.fasterxml.jackson.core.JsonGenerator;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
 import java.io.BufferedWriter;
+import java.io.IOException;
 import java.io.OutputStreamWriter;
-import java.io.Writer;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a query to standard output as UTF-8. */
 public final class ResultPrinter {
   /** A table is aligned in blocks of this many rows, which bounds its memory. */
   private static final int TABLE_BLOCK_ROW_COUNT = 10_000;
+
   private static final Pattern CSV_SPECIAL_CHARACTER = Pattern.compile("[\",\r\n]|^\\s|\\s$|^$");
 
   private final JobService service;
   private final String jobId;
   private final List<Field> schema;
   private final List<ValueFormatter> formatters;
-  private final PrintWriter output = new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8), 1 << 16));
+  private final PrintWriter output =
+      new PrintWriter(
+          new BufferedWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8), 1 << 16));
 
   private ResultPrinter(JobService service, String jobId, List<Field> schema, ZoneId timeZone) {
     this.service = service;
     this.jobId = jobId;
     this.schema = schema;
-    this.formatters = schema.stream().map(field -> ValueFormatter.create(field.type(), timeZone)).toList();
+    this.formatters =
+        schema.stream().map(field -> ValueFormatter.create(field.type(), timeZone)).toList();
   }
 
   /** Prints nothing unless the job succeeded and ended with a query. */
-  public static void printResult(JobService service, JobRequest request, JobStatus status, ResultFormat format) throws IOException {
+  public static void printResult(
+      JobService service, JobRequest request, JobStatus status, ResultFormat format)
+      throws IOException {
     List<Field> schema = status.resultSchema();
     if (schema == null || status.state() != JobState.SUCCEEDED) {
       return;
     }
-    ResultPrinter printer = new ResultPrinter(service, status.jobId(), schema, new Settings(request.settings()).getValue(Settings.TIME_ZONE));
+    ResultPrinter printer =
+        new ResultPrinter(
+            service,
+            status.jobId(),
+            schema,
+            new Settings(request.settings()).getValue(Settings.TIME_ZONE));
     switch (format) {
       case TABLE -> printer.printTable();
       case CSV -> printer.printCsv();
@@ -66,47 +76,73 @@ public final class ResultPrinter {
     }
     printer.output.flush();
     if (System.out.checkError()) {
-      throw new LinealException(ErrorCode.DISK_FULL, "Standard output is closed or its disk is full, so the result is incomplete");
+      throw new LinealException(
+          ErrorCode.DISK_FULL,
+          "Standard output is closed or its disk is full, so the result is incomplete");
     }
   }
 
   private void printTable() {
     List<List<String>> block = new ArrayList<>(List.of(schema.stream().map(Field::name).toList()));
-    service.readResult(jobId, 0, row -> {
-      if (block.size() > TABLE_BLOCK_ROW_COUNT) {
-        output.print(TerminalText.formatTable(block));
-        block.subList(1, block.size()).clear();
-      }
-      block.add(IntStream.range(0, row.size()).mapToObj(column -> row.get(column) == null ? "NULL" : formatValue(row, column)).toList());
-    });
+    service.readResult(
+        jobId,
+        0,
+        row -> {
+          if (block.size() > TABLE_BLOCK_ROW_COUNT) {
+            output.print(TerminalText.formatTable(block));
+            block.subList(1, block.size()).clear();
+          }
+          block.add(
+              IntStream.range(0, row.size())
+                  .mapToObj(column -> row.get(column) == null ? "NULL" : formatValue(row, column))
+                  .toList());
+        });
     output.print(TerminalText.formatTable(block));
   }
 
   /** NULL is an empty field, and the empty string is quoted. */
   private void printCsv() {
-    output.println(schema.stream().map(field -> quoteCsvField(field.name())).collect(Collectors.joining(",")));
-    service.readResult(jobId, 0, row -> output.println(IntStream.range(0, row.size()).mapToObj(column -> row.get(column) == null ? "" : quoteCsvField(formatValue(row, column))).collect(Collectors.joining(","))));
+    output.println(
+        schema.stream().map(field -> quoteCsvField(field.name())).collect(Collectors.joining(",")));
+    service.readResult(
+        jobId,
+        0,
+        row ->
+            output.println(
+                IntStream.range(0, row.size())
+                    .mapToObj(
+                        column ->
+                            row.get(column) == null ? "" : quoteCsvField(formatValue(row, column)))
+                    .collect(Collectors.joining(","))));
   }
 
   /** Prints an array with one object per row. */
   private void printJson() throws IOException {
     DataType rowType = DataType.createStruct(schema);
-    try (JsonGenerator generator = Serialization.JSON.createGenerator(output).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET).disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)) {
+    try (JsonGenerator generator =
+        Serialization.JSON
+            .createGenerator(output)
+            .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+            .disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)) {
       generator.writeStartArray();
-      service.readResult(jobId, 0, row -> {
-        try {
-          writeJsonValue(generator, rowType, row);
-          generator.writeRaw('\n');
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      });
+      service.readResult(
+          jobId,
+          0,
+          row -> {
+            try {
+              writeJsonValue(generator, rowType, row);
+              generator.writeRaw('\n');
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
       generator.writeEndArray();
     }
     output.println();
   }
 
-  private static void writeJsonValue(JsonGenerator generator, DataType type, @Nullable Object value) throws IOException {
+  private static void writeJsonValue(JsonGenerator generator, DataType type, @Nullable Object value)
+      throws IOException {
     if (value instanceof List<?> fields && type.kind() == TypeKind.STRUCT) {
       generator.writeStartObject();
       for (int i = 0; i < fields.size(); i++) {
@@ -131,11 +167,19 @@ public final class ResultPrinter {
     return switch (Objects.requireNonNull(row.get(column))) {
       case String text -> text;
       case byte[] bytes -> HexFormat.of().formatHex(bytes);
-      default -> formatters.get(column).formatValue(JavaValues.createColumn(schema.get(column).type(), row.subList(column, column + 1)), 0);
+      default ->
+          formatters
+              .get(column)
+              .formatValue(
+                  JavaValues.createColumn(
+                      schema.get(column).type(), row.subList(column, column + 1)),
+                  0);
     };
   }
 
   private static String quoteCsvField(String text) {
-    return CSV_SPECIAL_CHARACTER.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
+    return CSV_SPECIAL_CHARACTER.matcher(text).find()
+        ? '"' + text.replace("\"", "\"\"") + '"'
+        : text;
   }
 }

@@ -1,14 +1,15 @@
 package io.lineal.cli.output;
 
+import io.lineal.core.Serialization;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.lineal.core.Serialization;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Text for a terminal. */
 public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
@@ -17,22 +18,48 @@ public final class TerminalText {
 
   /** Keeps data from moving the cursor or breaking a line. */
   public static String escapeControls(String text) {
-    return CONTROL_CHARACTER.matcher(text).replaceAll(match -> Matcher.quoteReplacement(switch (match.group()) {
-      case "\n" -> "\\n";
-      case "\t" -> "\\t";
-      default -> "\\x%02x".formatted((int) match.group().charAt(0));
-    }));
+    return CONTROL_CHARACTER
+        .matcher(text)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    switch (match.group()) {
+                      case "\n" -> "\\n";
+                      case "\t" -> "\\t";
+                      default -> "\\x%02x".formatted((int) match.group().charAt(0));
+                    }));
   }
 
   /** Aligns the columns of a table whose first row is the header. */
   public static String formatTable(List<List<String>> rows) {
-    List<List<String>> cells = new ArrayList<>(rows.stream().map(row -> row.stream().map(TerminalText::escapeControls).toList()).toList());
-    int[] widths = IntStream.range(0, cells.getFirst().size()).map(column -> cells.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow()).toArray();
+    List<List<String>> cells =
+        new ArrayList<>(
+            rows.stream()
+                .map(row -> row.stream().map(TerminalText::escapeControls).toList())
+                .toList());
+    int[] widths =
+        IntStream.range(0, cells.getFirst().size())
+            .map(
+                column ->
+                    cells.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())
+            .toArray();
     cells.add(1, Arrays.stream(widths).mapToObj("-"::repeat).toList());
-    return cells.stream().map(row -> IntStream.range(0, widths.length).mapToObj(column -> row.get(column) + " ".repeat(widths[column] - row.get(column).length())).collect(Collectors.joining("  ")).stripTrailing() + "\n").collect(Collectors.joining());
+    return cells.stream()
+        .map(
+            row ->
+                IntStream.range(0, widths.length)
+                        .mapToObj(
+                            column ->
+                                row.get(column)
+                                    + " ".repeat(widths[column] - row.get(column).length()))
+                        .collect(Collectors.joining("  "))
+                        .stripTrailing()
+                    + "\n")
+        .collect(Collectors.joining());
   }
 
   public static void printJson(Object value) throws IOException {
-    System.out.println(Serialization.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value));
+    System.out.println(
+        Serialization.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value));
   }
 }

@@ -1,34 +1,46 @@
 package io.lineal.testing.process;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.lineal.client.JobRequest;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.lineal.storage.Uris;
-/** Input of the main job from the independent generator, which also checks an output with DuckDB. */
+
+/**
+ * Input of the main job from the independent generator, which also checks an output with DuckDB.
+ */
 public record AttributionData(Path directory) {
   public static final Path JOB_FILE = LinealCommand.HOME.resolve("examples/attribution.sql");
 
   private static final List<String> TABLES = List.of("clicks", "orders", "hot_visitors", "salts");
 
   public static AttributionData generateData(Path directory, long clickCount, long seed) {
-    runScript("generate", directory.toString(), "--clicks=" + clickCount, "--seed=" + seed).getCheckedOutput();
+    runScript("generate", directory.toString(), "--clicks=" + clickCount, "--seed=" + seed)
+        .getCheckedOutput();
     return new AttributionData(directory);
   }
 
-  /** Returns exit code 0 if the table matches the reference, and otherwise prints the differences. */
+  /**
+   * Returns exit code 0 if the table matches the reference, and otherwise prints the differences.
+   */
   public LinealCommand.Result checkOutput(Path warehouse) {
-    return runScript("check", directory.toString(), warehouse.resolve("attributed_clicks").toString());
+    return runScript(
+        "check", directory.toString(), warehouse.resolve("attributed_clicks").toString());
   }
 
   public JobRequest createRequest(Path warehouse, Map<String, String> settings) throws IOException {
-    Map<String, String> tables = TABLES.stream().collect(Collectors.toMap(table -> table, table -> Uris.convertToUri(directory.resolve(table))));
-    return new JobRequest(Files.readString(JOB_FILE), tables, Uris.convertToUri(warehouse)).withSettings(settings);
+    Map<String, String> tables =
+        TABLES.stream()
+            .collect(
+                Collectors.toMap(
+                    table -> table, table -> Uris.convertToUri(directory.resolve(table))));
+    return new JobRequest(Files.readString(JOB_FILE), tables, Uris.convertToUri(warehouse))
+        .withSettings(settings);
   }
 
   /** Returns the arguments of {@code run} or {@code explain} for the main job. */
@@ -40,7 +52,10 @@ public record AttributionData(Path directory) {
   }
 
   private static LinealCommand.Result runScript(String... arguments) {
-    List<String> scriptArguments = Stream.concat(Stream.of("attribution"), Stream.of(arguments)).toList();
-    return LinealCommand.DEFAULT.startProgram(LinealCommand.HOME.resolve("benchmarks/run").toString(), scriptArguments).waitForExit();
+    List<String> scriptArguments =
+        Stream.concat(Stream.of("attribution"), Stream.of(arguments)).toList();
+    return LinealCommand.DEFAULT
+        .startProgram(LinealCommand.HOME.resolve("benchmarks/run").toString(), scriptArguments)
+        .waitForExit();
   }
 }

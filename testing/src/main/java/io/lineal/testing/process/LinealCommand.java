@@ -1,18 +1,19 @@
 package io.lineal.testing.process;
 
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.io.UncheckedIOException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Runs {@code bin/lineal} as a user does. */
 public record LinealCommand(Map<String, String> environment) {
   public static final Path HOME = Path.of(System.getProperty("lineal.home", "."));
@@ -25,17 +26,20 @@ public record LinealCommand(Map<String, String> environment) {
     /** Returns the standard output, or throws if the command failed. */
     public String getCheckedOutput() {
       if (exitCode != 0) {
-        throw new IllegalStateException("The command exited with code " + exitCode + ":\n" + output + errorOutput);
+        throw new IllegalStateException(
+            "The command exited with code " + exitCode + ":\n" + output + errorOutput);
       }
       return output;
     }
   }
 
   /** A running command. */
-  public record Execution(Process process, CompletableFuture<String> output, CompletableFuture<String> errorOutput) {
+  public record Execution(
+      Process process, CompletableFuture<String> output, CompletableFuture<String> errorOutput) {
     public Result waitForExit() {
       try {
-        int exitCode = process.onExit().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join().exitValue();
+        int exitCode =
+            process.onExit().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join().exitValue();
         return new Result(exitCode, output.join(), errorOutput.join());
       } finally {
         process.destroyForcibly();
@@ -56,12 +60,16 @@ public record LinealCommand(Map<String, String> environment) {
   }
 
   public Execution startProgram(String program, List<String> arguments) {
-    ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(program), arguments.stream()).toList());
+    ProcessBuilder builder =
+        new ProcessBuilder(Stream.concat(Stream.of(program), arguments.stream()).toList());
     builder.environment().putAll(environment);
     try {
       Process process = builder.start();
       process.getOutputStream().close();
-      return new Execution(process, readInBackground(process.getInputStream()), readInBackground(process.getErrorStream()));
+      return new Execution(
+          process,
+          readInBackground(process.getInputStream()),
+          readInBackground(process.getErrorStream()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -74,12 +82,14 @@ public record LinealCommand(Map<String, String> environment) {
   }
 
   private static CompletableFuture<String> readInBackground(InputStream stream) {
-    return CompletableFuture.supplyAsync(() -> {
-      try (stream) {
-        return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }, task -> Thread.ofPlatform().daemon().start(task));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (stream) {
+            return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> Thread.ofPlatform().daemon().start(task));
   }
 }

@@ -1,18 +1,19 @@
 package io.lineal.testing.process;
 
-import io.lineal.client.ClusterStatus;
-import java.time.Duration;
-import java.io.IOException;
-import io.lineal.client.JobService;
-import io.lineal.client.LinealClient;
-import java.util.List;
 import io.lineal.cli.launch.LocalCluster;
 import io.lineal.cli.launch.LocalCredentials;
-import java.util.Objects;
-import java.nio.file.Path;
+import io.lineal.client.ClusterStatus;
+import io.lineal.client.JobService;
+import io.lineal.client.LinealClient;
 import io.lineal.core.Serialization;
-import java.util.stream.Stream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
 /** A cluster of separate processes, started by {@code lineal cluster start}. */
 public final class ProcessCluster implements AutoCloseable {
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofMinutes(2);
@@ -25,7 +26,12 @@ public final class ProcessCluster implements AutoCloseable {
   public ProcessCluster(LinealCommand command, Path directory, String... options) {
     this.command = command;
     this.directoryOption = "--directory=" + directory;
-    this.initialStatus = readStatus(Stream.concat(Stream.of("cluster", "start", directoryOption, "--format=json"), Stream.of(options)).toList());
+    this.initialStatus =
+        readStatus(
+            Stream.concat(
+                    Stream.of("cluster", "start", directoryOption, "--format=json"),
+                    Stream.of(options))
+                .toList());
   }
 
   public String getUrl() {
@@ -37,7 +43,8 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   public JobService createClient() {
-    LocalCredentials credentials = Objects.requireNonNull(LocalCredentials.findCredentials(getUrl()));
+    LocalCredentials credentials =
+        Objects.requireNonNull(LocalCredentials.findCredentials(getUrl()));
     return new LinealClient(credentials.urls(), credentials.token());
   }
 
@@ -47,14 +54,18 @@ public final class ProcessCluster implements AutoCloseable {
     JobService client = createClient();
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < REGISTRATION_TIMEOUT.toNanos()) {
-      List<Long> processIds = getStatus().workers().stream().map(LocalCluster.WorkerEntry::pid).toList();
+      List<Long> processIds =
+          getStatus().workers().stream().map(LocalCluster.WorkerEntry::pid).toList();
       List<ClusterStatus.WorkerStatus> registered = client.getClusterStatus().workers();
-      if (processIds.size() == workerCount && registered.size() == workerCount && registered.stream().allMatch(worker -> worker.state().equals("ACTIVE"))) {
+      if (processIds.size() == workerCount
+          && registered.size() == workerCount
+          && registered.stream().allMatch(worker -> worker.state().equals("ACTIVE"))) {
         return processIds;
       }
       Thread.sleep(100);
     }
-    throw new IllegalStateException("Fewer than " + workerCount + " workers registered within " + REGISTRATION_TIMEOUT);
+    throw new IllegalStateException(
+        "Fewer than " + workerCount + " workers registered within " + REGISTRATION_TIMEOUT);
   }
 
   @Override
@@ -64,7 +75,8 @@ public final class ProcessCluster implements AutoCloseable {
 
   private LocalCluster.Status readStatus(List<String> arguments) {
     try {
-      return Serialization.JSON.readValue(command.runCommand(arguments).getCheckedOutput(), LocalCluster.Status.class);
+      return Serialization.JSON.readValue(
+          command.runCommand(arguments).getCheckedOutput(), LocalCluster.Status.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,18 +1,20 @@
 package io.lineal.testing.job;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.lineal.testing.process.LinealCommand;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.lineal.testing.process.ProcessCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.core.Serialization;
-import org.junit.jupiter.api.io.TempDir;
+import io.lineal.testing.process.LinealCommand;
+import io.lineal.testing.process.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class CommandLineTest {
   private static final LinealCommand LINEAL = LinealCommand.DEFAULT;
 
@@ -22,13 +24,19 @@ class CommandLineTest {
   void printsQueryInEachFormat() throws IOException {
     String sql = "SELECT 1 AS n, 'a,\"b' AS s, '' AS e, CAST(NULL AS INT) AS z, 1.50 AS d";
 
-    assertThat(LINEAL.runCommand("query", sql, "--format=csv").getCheckedOutput()).isEqualTo("n,s,e,z,d\n1,\"a,\"\"b\",\"\",,1.50\n");
-    assertThat(LINEAL.runCommand("query", sql).getCheckedOutput()).endsWith("1  a,\"b     NULL  1.50\n");
-    assertThat(LINEAL.runCommand("query", sql, "--format=json").getCheckedOutput()).isEqualTo("[{\"n\":1,\"s\":\"a,\\\"b\",\"e\":\"\",\"z\":null,\"d\":1.50}\n]\n");
+    assertThat(LINEAL.runCommand("query", sql, "--format=csv").getCheckedOutput())
+        .isEqualTo("n,s,e,z,d\n1,\"a,\"\"b\",\"\",,1.50\n");
+    assertThat(LINEAL.runCommand("query", sql).getCheckedOutput())
+        .endsWith("1  a,\"b     NULL  1.50\n");
+    assertThat(LINEAL.runCommand("query", sql, "--format=json").getCheckedOutput())
+        .isEqualTo("[{\"n\":1,\"s\":\"a,\\\"b\",\"e\":\"\",\"z\":null,\"d\":1.50}\n]\n");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       SELEC 1                          | --format=csv         | 2 | SQL_SYNTAX
       SELECT * FROM missing            | --format=csv         | 2 | TABLE_NOT_FOUND
       SELECT 1                         | --set=no.such.key=1  | 2 | Unknown setting
@@ -45,38 +53,71 @@ class CommandLineTest {
 
   @Test
   void readsDefaultsFromConfigurationFile() throws IOException {
-    Path file = Files.writeString(directory.resolve("lineal.properties"), "query.format = csv\nset.time_zone = Asia/Tokyo\n");
-    assertThat(LINEAL.runCommand("query", "SELECT timestamp_millis(0) AS t", "--config=" + file).getCheckedOutput()).isEqualTo("t\n1970-01-01 09:00:00\n");
+    Path file =
+        Files.writeString(
+            directory.resolve("lineal.properties"),
+            "query.format = csv\nset.time_zone = Asia/Tokyo\n");
+    assertThat(
+            LINEAL
+                .runCommand("query", "SELECT timestamp_millis(0) AS t", "--config=" + file)
+                .getCheckedOutput())
+        .isEqualTo("t\n1970-01-01 09:00:00\n");
 
     Files.writeString(file, "fromat = csv\n");
-    LinealCommand.Result result = new LinealCommand(Map.of("LINEAL_CONFIG", file.toString())).runCommand("query", "SELECT 1");
+    LinealCommand.Result result =
+        new LinealCommand(Map.of("LINEAL_CONFIG", file.toString())).runCommand("query", "SELECT 1");
     assertThat(result.errorOutput()).contains("Unknown key 'fromat'");
     assertThat(result.exitCode()).isEqualTo(2);
   }
 
   @Test
   void referenceIsCurrent() throws IOException {
-    assertThat(Files.readString(LinealCommand.HOME.resolve("docs/reference.md"))).as("run: bin/lineal reference > docs/reference.md").isEqualTo(ReferenceCommand.formatReference());
+    assertThat(Files.readString(LinealCommand.HOME.resolve("docs/reference.md")))
+        .as("run: bin/lineal reference > docs/reference.md")
+        .isEqualTo(ReferenceCommand.formatReference());
   }
 
   @Test
   void submitsWaitsForListsAndCancelsJobsOfCluster() throws IOException {
-    Path shortJob = Files.writeString(directory.resolve("short.sql"), "\uFEFFINSERT OVERWRITE t SELECT id FROM range(10)");
-    Path endlessJob = Files.writeString(directory.resolve("endless.sql"), "INSERT OVERWRITE t SELECT sum(hash(id)) AS id FROM range(10000000000000)");
+    Path shortJob =
+        Files.writeString(
+            directory.resolve("short.sql"), "\uFEFFINSERT OVERWRITE t SELECT id FROM range(10)");
+    Path endlessJob =
+        Files.writeString(
+            directory.resolve("endless.sql"),
+            "INSERT OVERWRITE t SELECT sum(hash(id)) AS id FROM range(10000000000000)");
     String warehouse = "--warehouse=" + directory.resolve("warehouse");
-    try (ProcessCluster cluster = new ProcessCluster(LINEAL, directory.resolve("cluster"), "--workers=1", "--worker-cores=1")) {
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            LINEAL, directory.resolve("cluster"), "--workers=1", "--worker-cores=1")) {
       String url = "--coordinator=" + cluster.getUrl();
-      String[] submit = {"job", "submit", shortJob.toString(), url, warehouse, "--submission-key=night-1"};
+      String[] submit = {
+        "job", "submit", shortJob.toString(), url, warehouse, "--submission-key=night-1"
+      };
       String jobId = LINEAL.runCommand(submit).getCheckedOutput().strip();
       assertThat(LINEAL.runCommand("job", "wait", jobId, url).exitCode()).isZero();
       assertThat(LINEAL.runCommand(submit).getCheckedOutput().strip()).isEqualTo(jobId);
 
-      String endlessId = LINEAL.runCommand("job", "submit", endlessJob.toString(), url, warehouse).getCheckedOutput().strip();
-      assertThat(LINEAL.runCommand("job", "cancel", endlessId, url).getCheckedOutput()).isEqualTo("CANCELLED\n");
+      String endlessId =
+          LINEAL
+              .runCommand("job", "submit", endlessJob.toString(), url, warehouse)
+              .getCheckedOutput()
+              .strip();
+      assertThat(LINEAL.runCommand("job", "cancel", endlessId, url).getCheckedOutput())
+          .isEqualTo("CANCELLED\n");
       assertThat(LINEAL.runCommand("job", "wait", endlessId, url).exitCode()).isEqualTo(3);
 
-      assertThat(Serialization.JSON.readTree(LINEAL.runCommand("job", "list", url, "--format=json").getCheckedOutput()).findValuesAsText("state")).containsExactly("CANCELLED", "SUCCEEDED");
-      assertThat(LINEAL.runCommand("query", "SELECT sum(id) AS s FROM t", url, warehouse, "--format=csv").getCheckedOutput()).isEqualTo("s\n45\n");
+      assertThat(
+              Serialization.JSON
+                  .readTree(
+                      LINEAL.runCommand("job", "list", url, "--format=json").getCheckedOutput())
+                  .findValuesAsText("state"))
+          .containsExactly("CANCELLED", "SUCCEEDED");
+      assertThat(
+              LINEAL
+                  .runCommand("query", "SELECT sum(id) AS s FROM t", url, warehouse, "--format=csv")
+                  .getCheckedOutput())
+          .isEqualTo("s\n45\n");
     }
   }
 }
