@@ -3,10 +3,16 @@ package io.lineal.functions;
 import io.lineal.functions.aggregate.AggregateFunctions;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.SqlFunction;
+import io.lineal.functions.datetime.DateTimeFunctions;
+import io.lineal.functions.json.JsonFunctions;
+import io.lineal.functions.nested.NestedFunctions;
+import io.lineal.functions.regex.RegexFunctions;
 import io.lineal.functions.scalar.HashFunctions;
 import io.lineal.functions.scalar.MathFunctions;
 import io.lineal.functions.scalar.Operators;
 import io.lineal.functions.scalar.VolatileFunctions;
+import io.lineal.functions.string.StringFunctions;
+import io.lineal.functions.url.UrlFunctions;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * only operators does not link the lambdas of several hundred other functions at start-up.
  */
 final class BuiltInFunctions {
-  static final int FAMILY_COUNT = 5;
+  static final int FAMILY_COUNT = 11;
 
   private static final Map<String, SqlFunction> FUNCTIONS = new ConcurrentHashMap<>();
   private static int loadedFamilyCount;
@@ -40,7 +46,13 @@ final class BuiltInFunctions {
       case 1 -> VolatileFunctions.createFamily();
       case 2 -> AggregateFunctions.createFamily();
       case 3 -> MathFunctions.createFamily();
-      case 4 -> HashFunctions.createFamily();
+      case 4 -> StringFunctions.createFamily();
+      case 5 -> DateTimeFunctions.createFamily();
+      case 6 -> HashFunctions.createFamily();
+      case 7 -> NestedFunctions.createFamily();
+      case 8 -> RegexFunctions.createFamily();
+      case 9 -> UrlFunctions.createFamily();
+      case 10 -> JsonFunctions.createFamily();
       default -> throw new IndexOutOfBoundsException(index);
     };
   }

@@ -14,12 +14,14 @@ import io.lineal.functions.expression.DictionaryNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.SharedNode;
 import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.kernel.CompilationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Compiles expressions to nodes. A deterministic subexpression is evaluated once if it is constant,
@@ -39,6 +41,7 @@ final class ExpressionCompiler {
   private final Map<Integer, Integer> slotsByColumn = new LinkedHashMap<>();
   private final Map<Call, Integer> useCounts = new HashMap<>();
   private final Map<Call, Compiled> sharedCalls = new HashMap<>();
+  private final Map<Object, Node> sharedNodes = new HashMap<>();
   private int slotCount;
 
   ExpressionCompiler(Function<String, SqlFunction> functions, Functions.Environment environment) {
@@ -144,7 +147,7 @@ final class ExpressionCompiler {
             call.type(),
             environment,
             nullOnError,
-            () -> slotCount++);
+            new Context(inputs != VOLATILE));
     return new Compiled(nodeFactory.apply(site), inputs);
   }
 
@@ -169,5 +172,25 @@ final class ExpressionCompiler {
     return expression.type().equals(type)
         ? expression
         : new Call("cast", List.of(expression), type, null);
+  }
+
+  private final class Context implements CompilationContext {
+    private final boolean isDeterministic;
+
+    Context(boolean isDeterministic) {
+      this.isDeterministic = isDeterministic;
+    }
+
+    @Override
+    public int allocateSlot() {
+      return slotCount++;
+    }
+
+    @Override
+    public Node shareNode(Object key, Supplier<Node> nodeFactory) {
+      return sharedNodes.computeIfAbsent(
+          isDeterministic ? key : List.of(this, key),
+          _ -> new SharedNode(nodeFactory.get(), allocateSlot()));
+    }
   }
 }

@@ -8,6 +8,7 @@ import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.Overload;
 import io.lineal.functions.catalog.SqlFunction;
 import io.lineal.functions.type.TypeCoercion;
+import io.lineal.functions.user.UserFunctionLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +24,17 @@ public final class FunctionRegistry implements Functions {
   }
 
   public static FunctionRegistry create(List<Path> jars) {
-    return new FunctionRegistry(Map.of());
+    Map<String, SqlFunction> userFunctions =
+        jars.isEmpty() ? Map.of() : UserFunctionLoader.loadFunctions(jars).indexFunctions();
+    for (String name : userFunctions.keySet()) {
+      if (BuiltInFunctions.findFunction(name) != null) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The user function '%s' has the name of a built-in function. Set another name in its annotation"
+                .formatted(name));
+      }
+    }
+    return new FunctionRegistry(userFunctions);
   }
 
   @Override

@@ -82,6 +82,12 @@ public final class Dates {
         toEpochDay(year, month, Math.min(getDay(date), getMonthLength(year, month))));
   }
 
+  public static long addMonthsToTime(long localMicros, long monthCount) {
+    long day = toEpochDay(localMicros);
+    return Math.addExact(
+        localMicros, Math.multiplyExact(addMonths(day, monthCount) - day, MICROS_PER_DAY));
+  }
+
   public static long toMicros(Instant instant) {
     return Math.addExact(
         Math.multiplyExact(instant.getEpochSecond(), MICROS_PER_SECOND), instant.getNano() / 1000);

@@ -53,7 +53,7 @@ final class NestedCasts {
             site.resultType().children().get(index).type(),
             site.environment(),
             site.nullOnError(),
-            site.slotAllocator()));
+            site.context()));
   }
 
   private static Column castChild(Node cast, Column child) {

@@ -1,6 +1,8 @@
 package io.lineal.functions.kernel;
 
+import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.Column;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
@@ -14,6 +16,7 @@ public final class Arguments {
   private static final int MAX_ESTIMATED_BYTES = 1 << 22;
 
   private final CallSite site;
+  private final int argumentCount;
   private final FlatColumn[] columns;
   private final long[][] longs;
   private final Slice[] slices;
@@ -25,9 +28,10 @@ public final class Arguments {
   int rowIndex;
   boolean isResultNull;
 
-  Arguments(CallSite site) {
+  Arguments(CallSite site, int columnCount) {
     this.site = site;
-    columns = new FlatColumn[site.getArgumentCount()];
+    argumentCount = site.getArgumentCount();
+    columns = new FlatColumn[columnCount];
     longs = new long[columns.length][];
     slices = new Slice[columns.length];
   }
@@ -68,7 +72,7 @@ public final class Arguments {
   }
 
   public int getArgumentCount() {
-    return columns.length;
+    return argumentCount;
   }
 
   public int getRowCount() {
@@ -106,7 +110,7 @@ public final class Arguments {
 
   /** Returns an optional INT or BOOLEAN argument. */
   public int getInt(int argument, int defaultValue) {
-    return argument < columns.length ? getInt(argument) : defaultValue;
+    return argument < argumentCount ? getInt(argument) : defaultValue;
   }
 
   public double getDouble(int argument) {
@@ -120,6 +124,27 @@ public final class Arguments {
 
   public String getString(int argument) {
     return ((BytesColumn) columns[argument]).getString(rowIndex);
+  }
+
+  /** Returns the elements of all rows of an array argument. */
+  public Column getElements(int argument) {
+    return ((ArrayColumn) columns[argument]).elements();
+  }
+
+  public int getElementStart(int argument) {
+    return ((ArrayColumn) columns[argument]).offsets()[rowIndex];
+  }
+
+  public int getElementEnd(int argument) {
+    return ((ArrayColumn) columns[argument]).offsets()[rowIndex + 1];
+  }
+
+  public int getElementCount(int argument) {
+    return getElementEnd(argument) - getElementStart(argument);
+  }
+
+  public boolean isResultNull() {
+    return isResultNull;
   }
 
   /** Returns the boxed value that {@link JavaValues} defines. */

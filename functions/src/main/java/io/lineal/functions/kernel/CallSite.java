@@ -7,7 +7,6 @@ import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.LetNode;
 import io.lineal.functions.expression.Node;
 import java.util.List;
-import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -16,7 +15,6 @@ import java.util.function.UnaryOperator;
  * @param arguments already cast to the function's parameter types
  * @param nodes the compiled arguments
  * @param nullOnError whether a failing row gives NULL, as in the {@code try_} variants
- * @param slotAllocator reserves a frame slot
  */
 public record CallSite(
     String name,
@@ -25,7 +23,7 @@ public record CallSite(
     DataType resultType,
     Functions.Environment environment,
     boolean nullOnError,
-    IntSupplier slotAllocator) {
+    CompilationContext context) {
   public int getArgumentCount() {
     return arguments.size();
   }
@@ -44,7 +42,19 @@ public record CallSite(
 
   /** Returns a node that evaluates an argument once, for a body that reads it several times. */
   public Node shareArgument(int argument, UnaryOperator<Node> bodyFactory) {
-    int slot = slotAllocator.getAsInt();
+    int slot = context.allocateSlot();
     return new LetNode(slot, getNode(argument), bodyFactory.apply(frame -> frame.getSlot(slot)));
+  }
+
+  /** Returns the site of a helper call on the first {@code count} arguments. */
+  public CallSite selectArguments(int count, DataType newResultType) {
+    return new CallSite(
+        name,
+        arguments.subList(0, count),
+        nodes.subList(0, count),
+        newResultType,
+        environment,
+        nullOnError,
+        context);
   }
 }

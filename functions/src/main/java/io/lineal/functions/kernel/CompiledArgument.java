@@ -2,6 +2,7 @@ package io.lineal.functions.kernel;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +12,25 @@ public final class CompiledArgument<T> {
 
   private final int argument;
   private final boolean isConstant;
-  private final Function<String, T> compiler;
+  private final BiFunction<String, Arguments, T> compiler;
   private final Map<String, T> cache = new HashMap<>();
   private byte[] lastText = new byte[0];
   private @Nullable T lastValue;
 
   public CompiledArgument(CallSite site, int argument, Function<String, T> compiler) {
+    this(site, argument, (text, _) -> compiler.apply(text));
+  }
+
+  private CompiledArgument(CallSite site, int argument, BiFunction<String, Arguments, T> compiler) {
     this.argument = argument;
     this.isConstant = argument < site.getArgumentCount() && site.isConstant(argument);
     this.compiler = compiler;
+  }
+
+  /** The compiler may also read the row's constant arguments. */
+  public static <T> CompiledArgument<T> createWithRow(
+      CallSite site, int argument, BiFunction<String, Arguments, T> compiler) {
+    return new CompiledArgument<>(site, argument, compiler);
   }
 
   public T getValue(Arguments row) {
@@ -27,7 +38,7 @@ public final class CompiledArgument<T> {
       if (cache.size() == MAX_CACHED_COUNT) {
         cache.clear();
       }
-      lastValue = cache.computeIfAbsent(row.getString(argument), compiler);
+      lastValue = cache.computeIfAbsent(row.getString(argument), text -> compiler.apply(text, row));
       lastText = row.getSlice(argument).copyBytes();
     }
     return lastValue;

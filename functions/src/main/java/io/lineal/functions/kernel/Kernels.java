@@ -111,9 +111,9 @@ public final class Kernels {
         }
       }
       if (output.getRowCount() == i) {
-        row.isResultNull = false;
         output.appendNull();
       }
+      row.isResultNull = false;
     }
     return output.build();
   }

@@ -47,9 +47,13 @@ final class DateTimeOperators {
         "TIMESTAMP",
         YEAR_MONTH,
         (row, instant, months) ->
-            row.getZone().toInstant(addMonths(row.getZone().toLocal(instant), months), instant));
+            row.getZone()
+                .toInstant(Dates.addMonthsToTime(row.getZone().toLocal(instant), months), instant));
     defineShift(
-        family, "TIMESTAMP_NTZ", YEAR_MONTH, (_, local, months) -> addMonths(local, months));
+        family,
+        "TIMESTAMP_NTZ",
+        YEAR_MONTH,
+        (_, local, months) -> Dates.addMonthsToTime(local, months));
     defineWholeDayShifts(family);
     defineOperator(family, "-", "DATE", "DATE", DAY_TIME)
         .implementKernel(
@@ -68,15 +72,8 @@ final class DateTimeOperators {
     defineIntervalArithmetic(family, YEAR_MONTH);
   }
 
-  static long addMonths(long localMicros, long monthCount) {
-    long day = Dates.toEpochDay(localMicros);
-    return Math.addExact(
-        localMicros,
-        Math.multiplyExact(Dates.addMonths(day, monthCount) - day, Dates.MICROS_PER_DAY));
-  }
-
   /** Whole days are calendar days, so they keep the local time across an offset change. */
-  static long addDayTime(ZoneConverter zone, long instant, long micros) {
+  private static long addDayTime(ZoneConverter zone, long instant, long micros) {
     long timeMicros = micros % Dates.MICROS_PER_DAY;
     return Math.addExact(
         zone.toInstant(Math.addExact(zone.toLocal(instant), micros - timeMicros), instant),

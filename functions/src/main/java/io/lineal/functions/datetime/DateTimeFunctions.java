@@ -1,0 +1,201 @@
+package io.lineal.functions.datetime;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+
+import io.lineal.core.time.Dates;
+import io.lineal.core.time.ZoneConverter;
+import io.lineal.core.type.TypeKind;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.kernel.CompiledArgument;
+import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.kernel.RowErrors;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Date, timestamp and time zone functions. A TIMESTAMP is read in the job's time zone. */
+public final class DateTimeFunctions {
+  static final List<String> TIMESTAMP_TYPES = List.of("TIMESTAMP", "TIMESTAMP_NTZ");
+
+  private DateTimeFunctions() {}
+
+  public static FunctionFamily createFamily() {
+    FunctionFamily family = new FunctionFamily("Date and time functions");
+    defineSubmitTime(family);
+    defineEpochConversions(family);
+    defineConstructors(family);
+    defineZoneConversions(family);
+    DateTimeFields.defineFunctions(family);
+    CalendarArithmetic.defineFunctions(family);
+    DateTimeText.defineFunctions(family);
+    return family;
+  }
+
+  static void defineLong(
+      FunctionFamily family,
+      String signature,
+      ToLongFunction<Arguments> function,
+      String... aliases) {
+    family
+        .define(signature, DETERMINISTIC)
+        .addAliases(aliases)
+        .implementKernel(Kernels.computeLong(function));
+  }
+
+  /** Returns a TIMESTAMP or TIMESTAMP_NTZ argument as a local time. */
+  static long getLocalTime(Arguments row, int argument) {
+    return row.getSite().getType(argument).kind() == TypeKind.TIMESTAMP
+        ? row.getZone().toLocal(row.getLong(argument))
+        : row.getLong(argument);
+  }
+
+  private static void defineSubmitTime(FunctionFamily family) {
+    defineLong(family, "current_timestamp() -> TIMESTAMP", DateTimeFunctions::getSubmitTime, "now");
+    defineLong(
+        family,
+        "localtimestamp() -> TIMESTAMP_NTZ",
+        row -> row.getZone().toLocal(getSubmitTime(row)));
+    defineLong(
+        family,
+        "current_date() -> DATE",
+        row -> Dates.toEpochDay(row.getZone().toLocal(getSubmitTime(row))),
+        "curdate");
+    family
+        .define("current_timezone() -> STRING", DETERMINISTIC)
+        .implementKernel(Kernels.computeObject(row -> row.getZone().getZone().getId()));
+  }
+
+  static long getSubmitTime(Arguments row) {
+    return row.getSite().environment().submitTimeMicros();
+  }
+
+  private static void defineEpochConversions(FunctionFamily family) {
+    defineLong(
+        family,
+        "timestamp_seconds(BIGINT) -> TIMESTAMP",
+        row -> Math.multiplyExact(row.getLong(0), Dates.MICROS_PER_SECOND));
+    defineLong(
+        family,
+        "timestamp_seconds(DECIMAL) -> TIMESTAMP",
+        row -> row.getDecimal(0).movePointRight(6).longValueExact());
+    defineLong(
+        family,
+        "timestamp_seconds(DOUBLE) -> TIMESTAMP",
+        row ->
+            Double.isFinite(row.getDouble(0))
+                ? (long) (row.getDouble(0) * Dates.MICROS_PER_SECOND)
+                : row.setNullResult());
+    defineLong(
+        family,
+        "timestamp_millis(BIGINT) -> TIMESTAMP",
+        row -> Math.multiplyExact(row.getLong(0), 1000));
+    defineLong(
+        family,
+        "unix_seconds(TIMESTAMP) -> BIGINT",
+        row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
+    defineLong(
+        family, "unix_millis(TIMESTAMP) -> BIGINT", row -> Math.floorDiv(row.getLong(0), 1000));
+    for (String signature :
+        List.of(
+            "timestamp_micros(BIGINT) -> TIMESTAMP",
+            "unix_micros(TIMESTAMP) -> BIGINT",
+            "unix_date(DATE) -> INT",
+            "date_from_unix_date(INT) -> DATE")) {
+      family.define(signature, DETERMINISTIC).implementNode(site -> site.getNode(0));
+    }
+  }
+
+  private static void defineConstructors(FunctionFamily family) {
+    defineLong(
+        family,
+        "make_date(INT, INT, INT) -> DATE",
+        row -> Math.toIntExact(createDate(row).toEpochDay()));
+    family
+        .define(
+            "make_timestamp(INT, INT, INT, INT, INT, DECIMAL(16,6), STRING?) -> TIMESTAMP",
+            DETERMINISTIC)
+        .addTryVariant("try_make_timestamp")
+        .implementPerCall(
+            site -> {
+              CompiledArgument<ZoneConverter> zone = compileZone(site, 6);
+              return Kernels.computeLong(
+                  row ->
+                      (row.getArgumentCount() > 6 ? zone.getValue(row) : row.getZone())
+                          .toInstant(createLocalTime(row)));
+            });
+    defineLong(
+        family,
+        "make_timestamp_ntz(INT, INT, INT, INT, INT, DECIMAL(16,6)) -> TIMESTAMP_NTZ",
+        DateTimeFunctions::createLocalTime);
+    defineLong(
+        family,
+        "make_ym_interval(INT?, INT?) -> INTERVAL_YEAR_MONTH",
+        row -> Math.toIntExact(row.getInt(0, 0) * 12L + row.getInt(1, 0)));
+    defineLong(
+        family,
+        "make_dt_interval(INT?, INT?, INT?, DECIMAL(18,6)?) -> INTERVAL_DAY_TIME",
+        row ->
+            Math.addExact(
+                Math.multiplyExact(
+                    (row.getInt(0, 0) * 24L + row.getInt(1, 0)) * 60 + row.getInt(2, 0),
+                    Dates.MICROS_PER_MINUTE),
+                row.getArgumentCount() > 3 ? row.getLong(3) : 0));
+  }
+
+  private static LocalDate createDate(Arguments row) {
+    return LocalDate.of(row.getInt(0), row.getInt(1), row.getInt(2));
+  }
+
+  private static long createLocalTime(Arguments row) {
+    if (row.getLong(5) < 0 || row.getLong(5) > Dates.MICROS_PER_MINUTE) {
+      throw RowErrors.createInvalidArgument("the seconds must be 0 to 60");
+    }
+    return Math.addExact(
+        Dates.toMicros(
+            createDate(row).atTime(row.getInt(3), row.getInt(4)).toInstant(ZoneOffset.UTC)),
+        row.getLong(5));
+  }
+
+  private static void defineZoneConversions(FunctionFamily family) {
+    family
+        .define("from_utc_timestamp(TIMESTAMP, STRING) -> TIMESTAMP", DETERMINISTIC)
+        .implementPerCall(
+            site -> {
+              CompiledArgument<ZoneConverter> zone = compileZone(site, 1);
+              return Kernels.computeLong(row -> zone.getValue(row).toLocal(row.getLong(0)));
+            });
+    family
+        .define("to_utc_timestamp(TIMESTAMP, STRING) -> TIMESTAMP", DETERMINISTIC)
+        .implementPerCall(
+            site -> {
+              CompiledArgument<ZoneConverter> zone = compileZone(site, 1);
+              return Kernels.computeLong(row -> zone.getValue(row).toInstant(row.getLong(0)));
+            });
+    family
+        .define("convert_timezone(STRING, STRING, TIMESTAMP_NTZ) -> TIMESTAMP_NTZ", DETERMINISTIC)
+        .implementPerCall(
+            site -> {
+              CompiledArgument<ZoneConverter> source = compileZone(site, 0);
+              CompiledArgument<ZoneConverter> target = compileZone(site, 1);
+              return Kernels.computeLong(
+                  row ->
+                      target.getValue(row).toLocal(source.getValue(row).toInstant(row.getLong(2))));
+            });
+    family
+        .define("convert_timezone(STRING, TIMESTAMP_NTZ) -> TIMESTAMP_NTZ", DETERMINISTIC)
+        .implementPerCall(
+            site -> {
+              CompiledArgument<ZoneConverter> target = compileZone(site, 0);
+              return Kernels.computeLong(
+                  row -> target.getValue(row).toLocal(row.getZone().toInstant(row.getLong(1))));
+            });
+  }
+
+  private static CompiledArgument<ZoneConverter> compileZone(CallSite site, int argument) {
+    return new CompiledArgument<>(
+        site, argument, name -> new ZoneConverter(ZoneConverter.parseZone(name)));
+  }
+}

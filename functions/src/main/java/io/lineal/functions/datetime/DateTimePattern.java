@@ -1,0 +1,119 @@
+package io.lineal.functions.datetime;
+
+import io.lineal.core.text.TextBuffer;
+import io.lineal.core.time.Dates;
+import io.lineal.core.time.ZoneConverter;
+import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.kernel.Slice;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.format.SignStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A Spark datetime pattern. java.time defines its results, and fixed-width text bypasses it. */
+final class DateTimePattern {
+  /** A quoted literal, a run of one letter, or any other character. */
+  private static final Pattern TOKEN =
+      Pattern.compile("(?:'[^']*')+|([a-zA-Z])\\1*|.", Pattern.DOTALL);
+
+  private final List<String> tokens;
+  private final @Nullable FixedWidthPattern fixedWidth;
+  private @Nullable DateTimeFormatter printer;
+  private @Nullable DateTimeFormatter parser;
+
+  DateTimePattern(String pattern) {
+    tokens = TOKEN.matcher(pattern).results().map(java.util.regex.MatchResult::group).toList();
+    for (String token : tokens) {
+      if ("YWwuecABnNp".indexOf(token.charAt(0)) >= 0) {
+        throw RowErrors.createInvalidArgument(
+            "the pattern letter '"
+                + token.charAt(0)
+                + "' is not supported. Use yyyy for the year and EXTRACT for week-based fields");
+      }
+    }
+    fixedWidth = FixedWidthPattern.compileTokens(tokens);
+  }
+
+  void writeInstant(long micros, ZoneConverter zone, TextBuffer output) {
+    if (fixedWidth == null || !fixedWidth.writeTime(zone.toLocal(micros), output)) {
+      printer = printer == null ? buildFormatter(false) : printer;
+      output.appendString(printer.format(Dates.toInstant(micros).atZone(zone.getZone())));
+    }
+  }
+
+  /** Missing fields default to 1970-01-01 00:00:00 in {@code zone}. */
+  long parseInstant(Slice text, ZoneConverter zone) {
+    if (fixedWidth != null && fixedWidth.scanText(text)) {
+      return fixedWidth.getScannedInstant(zone);
+    }
+    parser = parser == null ? buildFormatter(true) : parser;
+    TemporalAccessor fields = parser.parse(text.toString());
+    ZoneId parsedZone =
+        Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), zone.getZone());
+    return Dates.toMicros(
+        ZonedDateTime.of(resolveDate(fields), resolveTime(fields), parsedZone).toInstant());
+  }
+
+  private DateTimeFormatter buildFormatter(boolean isParser) {
+    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    boolean hasEra = tokens.stream().anyMatch(token -> token.startsWith("G"));
+    for (String token : tokens) {
+      if (token.charAt(0) == 'S' && isParser) {
+        builder.appendFraction(ChronoField.NANO_OF_SECOND, 1, token.length(), false);
+      } else if (token.equals("yyyy") && !hasEra) {
+        builder.appendValue(ChronoField.YEAR, 4, 19, SignStyle.EXCEEDS_PAD);
+      } else if (token.equals("[")) {
+        builder.optionalStart();
+      } else if (token.equals("]")) {
+        builder.optionalEnd();
+      } else {
+        builder.appendPattern(token.charAt(0) == 'y' && !hasEra ? token.replace('y', 'u') : token);
+      }
+    }
+    return builder.toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  private static LocalDate resolveDate(TemporalAccessor fields) {
+    LocalDate date = fields.query(TemporalQueries.localDate());
+    if (date != null) {
+      return date;
+    }
+    int year = getField(fields, ChronoField.YEAR, 1970);
+    return fields.isSupported(ChronoField.DAY_OF_YEAR)
+        ? LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR))
+        : LocalDate.of(
+            year,
+            getField(fields, ChronoField.MONTH_OF_YEAR, 1),
+            getField(fields, ChronoField.DAY_OF_MONTH, 1));
+  }
+
+  private static LocalTime resolveTime(TemporalAccessor fields) {
+    int hour =
+        getField(
+            fields,
+            ChronoField.HOUR_OF_DAY,
+            getField(fields, ChronoField.HOUR_OF_AMPM, 0)
+                + 12 * getField(fields, ChronoField.AMPM_OF_DAY, 0));
+    return LocalTime.of(
+        hour,
+        getField(fields, ChronoField.MINUTE_OF_HOUR, 0),
+        getField(fields, ChronoField.SECOND_OF_MINUTE, 0),
+        getField(fields, ChronoField.NANO_OF_SECOND, 0));
+  }
+
+  private static int getField(TemporalAccessor fields, ChronoField field, int defaultValue) {
+    return fields.isSupported(field) ? fields.get(field) : defaultValue;
+  }
+}

@@ -1,0 +1,114 @@
+package io.lineal.functions.datetime;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+
+import io.lineal.core.time.Dates;
+import io.lineal.core.time.ZoneConverter;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.functions.cast.Casts;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.kernel.CompiledArgument;
+import io.lineal.functions.kernel.Kernel;
+import io.lineal.functions.kernel.Kernels;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.Function;
+
+/** Functions that format and parse dates and timestamps. */
+final class DateTimeText {
+  private static final String DEFAULT_PATTERN = "yyyy-MM-dd HH:mm:ss";
+
+  private DateTimeText() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    family
+        .define("date_format(TIMESTAMP, STRING) -> STRING", DETERMINISTIC)
+        .implementPerCall(site -> createFormatter(site, DEFAULT_PATTERN, 1));
+    family
+        .define("from_unixtime(BIGINT, STRING?) -> STRING", DETERMINISTIC)
+        .implementPerCall(site -> createFormatter(site, DEFAULT_PATTERN, Dates.MICROS_PER_SECOND));
+    family
+        .define("dayname(TIMESTAMP) -> STRING", DETERMINISTIC)
+        .implementPerCall(site -> createFormatter(site, "E", 1));
+    family
+        .define("monthname(TIMESTAMP) -> STRING", DETERMINISTIC)
+        .implementPerCall(site -> createFormatter(site, "MMM", 1));
+    defineConversion(family, "to_timestamp", DataType.TIMESTAMP);
+    defineConversion(family, "to_timestamp_ntz", DataType.TIMESTAMP_NTZ);
+    defineConversion(family, "to_date", DataType.DATE);
+    DateTimeFunctions.defineLong(
+        family,
+        "unix_timestamp() -> BIGINT",
+        row -> Math.floorDiv(DateTimeFunctions.getSubmitTime(row), Dates.MICROS_PER_SECOND),
+        "to_unix_timestamp");
+    DateTimeFunctions.defineLong(
+        family,
+        "unix_timestamp(TIMESTAMP, STRING?) -> BIGINT",
+        row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
+    family
+        .define("unix_timestamp(STRING, STRING?) -> BIGINT", DETERMINISTIC)
+        .implementPerCall(DateTimeText::createParser);
+  }
+
+  /** Without a pattern, or for an argument that is not text, a conversion is a cast. */
+  private static void defineConversion(FunctionFamily family, String name, DataType type) {
+    family
+        .define(name + "(STRING, STRING) -> " + type, DETERMINISTIC)
+        .addTryVariant("try_" + name)
+        .implementPerCall(DateTimeText::createParser);
+    for (String parameters :
+        List.of("STRING", "TIMESTAMP, STRING?", "TIMESTAMP_NTZ, STRING?", "DATE, STRING?")) {
+      family
+          .define(name + "(" + parameters + ") -> " + type, DETERMINISTIC)
+          .addTryVariant("try_" + name)
+          .implementNode(site -> Casts.createNode(site.selectArguments(1, type)));
+    }
+    if (type.kind() == TypeKind.TIMESTAMP) {
+      family
+          .define(name + "(NUMERIC) -> " + type, DETERMINISTIC)
+          .addTryVariant("try_" + name)
+          .implementNode(Casts::createNode);
+    }
+  }
+
+  private static Function<Arguments, DateTimePattern> compilePattern(
+      CallSite site, String defaultPattern) {
+    if (site.getArgumentCount() > 1) {
+      return new CompiledArgument<>(site, 1, DateTimePattern::new)::getValue;
+    }
+    DateTimePattern pattern = new DateTimePattern(defaultPattern);
+    return _ -> pattern;
+  }
+
+  private static Kernel createFormatter(CallSite site, String defaultPattern, long microsPerUnit) {
+    Function<Arguments, DateTimePattern> pattern = compilePattern(site, defaultPattern);
+    return Kernels.computeBytes(
+        (row, output) ->
+            pattern
+                .apply(row)
+                .writeInstant(
+                    Math.multiplyExact(row.getLong(0), microsPerUnit), row.getZone(), output));
+  }
+
+  private static Kernel createParser(CallSite site) {
+    Function<Arguments, DateTimePattern> pattern = compilePattern(site, DEFAULT_PATTERN);
+    TypeKind resultKind = site.resultType().kind();
+    ZoneConverter utc = new ZoneConverter(ZoneOffset.UTC);
+    return Kernels.computeLong(
+        row -> {
+          long micros =
+              pattern
+                  .apply(row)
+                  .parseInstant(
+                      row.getSlice(0), resultKind == TypeKind.TIMESTAMP_NTZ ? utc : row.getZone());
+          return switch (resultKind) {
+            case DATE -> Dates.toEpochDay(row.getZone().toLocal(micros));
+            case BIGINT -> Math.floorDiv(micros, Dates.MICROS_PER_SECOND);
+            default -> micros;
+          };
+        });
+  }
+}

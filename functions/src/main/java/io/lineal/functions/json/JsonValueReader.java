@@ -1,0 +1,134 @@
+package io.lineal.functions.json;
+
+import io.lineal.core.column.ArrayColumnBuilder;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.StructColumnBuilder;
+import io.lineal.core.text.TextBuffer;
+import io.lineal.core.text.ValueParser;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.functions.kernel.Slice;
+import io.lineal.functions.type.TypeCoercion;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads valid JSON as one type for {@code from_json}. A value of another type becomes NULL. */
+final class JsonValueReader {
+  private final DataType type;
+  private final @Nullable ValueParser parser;
+  private final List<JsonValueReader> children;
+  private final byte[][] fieldNames;
+  private final int[] fieldPositions;
+  private final TextBuffer text = new TextBuffer(0);
+
+  JsonValueReader(DataType type, ZoneId zone) {
+    this.type = type;
+    parser = TypeCoercion.isNested(type) ? null : ValueParser.create(type, zone);
+    children =
+        type.children().stream().map(field -> new JsonValueReader(field.type(), zone)).toList();
+    fieldNames =
+        type.children().stream()
+            .map(field -> field.name().getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    fieldPositions = new int[fieldNames.length];
+  }
+
+  /** Follows Spark's permissive mode: a malformed document gives a struct of null fields. */
+  void appendDocument(JsonScanner scanner, ColumnBuilder output) {
+    int first = scanner.peekByte();
+    int start = scanner.getPosition();
+    boolean isValid = scanner.skipValue();
+    scanner.setPosition(start);
+    if (output instanceof StructColumnBuilder struct && first != 0 && (!isValid || first != '{')) {
+      IntStream.range(0, children.size()).forEach(i -> struct.getFieldBuilder(i).appendNull());
+      struct.finishRow();
+    } else if (!isValid) {
+      output.appendNull();
+    } else if (first == '{'
+        && output instanceof ArrayColumnBuilder array
+        && type.getElementType().kind() == TypeKind.STRUCT) {
+      children.getFirst().appendValue(scanner, array.getElementBuilder());
+      array.finishRow();
+    } else {
+      appendValue(scanner, output);
+    }
+  }
+
+  private void appendValue(JsonScanner scanner, ColumnBuilder output) {
+    int first = scanner.peekByte();
+    if (first == '{' && output instanceof StructColumnBuilder struct) {
+      appendStruct(scanner, struct);
+    } else if (first == '[' && output instanceof ArrayColumnBuilder array) {
+      while (scanner.advanceToMember()) {
+        children.getFirst().appendValue(scanner, array.getElementBuilder());
+      }
+      array.finishRow();
+    } else if (parser == null || first == 'n' || !acceptsToken(scanner.isAtString(), first)) {
+      scanner.skipValue();
+      output.appendNull();
+    } else {
+      Slice value = readScalar(scanner);
+      if (!parser.appendValue(value.bytes, value.start, value.end, output)) {
+        output.appendNull();
+      }
+    }
+  }
+
+  private boolean acceptsToken(boolean isString, int first) {
+    return switch (type.kind()) {
+      case STRING -> true;
+      case BOOLEAN -> first == 't' || first == 'f';
+      case TINYINT, SMALLINT, INT, BIGINT, FLOAT, DOUBLE -> !isString;
+      case DECIMAL, TIMESTAMP -> true;
+      default -> isString;
+    };
+  }
+
+  private Slice readScalar(JsonScanner scanner) {
+    if (scanner.isAtString()) {
+      return scanner.readString();
+    }
+    Slice value = scanner.readRawValue();
+    if (type.kind() != TypeKind.TIMESTAMP) {
+      return value;
+    }
+    // An integer is seconds since the epoch.
+    text.truncateTo(0);
+    String digits = value.toString();
+    text.appendString(
+        digits.matches("-?\\d{1,12}")
+            ? Instant.ofEpochSecond(Long.parseLong(digits)).toString()
+            : "");
+    return value.setRange(text.getBytes(), 0, text.getLength());
+  }
+
+  /** Finds the fields first, so that the last of duplicate names wins and each is appended once. */
+  private void appendStruct(JsonScanner scanner, StructColumnBuilder output) {
+    Arrays.fill(fieldPositions, -1);
+    while (scanner.advanceToMember()) {
+      Slice name = scanner.readName();
+      for (int i = 0; i < fieldNames.length; i++) {
+        if (name.hasSameBytes(fieldNames[i])) {
+          fieldPositions[i] = scanner.getPosition();
+        }
+      }
+      scanner.skipValue();
+    }
+    int end = scanner.getPosition();
+    for (int i = 0; i < fieldPositions.length; i++) {
+      if (fieldPositions[i] < 0) {
+        output.getFieldBuilder(i).appendNull();
+      } else {
+        scanner.setPosition(fieldPositions[i]);
+        children.get(i).appendValue(scanner, output.getFieldBuilder(i));
+      }
+    }
+    output.finishRow();
+    scanner.setPosition(end);
+  }
+}

@@ -1,0 +1,15 @@
+package io.lineal.functions.kernel;
+
+import io.lineal.functions.expression.Node;
+import java.util.function.Supplier;
+
+/** The services of the expression compiler to a function that builds its own nodes. */
+public interface CompilationContext {
+  int allocateSlot();
+
+  /**
+   * Returns a node that all calls with an equal key share, so it is evaluated once per frame. A
+   * call with a volatile argument shares it with no other call.
+   */
+  Node shareNode(Object key, Supplier<Node> nodeFactory);
+}

@@ -1,0 +1,104 @@
+package io.lineal.functions.nested;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+
+import io.lineal.core.column.LongColumnBuilder;
+import io.lineal.core.time.Dates;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.RowErrors;
+
+/** SEQUENCE of (start, stop, step?), which includes {@code stop} if a step reaches it. */
+final class Sequences {
+  private static final int MAX_LENGTH = 100_000_000;
+
+  /** Returns the value at a signed distance from the start. */
+  private interface Progression {
+    long computeElement(Arguments row, long distance);
+  }
+
+  private Sequences() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    defineSequence(
+        family,
+        "INTEGRAL, INTEGRAL, INTEGRAL?) -> ARRAY<T>",
+        1,
+        1,
+        (row, distance) -> Math.addExact(row.getLong(0), distance));
+    defineSequence(
+        family,
+        "DATE, DATE, INTERVAL_DAY_TIME?) -> ARRAY<DATE>",
+        Dates.MICROS_PER_DAY,
+        1.0 / Dates.MICROS_PER_DAY,
+        (row, micros) -> row.getLong(0) + Dates.toEpochDay(micros));
+    defineSequence(
+        family,
+        "DATE, DATE, INTERVAL_YEAR_MONTH) -> ARRAY<DATE>",
+        1,
+        28,
+        (row, months) -> Dates.addMonths(row.getLong(0), months));
+    defineSequence(
+        family,
+        "TIMESTAMP, TIMESTAMP, INTERVAL_DAY_TIME?) -> ARRAY<TIMESTAMP>",
+        Dates.MICROS_PER_DAY,
+        1,
+        Sequences::addMicros);
+    defineSequence(
+        family,
+        "TIMESTAMP, TIMESTAMP, INTERVAL_YEAR_MONTH) -> ARRAY<TIMESTAMP>",
+        1,
+        28.0 * Dates.MICROS_PER_DAY,
+        (row, months) ->
+            row.getZone()
+                .toInstant(Dates.addMonthsToTime(row.getZone().toLocal(row.getLong(0)), months)));
+  }
+
+  static long checkLength(double length) {
+    if (length > MAX_LENGTH) {
+      throw RowErrors.createInvalidArgument(
+          "the array would exceed the limit of " + MAX_LENGTH + " elements");
+    }
+    return (long) length;
+  }
+
+  /** A step of whole days keeps the local time. */
+  private static long addMicros(Arguments row, long micros) {
+    return row.getArgumentCount() > 2 && row.getLong(2) % Dates.MICROS_PER_DAY != 0
+        ? Math.addExact(row.getLong(0), micros)
+        : row.getZone()
+            .toInstant(
+                Math.addExact(row.getZone().toLocal(row.getLong(0)), micros), row.getLong(0));
+  }
+
+  private static void defineSequence(
+      FunctionFamily family,
+      String signature,
+      long defaultStep,
+      double valuesPerStep,
+      Progression progression) {
+    family
+        .define("sequence(" + signature, DETERMINISTIC)
+        .requireWidening()
+        .implementKernel(
+            ArrayTransforms.createKernel(
+                (row, elements) -> {
+                  long stop = row.getLong(1);
+                  int direction = Long.compare(stop, row.getLong(0));
+                  long step = row.getArgumentCount() > 2 ? row.getLong(2) : direction * defaultStep;
+                  if (direction != 0 && Long.signum(step) != direction) {
+                    throw RowErrors.createInvalidArgument(
+                        "the step does not lead from the start to the stop");
+                  }
+                  checkLength(((double) stop - row.getLong(0)) / (step * valuesPerStep));
+                  long value = row.getLong(0);
+                  for (long index = 1; direction * Long.compare(value, stop) <= 0; index++) {
+                    ((LongColumnBuilder) elements).appendLong(value);
+                    if (value == stop) {
+                      break;
+                    }
+                    value = progression.computeElement(row, Math.multiplyExact(index, step));
+                  }
+                }));
+  }
+}

@@ -1,0 +1,85 @@
+package io.lineal.functions.regex;
+
+import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.kernel.Slice;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Runs java.util.regex, which defines the syntax and the results, on the decoded text. */
+final class JavaRegexMatcher implements RegexMatcher {
+  private final Matcher matcher;
+  private final Slice text = new Slice();
+  private String decoded = "";
+  private boolean hasOneBytePerCharacter;
+
+  /** The last converted position; conversions move from it, so a scan takes linear time. */
+  private int cursorCharacter;
+
+  private int cursorByte;
+
+  JavaRegexMatcher(Pattern pattern) {
+    matcher = pattern.matcher("");
+  }
+
+  @Override
+  public void resetText(Slice newText) {
+    text.setRange(newText.bytes, newText.start, newText.end);
+    decoded = text.toString();
+    // Malformed bytes decode to replacement characters, whose positions have no byte index.
+    if (decoded.indexOf('\ufffd') >= 0
+        && !text.hasSameBytes(decoded.getBytes(StandardCharsets.UTF_8))) {
+      decoded = new String(text.bytes, text.start, text.getLength(), StandardCharsets.ISO_8859_1);
+    }
+    hasOneBytePerCharacter = decoded.length() == text.getLength();
+    cursorCharacter = 0;
+    cursorByte = text.start;
+    matcher.reset(decoded);
+  }
+
+  @Override
+  public boolean findNext() {
+    try {
+      return matcher.find();
+    } catch (StackOverflowError e) {
+      throw RowErrors.createInvalidArgument(
+          "the pattern repeats a group too often for this text. Use a character class or a possessive quantifier");
+    }
+  }
+
+  @Override
+  public int getGroupCount() {
+    return matcher.groupCount();
+  }
+
+  @Override
+  public int getStart(int group) {
+    return toByteIndex(matcher.start(group));
+  }
+
+  @Override
+  public int getEnd(int group) {
+    return toByteIndex(matcher.end(group));
+  }
+
+  private int toByteIndex(int characterIndex) {
+    if (characterIndex < 0 || hasOneBytePerCharacter) {
+      return characterIndex < 0 ? -1 : text.start + characterIndex;
+    }
+    while (cursorCharacter < characterIndex) {
+      cursorByte += countBytes(decoded.charAt(cursorCharacter++));
+    }
+    while (cursorCharacter > characterIndex) {
+      cursorByte -= countBytes(decoded.charAt(--cursorCharacter));
+    }
+    return cursorByte;
+  }
+
+  /** A surrogate pair's four bytes belong to its first half, so no index splits a character. */
+  private static int countBytes(char character) {
+    if (Character.isSurrogate(character)) {
+      return Character.isHighSurrogate(character) ? 4 : 0;
+    }
+    return character < 0x80 ? 1 : character < 0x800 ? 2 : 3;
+  }
+}

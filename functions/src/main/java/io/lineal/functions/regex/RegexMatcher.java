@@ -1,0 +1,24 @@
+package io.lineal.functions.regex;
+
+import io.lineal.functions.kernel.Slice;
+import java.util.regex.Pattern;
+
+/** Finds the matches of a regular expression in UTF-8 text; positions are byte indexes. */
+interface RegexMatcher {
+  /** Starts a new text, whose bytes must not change while it is searched. */
+  void resetText(Slice text);
+
+  /** Finds the next match, as {@link Matcher#find()} does. */
+  boolean findNext();
+
+  int getGroupCount();
+
+  /** Returns -1 if the group did not take part in the match. */
+  int getStart(int group);
+
+  int getEnd(int group);
+
+  static RegexMatcher compile(String pattern) {
+    return new JavaRegexMatcher(Pattern.compile(pattern));
+  }
+}

@@ -1,0 +1,102 @@
+package io.lineal.functions.string;
+
+import static io.lineal.functions.string.StringFunctions.defineObject;
+
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.RowErrors;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Conversions between bytes, numbers and their text encodings. */
+final class Encodings {
+  private Encodings() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    defineObject(
+        family,
+        "hex(BIGINT) -> STRING",
+        row -> Long.toHexString(row.getLong(0)).toUpperCase(Locale.ROOT));
+    defineObject(
+        family,
+        "hex(STRING) -> STRING",
+        row -> HexFormat.of().withUpperCase().formatHex(row.getSlice(0).copyBytes()));
+    defineObject(family, "unhex(STRING) -> BINARY", row -> parseHex(row.getString(0)));
+    defineObject(family, "bin(BIGINT) -> STRING", row -> Long.toBinaryString(row.getLong(0)));
+    defineObject(
+        family,
+        "conv(STRING, INT, INT) -> STRING",
+        row -> convertBase(row.getString(0).strip(), row.getInt(1), row.getInt(2)));
+    defineObject(
+        family,
+        "base64(BINARY) -> STRING",
+        row -> Base64.getMimeEncoder().encodeToString(row.getSlice(0).copyBytes()));
+    defineObject(
+        family,
+        "unbase64(STRING) -> BINARY",
+        row -> Base64.getMimeDecoder().decode(row.getSlice(0).copyBytes()));
+    defineObject(family, "encode(STRING, STRING) -> BINARY", Encodings::encodeText);
+    defineObject(family, "decode(BINARY, STRING) -> STRING", Encodings::decodeText);
+  }
+
+  private static byte @Nullable [] parseHex(String digits) {
+    return digits.chars().allMatch(HexFormat::isHexDigit)
+        ? HexFormat.of().parseHex(digits.length() % 2 == 0 ? digits : "0" + digits)
+        : null;
+  }
+
+  /**
+   * Reads up to the first invalid digit. The result is unsigned unless the target base is negative.
+   */
+  private static @Nullable String convertBase(String text, int sourceBase, int targetBase) {
+    int radix = Math.abs(targetBase);
+    if (text.isEmpty()
+        || Math.min(sourceBase, radix) < Character.MIN_RADIX
+        || Math.max(sourceBase, radix) > Character.MAX_RADIX) {
+      return null;
+    }
+    boolean isNegative = text.startsWith("-");
+    int end = isNegative ? 1 : 0;
+    while (end < text.length() && Character.digit(text.charAt(end), sourceBase) >= 0) {
+      end++;
+    }
+    BigInteger magnitude =
+        new BigInteger("0" + text.substring(isNegative ? 1 : 0, end), sourceBase);
+    if (magnitude.bitLength() > Long.SIZE) {
+      throw RowErrors.createInvalidArgument("the number needs more than 64 bits");
+    }
+    long value = isNegative ? -magnitude.longValue() : magnitude.longValue();
+    return (targetBase < 0 ? Long.toString(value, radix) : Long.toUnsignedString(value, radix))
+        .toUpperCase(Locale.ROOT);
+  }
+
+  private static byte[] encodeText(Arguments row) {
+    try {
+      ByteBuffer encoded =
+          Charset.forName(row.getString(1)).newEncoder().encode(CharBuffer.wrap(row.getString(0)));
+      byte[] bytes = new byte[encoded.remaining()];
+      encoded.get(bytes);
+      return bytes;
+    } catch (CharacterCodingException e) {
+      throw RowErrors.createInvalidArgument("the character set cannot encode the text");
+    }
+  }
+
+  private static String decodeText(Arguments row) {
+    try {
+      return Charset.forName(row.getString(1))
+          .newDecoder()
+          .decode(ByteBuffer.wrap(row.getSlice(0).copyBytes()))
+          .toString();
+    } catch (CharacterCodingException e) {
+      throw RowErrors.createInvalidArgument("the bytes are not valid in the character set");
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.lineal.functions.string;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.text.TextBuffer;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.kernel.CompiledArgument;
+import io.lineal.functions.kernel.Kernel;
+import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.kernel.Slice;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** String functions. Positions count characters from 1. */
+public final class StringFunctions {
+  private StringFunctions() {}
+
+  public static FunctionFamily createFamily() {
+    FunctionFamily family = new FunctionFamily("String functions");
+    family
+        .define("like(STRING, STRING, STRING?) -> BOOLEAN", DETERMINISTIC)
+        .implementPerCall(site -> createLike(site, false));
+    family
+        .define("ilike(STRING, STRING, STRING?) -> BOOLEAN", DETERMINISTIC)
+        .implementPerCall(site -> createLike(site, true));
+    Substrings.defineFunctions(family);
+    Concatenation.defineFunctions(family);
+    defineSearches(family);
+    family
+        .define("lower(STRING) -> STRING", DETERMINISTIC)
+        .addAliases("lcase")
+        .implementKernel(createCaseConversion('A', text -> text.toLowerCase(Locale.ROOT)));
+    family
+        .define("upper(STRING) -> STRING", DETERMINISTIC)
+        .addAliases("ucase")
+        .implementKernel(createCaseConversion('a', text -> text.toUpperCase(Locale.ROOT)));
+    defineLong(
+        family,
+        "length(STRING) -> INT",
+        row -> Utf8.countCharacters(row.getSlice(0)),
+        "len",
+        "char_length",
+        "character_length");
+    defineLong(family, "length(BINARY) -> INT", row -> row.getSlice(0).getLength());
+    defineLong(family, "octet_length(STRING) -> INT", row -> row.getSlice(0).getLength());
+    defineLong(
+        family,
+        "bit_length(STRING) -> INT",
+        row -> Math.multiplyExact(row.getSlice(0).getLength(), Byte.SIZE));
+    defineBytes(
+        family, "replace(STRING, STRING, STRING?) -> STRING", StringFunctions::writeReplaced);
+    StringTransforms.defineFunctions(family);
+    Encodings.defineFunctions(family);
+    return family;
+  }
+
+  static void defineBytes(
+      FunctionFamily family, String signature, Kernels.BytesFunction function, String... aliases) {
+    family
+        .define(signature, DETERMINISTIC)
+        .addAliases(aliases)
+        .implementKernel(Kernels.computeBytes(function));
+  }
+
+  static void defineLong(
+      FunctionFamily family,
+      String signature,
+      ToLongFunction<Arguments> function,
+      String... aliases) {
+    family
+        .define(signature, DETERMINISTIC)
+        .addAliases(aliases)
+        .implementKernel(Kernels.computeLong(function));
+  }
+
+  static void defineObject(
+      FunctionFamily family,
+      String signature,
+      Function<Arguments, @Nullable Object> function,
+      String... aliases) {
+    family
+        .define(signature, DETERMINISTIC)
+        .addAliases(aliases)
+        .implementKernel(Kernels.computeObject(function));
+  }
+
+  private static void defineSearches(FunctionFamily family) {
+    defineLong(
+        family,
+        "startswith(STRING, STRING) -> BOOLEAN",
+        row -> Utf8.startsWith(row.getSlice(0), row.getSlice(1)) ? 1 : 0);
+    defineLong(
+        family,
+        "endswith(STRING, STRING) -> BOOLEAN",
+        row -> Utf8.endsWith(row.getSlice(0), row.getSlice(1)) ? 1 : 0);
+    defineLong(
+        family,
+        "contains(STRING, STRING) -> BOOLEAN",
+        row -> {
+          Slice text = row.getSlice(0);
+          return Utf8.findBytes(text.bytes, text.start, text.end, row.getSlice(1)) >= 0 ? 1 : 0;
+        });
+    defineLong(
+        family,
+        "instr(STRING, STRING) -> INT",
+        row -> findPosition(row.getSlice(0), row.getSlice(1), 1));
+    defineLong(
+        family,
+        "locate(STRING, STRING, INT?) -> INT",
+        row -> findPosition(row.getSlice(1), row.getSlice(0), row.getInt(2, 1)),
+        "position");
+    defineLong(
+        family,
+        "find_in_set(STRING, STRING) -> INT",
+        row -> Arrays.asList(row.getString(1).split(",", -1)).indexOf(row.getString(0)) + 1L);
+  }
+
+  private static long findPosition(Slice text, Slice pattern, int firstPosition) {
+    if (firstPosition < 1 || pattern.getLength() == 0) {
+      return firstPosition < 1 ? 0 : 1;
+    }
+    int index =
+        Utf8.findBytes(
+            text.bytes,
+            Utf8.skipCharacters(text.bytes, text.start, text.end, firstPosition - 1L),
+            text.end,
+            pattern);
+    return index < 0 ? 0 : Utf8.countCharacters(text.bytes, text.start, index) + 1;
+  }
+
+  private static Kernel createLike(CallSite site, boolean ignoresCase) {
+    if (site.getArgumentCount() > 2 && !site.isConstant(2)) {
+      throw new LinealException(
+          ErrorCode.SQL_INVALID, "The ESCAPE character of LIKE must be a constant");
+    }
+    CompiledArgument<LikePattern> pattern =
+        CompiledArgument.createWithRow(
+            site,
+            1,
+            (text, row) ->
+                new LikePattern(
+                    ignoresCase ? text.toLowerCase(Locale.ROOT) : text,
+                    row.getArgumentCount() > 2 ? row.getString(2) : "\\"));
+    if (!ignoresCase) {
+      return Kernels.computeLong(row -> pattern.getValue(row).matchesText(row.getSlice(0)) ? 1 : 0);
+    }
+    Kernel lowerCase = createCaseConversion('A', text -> text.toLowerCase(Locale.ROOT));
+    return arguments -> {
+      BytesColumn lowered = (BytesColumn) lowerCase.computeColumn(arguments);
+      return Kernels.computeLong(
+              row ->
+                  pattern
+                          .getValue(row)
+                          .matchesText(row.getSlice(0).setValue(lowered, row.getRowIndex()))
+                      ? 1
+                      : 0)
+          .computeColumn(arguments);
+    };
+  }
+
+  /** An ASCII page is converted in one pass and keeps its offsets. */
+  private static Kernel createCaseConversion(char firstLetter, UnaryOperator<String> conversion) {
+    return Kernels.addFastPath(
+        arguments -> {
+          BytesColumn input = (BytesColumn) arguments.getColumn(0);
+          int start = input.offsets()[0];
+          int end = input.offsets()[input.rowCount()];
+          if (!Utf8.isAscii(input.bytes(), start, end)) {
+            return null;
+          }
+          byte[] bytes = new byte[end - start];
+          Utf8.convertAsciiCase(input.bytes(), start, end - start, firstLetter, bytes);
+          int[] offsets =
+              start == 0
+                  ? input.offsets()
+                  : Arrays.stream(input.offsets(), 0, input.rowCount() + 1)
+                      .map(offset -> offset - start)
+                      .toArray();
+          return new BytesColumn(input.rowCount(), bytes, offsets, input.nulls());
+        },
+        Kernels.computeBytes(
+            (row, output) -> output.appendString(conversion.apply(row.getString(0)))));
+  }
+
+  private static void writeReplaced(Arguments row, TextBuffer output) {
+    Slice text = row.getSlice(0);
+    Slice pattern = row.getSlice(1);
+    while (pattern.getLength() > 0) {
+      int index = Utf8.findBytes(text.bytes, text.start, text.end, pattern);
+      if (index < 0) {
+        break;
+      }
+      output.appendBytes(text.bytes, text.start, index);
+      if (row.getArgumentCount() > 2) {
+        row.getSlice(2).appendTo(output);
+      }
+      text.start = index + pattern.getLength();
+    }
+    text.appendTo(output);
+  }
+}

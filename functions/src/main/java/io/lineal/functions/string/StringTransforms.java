@@ -1,0 +1,142 @@
+package io.lineal.functions.string;
+
+import static io.lineal.functions.string.StringFunctions.defineLong;
+import static io.lineal.functions.string.StringFunctions.defineObject;
+
+import io.lineal.core.column.ArrayColumnBuilder;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.plan.Determinism;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.expression.Selections;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.kernel.RowErrors;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The less common functions, which work on decoded strings. */
+final class StringTransforms {
+  private StringTransforms() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    defineObject(family, "initcap(STRING) -> STRING", row -> capitalizeWords(row.getString(0)));
+    defineObject(
+        family,
+        "reverse(STRING) -> STRING",
+        row -> new StringBuilder(row.getString(0)).reverse().toString());
+    family
+        .define("reverse(ARRAY<T>) -> ARRAY<T>", Determinism.DETERMINISTIC)
+        .implementKernel(Kernels.buildColumn(StringTransforms::appendReversed));
+    defineObject(
+        family,
+        "translate(STRING, STRING, STRING) -> STRING",
+        StringTransforms::translateCharacters);
+    defineLong(
+        family, "ascii(STRING) -> INT", row -> row.getString(0).codePoints().findFirst().orElse(0));
+    defineObject(
+        family,
+        "char(BIGINT) -> STRING",
+        row -> row.getLong(0) < 0 ? "" : Character.toString(row.getInt(0) & 0xff),
+        "chr");
+    defineLong(
+        family,
+        "levenshtein(STRING, STRING) -> INT",
+        row ->
+            computeEditDistance(
+                row.getString(0).codePoints().toArray(), row.getString(1).codePoints().toArray()));
+    defineObject(family, "format_number(NUMERIC, INT) -> STRING", StringTransforms::formatNumber);
+    family
+        .define("format_string(STRING, ANY...) -> STRING", Determinism.DETERMINISTIC)
+        .addAliases("printf")
+        .acceptNulls()
+        .implementKernel(
+            Kernels.computeObject(
+                row ->
+                    row.isNull(0)
+                        ? null
+                        : String.format(
+                            Locale.US,
+                            row.getString(0),
+                            IntStream.range(1, row.getArgumentCount())
+                                .mapToObj(row::getValue)
+                                .toArray())));
+    family
+        .define("elt(INT, STRING, STRING...) -> STRING", Determinism.DETERMINISTIC)
+        .acceptNulls()
+        .implementKernel(Kernels.buildColumn(StringTransforms::appendChosen));
+  }
+
+  private static String capitalizeWords(String text) {
+    StringBuilder result = new StringBuilder();
+    text.toLowerCase(Locale.ROOT)
+        .codePoints()
+        .forEach(
+            character ->
+                result.appendCodePoint(
+                    result.isEmpty() || result.charAt(result.length() - 1) == ' '
+                        ? Character.toTitleCase(character)
+                        : character));
+    return result.toString();
+  }
+
+  private static void appendReversed(Arguments row, ColumnBuilder output) {
+    ArrayColumnBuilder array = (ArrayColumnBuilder) output;
+    for (int i = row.getElementEnd(0) - 1; i >= row.getElementStart(0); i--) {
+      array.getElementBuilder().appendRow(row.getElements(0), i);
+    }
+    array.finishRow();
+  }
+
+  private static String translateCharacters(Arguments row) {
+    String sources = row.getString(1);
+    int[] targets = row.getString(2).codePoints().toArray();
+    StringBuilder result = new StringBuilder();
+    row.getString(0)
+        .codePoints()
+        .forEach(
+            character -> {
+              int index = sources.indexOf(character);
+              if (index < 0) {
+                result.appendCodePoint(character);
+              } else if (sources.codePointCount(0, index) < targets.length) {
+                result.appendCodePoint(targets[sources.codePointCount(0, index)]);
+              }
+            });
+    return result.toString();
+  }
+
+  private static int computeEditDistance(int[] left, int[] right) {
+    int[] distances = Selections.selectAll(right.length + 1);
+    for (int character : left) {
+      int diagonal = distances[0]++;
+      for (int j = 1; j <= right.length; j++) {
+        int substitution = diagonal + (character == right[j - 1] ? 0 : 1);
+        diagonal = distances[j];
+        distances[j] = Math.min(substitution, Math.min(distances[j], distances[j - 1]) + 1);
+      }
+    }
+    return distances[right.length];
+  }
+
+  private static @Nullable String formatNumber(Arguments row) {
+    if (row.getInt(1) < 0) {
+      return null;
+    }
+    java.text.NumberFormat format = java.text.NumberFormat.getNumberInstance(Locale.US);
+    format.setMaximumFractionDigits(row.getInt(1));
+    format.setMinimumFractionDigits(row.getInt(1));
+    return format.format(row.getValue(0));
+  }
+
+  private static void appendChosen(Arguments row, ColumnBuilder output) {
+    if (row.isNull(0)) {
+      row.setNullResult();
+    } else if (row.getInt(0) < 1 || row.getInt(0) >= row.getArgumentCount()) {
+      throw RowErrors.createInvalidArgument(
+          "the index must be 1 to " + (row.getArgumentCount() - 1));
+    } else {
+      output.appendRow(row.getColumn(row.getInt(0)), row.getRowIndex());
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.lineal.functions.string;
+
+import static io.lineal.functions.string.StringFunctions.defineBytes;
+
+import io.lineal.core.text.TextBuffer;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.kernel.Slice;
+import org.jspecify.annotations.Nullable;
+
+/** Functions that return a part of their argument. */
+final class Substrings {
+  private Substrings() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    defineBytes(
+        family,
+        "substring(STRING, INT, INT?) -> STRING",
+        (row, output) ->
+            writeSubstring(
+                row.getSlice(0), row.getInt(1), row.getInt(2, Integer.MAX_VALUE), output),
+        "substr");
+    defineBytes(family, "substring(BINARY, INT, INT?) -> BINARY", Substrings::writeByteRange);
+    defineBytes(
+        family,
+        "left(STRING, INT) -> STRING",
+        (row, output) -> writeSubstring(row.getSlice(0), 1, row.getInt(1), output));
+    defineBytes(
+        family,
+        "right(STRING, INT) -> STRING",
+        (row, output) ->
+            writeSubstring(row.getSlice(0), -Math.max(row.getInt(1), 0), row.getInt(1), output));
+    defineBytes(family, "split_part(STRING, STRING, INT) -> STRING", Substrings::writePart);
+    defineBytes(
+        family, "substring_index(STRING, STRING, INT) -> STRING", Substrings::writeUpToDelimiter);
+    defineBytes(family, "overlay(STRING, STRING, INT, INT?) -> STRING", Substrings::writeOverlay);
+    defineBytes(
+        family,
+        "trim(STRING) -> STRING",
+        (row, output) -> writeTrimmed(row, 0, true, true, output));
+    defineBytes(
+        family,
+        "trim(STRING, STRING) -> STRING",
+        (row, output) -> writeTrimmed(row, 1, true, true, output));
+    defineBytes(
+        family,
+        "btrim(STRING, STRING?) -> STRING",
+        (row, output) -> writeTrimmed(row, 0, true, true, output));
+    defineBytes(
+        family,
+        "ltrim(STRING, STRING?) -> STRING",
+        (row, output) -> writeTrimmed(row, row.getArgumentCount() - 1, true, false, output));
+    defineBytes(
+        family,
+        "rtrim(STRING, STRING?) -> STRING",
+        (row, output) -> writeTrimmed(row, row.getArgumentCount() - 1, false, true, output));
+  }
+
+  static void writeSubstring(Slice text, long position, long length, TextBuffer output) {
+    long first =
+        position > 0 ? position - 1 : position < 0 ? Utf8.countCharacters(text) + position : 0;
+    int start = Utf8.skipCharacters(text.bytes, text.start, text.end, Math.max(first, 0));
+    output.appendBytes(
+        text.bytes,
+        start,
+        Utf8.skipCharacters(text.bytes, start, text.end, Math.max(length + Math.min(first, 0), 0)));
+  }
+
+  private static void writeByteRange(Arguments row, TextBuffer output) {
+    Slice value = row.getSlice(0);
+    long position = row.getLong(1);
+    long first = position > 0 ? position - 1 : position < 0 ? value.getLength() + position : 0;
+    int start = Math.clamp(first, 0, value.getLength());
+    output.appendBytes(
+        value.bytes,
+        value.start + start,
+        value.start
+            + Math.clamp(first + row.getInt(2, Integer.MAX_VALUE), start, value.getLength()));
+  }
+
+  private static void writePart(Arguments row, TextBuffer output) {
+    Slice text = row.getSlice(0);
+    Slice delimiter = row.getSlice(1);
+    long part = row.getLong(2);
+    if (part == 0) {
+      throw RowErrors.createInvalidArgument("the part number must not be 0");
+    }
+    if (part < 0) {
+      part += countParts(text, delimiter) + 1;
+    }
+    for (int start = text.start; part > 0; part--) {
+      int end = findDelimiter(text, start, delimiter);
+      if (part == 1) {
+        output.appendBytes(text.bytes, start, end < 0 ? text.end : end);
+      } else if (end < 0) {
+        return;
+      }
+      start = end + delimiter.getLength();
+    }
+  }
+
+  private static int countParts(Slice text, Slice delimiter) {
+    int count = 1;
+    for (int index = findDelimiter(text, text.start, delimiter); index >= 0; count++) {
+      index = findDelimiter(text, index + delimiter.getLength(), delimiter);
+    }
+    return count;
+  }
+
+  private static int findDelimiter(Slice text, int start, Slice delimiter) {
+    return delimiter.getLength() == 0 ? -1 : Utf8.findBytes(text.bytes, start, text.end, delimiter);
+  }
+
+  /** Unlike split_part, it counts overlapping delimiters. */
+  private static void writeUpToDelimiter(Arguments row, TextBuffer output) {
+    Slice text = row.getSlice(0);
+    Slice delimiter = row.getSlice(1);
+    long count = row.getLong(2);
+    if (count == 0 || delimiter.getLength() == 0) {
+      return;
+    }
+    int index = count > 0 ? text.start - 1 : text.end - delimiter.getLength() + 1;
+    for (long remaining = Math.abs(count); remaining > 0; remaining--) {
+      index =
+          count > 0
+              ? findDelimiter(text, index + 1, delimiter)
+              : Utf8.findLastBytes(
+                  text.bytes, text.start, index - 1 + delimiter.getLength(), delimiter);
+      if (index < 0) {
+        text.appendTo(output);
+        return;
+      }
+    }
+    output.appendBytes(
+        text.bytes,
+        count > 0 ? text.start : index + delimiter.getLength(),
+        count > 0 ? index : text.end);
+  }
+
+  private static void writeOverlay(Arguments row, TextBuffer output) {
+    Slice replacement = row.getSlice(1);
+    int length = row.getInt(3, -1) < 0 ? Utf8.countCharacters(replacement) : row.getInt(3);
+    writeSubstring(row.getSlice(0), 1, row.getLong(2) - 1, output);
+    replacement.appendTo(output);
+    writeSubstring(row.getSlice(0), row.getLong(2) + length, Integer.MAX_VALUE, output);
+  }
+
+  /** The other argument, if there is one, lists the characters to remove instead of spaces. */
+  private static void writeTrimmed(
+      Arguments row, int textArgument, boolean trimsStart, boolean trimsEnd, TextBuffer output) {
+    Slice text = row.getSlice(textArgument);
+    Slice characters = row.getArgumentCount() > 1 ? row.getSlice(1 - textArgument) : null;
+    while (trimsStart && text.start < text.end) {
+      int next = Utf8.skipCharacters(text.bytes, text.start, text.end, 1);
+      if (!isTrimmed(text.bytes, text.start, next, characters)) {
+        break;
+      }
+      text.start = next;
+    }
+    while (trimsEnd && text.start < text.end) {
+      int previous = text.end - 1;
+      while (previous > text.start && Utf8.isContinuation(text.bytes[previous])) {
+        previous--;
+      }
+      if (!isTrimmed(text.bytes, previous, text.end, characters)) {
+        break;
+      }
+      text.end = previous;
+    }
+    text.appendTo(output);
+  }
+
+  private static boolean isTrimmed(byte[] bytes, int start, int end, @Nullable Slice characters) {
+    return characters == null
+        ? bytes[start] == ' '
+        : Utf8.findBytes(
+                characters.bytes,
+                characters.start,
+                characters.end,
+                new Slice().setRange(bytes, start, end))
+            >= 0;
+  }
+}

@@ -1,0 +1,72 @@
+package io.lineal.functions.user;
+
+import io.lineal.core.type.DataType;
+import io.lineal.functions.numeric.Numbers;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL type of a user function's parameter or result.
+ *
+ * @param conversion converts a value of {@link JavaValues} to the declared Java class
+ */
+record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
+  private static final Map<Class<?>, JavaType> TYPES =
+      Map.ofEntries(
+          Map.entry(Boolean.class, createUnconverted(DataType.BOOLEAN)),
+          Map.entry(
+              Byte.class, new JavaType(DataType.TINYINT, value -> ((Long) value).byteValue())),
+          Map.entry(
+              Short.class, new JavaType(DataType.SMALLINT, value -> ((Long) value).shortValue())),
+          Map.entry(Integer.class, new JavaType(DataType.INT, value -> ((Long) value).intValue())),
+          Map.entry(Long.class, createUnconverted(DataType.BIGINT)),
+          Map.entry(
+              Float.class, new JavaType(DataType.FLOAT, value -> ((Double) value).floatValue())),
+          Map.entry(Double.class, createUnconverted(DataType.DOUBLE)),
+          Map.entry(BigDecimal.class, createUnconverted(DataType.createDecimal(38, 18))),
+          Map.entry(String.class, createUnconverted(DataType.STRING)),
+          Map.entry(byte[].class, createUnconverted(DataType.BINARY)),
+          Map.entry(LocalDate.class, createUnconverted(DataType.DATE)),
+          Map.entry(Instant.class, createUnconverted(DataType.TIMESTAMP)),
+          Map.entry(LocalDateTime.class, createUnconverted(DataType.TIMESTAMP_NTZ)));
+
+  /** Returns null for a Java type without a SQL equivalent. */
+  static @Nullable JavaType findType(Type type) {
+    if (type instanceof ParameterizedType list
+        && list.getRawType().equals(List.class)
+        && findType(list.getActualTypeArguments()[0]) instanceof JavaType element) {
+      return new JavaType(
+          DataType.createArray(element.sqlType()),
+          values -> ((List<?>) values).stream().map(element::convertArgument).toList());
+    }
+    return type instanceof Class<?> javaClass
+        ? TYPES.get(java.lang.invoke.MethodType.methodType(javaClass).wrap().returnType())
+        : null;
+  }
+
+  @Nullable Object convertArgument(@Nullable Object value) {
+    return value == null ? null : conversion.apply(value);
+  }
+
+  /** Rounds decimals to the SQL type's scale, and checks their precision. */
+  static @Nullable Object convertResult(DataType type, @Nullable Object value) {
+    if (value instanceof List<?> elements) {
+      return elements.stream()
+          .map(element -> convertResult(type.getElementType(), element))
+          .toList();
+    }
+    return value instanceof BigDecimal decimal ? Numbers.fitDecimal(decimal, type) : value;
+  }
+
+  private static JavaType createUnconverted(DataType sqlType) {
+    return new JavaType(sqlType, UnaryOperator.identity());
+  }
+}

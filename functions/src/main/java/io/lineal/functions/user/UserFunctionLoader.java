@@ -1,0 +1,100 @@
+package io.lineal.functions.user;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.Overload;
+import io.lineal.functions.kernel.Slice;
+import io.lineal.functions.string.Utf8;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/** Finds the {@link UserFunction} methods of a job's jars, which share one class loader. */
+public final class UserFunctionLoader {
+  private static final Slice ANNOTATION_DESCRIPTOR =
+      Slice.wrapBytes(UserFunction.class.descriptorString().getBytes(StandardCharsets.US_ASCII));
+
+  private UserFunctionLoader() {}
+
+  /** The class loader stays open as long as the returned functions are reachable. */
+  public static FunctionFamily loadFunctions(List<Path> jars) {
+    FunctionFamily family = new FunctionFamily("User functions");
+    try {
+      URL[] urls = new URL[jars.size()];
+      for (int i = 0; i < urls.length; i++) {
+        urls[i] = jars.get(i).toUri().toURL();
+      }
+      ClassLoader loader = new URLClassLoader(urls, UserFunction.class.getClassLoader());
+      for (String className : findAnnotatedClasses(jars)) {
+        // Reflection returns methods in no fixed order, and every process must pick the same
+        // overload.
+        Arrays.stream(Class.forName(className, false, loader).getDeclaredMethods())
+            .filter(method -> method.isAnnotationPresent(UserFunction.class))
+            .sorted(Comparator.comparing(UserFunctionLoader::formatParameters))
+            .forEach(method -> UserMethod.defineFunction(family, method));
+      }
+    } catch (IOException | ClassNotFoundException | LinkageError e) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot load the user functions of %s: %s. Pass each jar and its dependencies with --jar"
+              .formatted(jars, e),
+          e);
+    }
+    requireDistinctParameters(family);
+    return family;
+  }
+
+  /** Searches the class files for the annotation's name, so that other classes are never loaded. */
+  private static Set<String> findAnnotatedClasses(List<Path> jars) throws IOException {
+    Set<String> classNames = new TreeSet<>();
+    for (Path jar : jars) {
+      try (ZipFile archive = new ZipFile(jar.toFile())) {
+        for (ZipEntry entry : Collections.list(archive.entries())) {
+          String name = entry.getName();
+          if (name.endsWith(".class") && !name.startsWith("META-INF/")) {
+            byte[] bytes = archive.getInputStream(entry).readAllBytes();
+            if (Utf8.findBytes(bytes, 0, bytes.length, ANNOTATION_DESCRIPTOR) >= 0) {
+              classNames.add(
+                  name.substring(0, name.length() - ".class".length()).replace('/', '.'));
+            }
+          }
+        }
+      }
+    }
+    return classNames;
+  }
+
+  /** Sorts integral parameters first, so that an INT argument prefers BIGINT to DOUBLE. */
+  private static String formatParameters(Method method) {
+    return Arrays.stream(method.getGenericParameterTypes())
+        .map(JavaType::findType)
+        .map(type -> type == null ? "" : (type.sqlType().isIntegral() ? "0" : "1") + type.sqlType())
+        .collect(Collectors.joining(","));
+  }
+
+  private static void requireDistinctParameters(FunctionFamily family) {
+    Set<String> calls = new HashSet<>();
+    for (Overload overload : family.getOverloads()) {
+      String call = overload.getSignature().substring(0, overload.getSignature().indexOf(" -> "));
+      if (!calls.add(call)) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The user function " + call + " is defined twice. Rename or remove one method");
+      }
+    }
+  }
+}

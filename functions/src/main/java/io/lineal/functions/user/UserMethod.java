@@ -1,0 +1,102 @@
+package io.lineal.functions.user;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.Overload;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.kernel.RowErrors;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A validated {@link UserFunction} method. */
+record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultType) {
+  private static final Pattern NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  static void defineFunction(FunctionFamily family, Method method) {
+    UserFunction annotation = method.getAnnotation(UserFunction.class);
+    String name =
+        (annotation.name().isEmpty() ? method.getName() : annotation.name())
+            .toLowerCase(Locale.ROOT);
+    if (!Modifier.isStatic(method.getModifiers())
+        || !Modifier.isPublic(method.getModifiers() & method.getDeclaringClass().getModifiers())) {
+      throw createError(method, "it must be a public static method of a public class");
+    }
+    if (!NAME.matcher(name).matches()) {
+      throw createError(
+          method, "the name '" + name + "' must consist of letters, digits and underscores");
+    }
+    if (annotation.acceptsNulls()
+        && Arrays.stream(method.getParameterTypes()).anyMatch(Class::isPrimitive)) {
+      throw createError(
+          method, "with acceptsNulls, the parameters must be boxed types such as Long");
+    }
+    UserMethod userMethod =
+        new UserMethod(
+            method,
+            Arrays.stream(method.getGenericParameterTypes())
+                .map(type -> requireType(method, type))
+                .toList(),
+            requireType(method, method.getGenericReturnType()));
+    String parameters =
+        userMethod.parameterTypes().stream()
+            .map(type -> type.sqlType().toString())
+            .collect(Collectors.joining(", "));
+    Overload overload =
+        family.define(
+            name + "(" + parameters + ") -> " + userMethod.resultType().sqlType(),
+            annotation.determinism());
+    (annotation.acceptsNulls() ? overload.acceptNulls() : overload)
+        .implementKernel(Kernels.computeObject(userMethod::invokeMethod));
+  }
+
+  private @Nullable Object invokeMethod(Arguments row) {
+    @Nullable Object[] values = new Object[parameterTypes.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = parameterTypes.get(i).convertArgument(row.getValue(i));
+    }
+    try {
+      return JavaType.convertResult(resultType.sqlType(), method.invoke(null, values));
+    } catch (ReflectiveOperationException | LinkageError e) {
+      Throwable cause =
+          e instanceof InvocationTargetException || e instanceof ExceptionInInitializerError
+              ? e.getCause()
+              : e;
+      if (cause instanceof OutOfMemoryError error) {
+        throw error;
+      }
+      throw new LinealException(
+          ErrorCode.USER_FUNCTION_FAILED,
+          "User function " + RowErrors.formatCall(row) + " threw " + cause,
+          cause);
+    }
+  }
+
+  private static JavaType requireType(Method method, Type type) {
+    JavaType javaType = JavaType.findType(type);
+    if (javaType == null) {
+      throw createError(
+          method,
+          "the type "
+              + type.getTypeName()
+              + " has no SQL equivalent. See docs/functions.md for the supported types");
+    }
+    return javaType;
+  }
+
+  private static LinealException createError(Method method, String reason) {
+    return new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Invalid user function %s.%s: %s"
+            .formatted(method.getDeclaringClass().getName(), method.getName(), reason));
+  }
+}
