@@ -11,19 +11,8 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.storage.Stores;
-import io.lineal.storage.Uris;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Map;
-import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.inmemory.InMemoryCatalog;
-import org.apache.iceberg.rest.RESTCatalogAdapter;
-import org.apache.iceberg.rest.RESTCatalogServlet;
-import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
-import org.eclipse.jetty.ee10.servlet.ServletHolder;
-import org.eclipse.jetty.server.Server;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,28 +20,21 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Commits through Iceberg's reference REST server, behind a proxy that injects faults. */
 class RestCommitTest extends CommitContract {
-  private final InMemoryCatalog backend = new InMemoryCatalog();
-  private Server server;
+
+  private RestCatalogServer server;
   private FaultyProxy proxy;
 
   @Override
   TestWarehouse createWarehouse(Path directory) throws Exception {
-    backend.initialize("test", Map.of("warehouse", Uris.convertToUri(directory)));
-    backend.createNamespace(Namespace.of("analytics"));
-    ServletContextHandler context = new ServletContextHandler();
-    context.addServlet(
-        new ServletHolder(new RESTCatalogServlet(new RESTCatalogAdapter(backend))), "/*");
-    server = new Server(new InetSocketAddress("127.0.0.1", 0));
-    server.setHandler(context);
-    server.start();
-    proxy = new FaultyProxy(server.getURI().toString());
+    server = new RestCatalogServer(directory);
+    proxy = new FaultyProxy(server.getUrl());
     return new TestWarehouse(Stores.create(), proxy.getUrl() + "?namespace=analytics");
   }
 
   @AfterEach
   void stopServers() throws Exception {
     proxy.close();
-    server.stop();
+    server.close();
   }
 
   @ParameterizedTest
@@ -75,7 +57,7 @@ class RestCommitTest extends CommitContract {
     proxy.addFaults("POST", Fault.REPLACE_REPLY_WITH_503);
 
     assertThat(warehouse.committer.publishCommit(intent)).isTrue();
-    assertThat(backend.loadTable(TableIdentifier.of("analytics", "t")).snapshots()).hasSize(1);
+    assertThat(warehouse.openMaintenance().listHistory()).hasSize(1);
   }
 
   @Test

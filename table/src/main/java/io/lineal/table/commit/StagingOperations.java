@@ -3,7 +3,9 @@ package io.lineal.table.commit;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.StoreFileIO;
+import java.util.Map;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
@@ -62,7 +64,7 @@ public final class StagingOperations implements TableOperations {
 
   @Override
   public LocationProvider locationProvider() {
-    throw new UnsupportedOperationException("JobLayout names the data files");
+    return LocationProviders.locationsFor(outputDirectory, Map.of());
   }
 
   @Override
