@@ -3,6 +3,7 @@ package io.lineal.execution.aggregate;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.AggregateCall;
+import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.functions.Accumulator;
@@ -40,7 +41,7 @@ final class CallAccumulator {
     if (call.filterColumn() == null) {
       return accumulator.convertToStates(page.selectColumns(call.arguments()));
     }
-    addInput(page.rowCount(), Columns.createSequence(page.rowCount()), page);
+    addInput(page.rowCount(), RowSelections.createSequence(page.rowCount()), page);
     Page states = accumulator.getStates(0, page.rowCount());
     accumulator.clear();
     return states;

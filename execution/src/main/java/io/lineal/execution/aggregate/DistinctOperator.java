@@ -6,6 +6,8 @@ import io.lineal.core.type.DataType;
 import io.lineal.execution.key.FloatNormalizer;
 import io.lineal.execution.key.KeyLookup;
 import io.lineal.execution.key.KeyTable;
+import io.lineal.execution.key.RetainedRowSet;
+import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.MemoryReservation;
@@ -20,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregation without calls, which streams the first occurrence of each row.
  *
- * <p>Once the table outgrows its reservation it only filters: rows that it lacks go to spill
- * partitions, and each partition is then deduplicated in the same way.
+ * <p>It starts with a {@link RetainedRowSet}, and changes to a {@link KeyTable} for the rest of the
+ * batch if duplicates are frequent or memory is short. Once the table outgrows its reservation it
+ * only filters: rows that it lacks go to spill partitions, which are deduplicated in the same way.
  */
 public final class DistinctOperator implements Operator {
   private final BatchResources resources;
@@ -31,6 +34,7 @@ public final class DistinctOperator implements Operator {
   private final FloatNormalizer normalizer;
   private final KeyLookup lookup;
   private final MemoryReservation reservation;
+  private @Nullable RetainedRowSet retainedRows;
   private KeyTable table;
   private boolean isTableFull;
   private int[] groupIds = new int[0];
@@ -44,6 +48,7 @@ public final class DistinctOperator implements Operator {
     normalizer = new FloatNormalizer(types);
     lookup = new KeyLookup(types);
     reservation = resources.createReservation();
+    retainedRows = new RetainedRowSet(types);
     table = new KeyTable(types);
   }
 
@@ -57,7 +62,7 @@ public final class DistinctOperator implements Operator {
   }
 
   private PageSource deduplicatePages(PeekingSource pages, int level) {
-    clearTable();
+    clearRows();
     PageSource untilFull = () -> isTableFull ? null : pages.nextPage();
     return untilFull
         .transformPages(page -> selectNewRows(page, level))
@@ -65,19 +70,39 @@ public final class DistinctOperator implements Operator {
   }
 
   private @Nullable Page selectNewRows(Page page, int level) {
-    reserveBuffers(page.rowCount());
+    rows = Columns.ensureLength(rows, page.rowCount());
+    RetainedRowSet retained = retainedRows;
+    if (retained != null) {
+      // The reservation also covers a copy of the rows, so that the change to the table fits.
+      boolean hasRoom = reservation.tryResize(2 * retained.getRetainedBytes());
+      int newCount = hasRoom ? retained.addRows(page, rows) : -1;
+      if (newCount >= 0) {
+        return Columns.filterRows(page, rows, newCount);
+      }
+      retainedRows = null;
+      retained.getPages().forEach(this::addToTable);
+    }
     int firstNewGroup = table.getGroupCount();
-    lookup.addGroups(table, page, groupIds);
+    addToTable(page);
     if (!reservation.tryResize(table.getRetainedBytes())) {
       reservation.forceResize(table.getRetainedBytes());
       isTableFull = level < SpillPartitioner.MAX_LEVEL;
     }
+    return selectFirstRows(page, firstNewGroup);
+  }
+
+  private void addToTable(Page page) {
+    groupIds = Columns.ensureLength(groupIds, page.rowCount());
+    lookup.addGroups(table, page, groupIds);
+  }
+
+  /** Returns one row of each group from {@code firstNewGroup} on. */
+  private @Nullable Page selectFirstRows(Page page, int firstNewGroup) {
     int newCount = table.getGroupCount() - firstNewGroup;
-    if (newCount < page.rowCount()) {
-      for (int row = page.rowCount() - 1; row >= 0; row--) {
-        if (groupIds[row] >= firstNewGroup) {
-          rows[groupIds[row] - firstNewGroup] = row;
-        }
+    if (newCount > 0 && newCount < page.rowCount()) {
+      // The rows of old groups all go to the unused index newCount, which avoids a branch.
+      for (int row = 0; row < page.rowCount(); row++) {
+        rows[Math.min((groupIds[row] - firstNewGroup) & Integer.MAX_VALUE, newCount)] = row;
       }
     }
     return Columns.filterRows(page, rows, newCount);
@@ -85,7 +110,7 @@ public final class DistinctOperator implements Operator {
 
   private PageSource deduplicateRemainder(PeekingSource pages, int level) {
     if (!pages.hasNextPage()) {
-      clearTable();
+      clearRows();
       return PageSource.EMPTY;
     }
     SpillPartitioner partitioner =
@@ -98,27 +123,23 @@ public final class DistinctOperator implements Operator {
   }
 
   private @Nullable Page selectAbsentRows(Page page) {
-    reserveBuffers(page.rowCount());
+    groupIds = Columns.ensureLength(groupIds, page.rowCount());
     lookup.findGroups(table, page, groupIds);
-    int count = 0;
-    for (int row = 0; row < page.rowCount(); row++) {
-      rows[count] = row;
-      count += groupIds[row] >>> 31;
-    }
-    return Columns.filterRows(page, rows, count);
+    return Columns.filterRows(
+        page, groupIds, RowSelections.selectNegative(groupIds, page.rowCount(), groupIds));
   }
 
-  private void reserveBuffers(int rowCount) {
-    groupIds = Columns.ensureLength(groupIds, rowCount);
-    rows = Columns.ensureLength(rows, rowCount);
-  }
-
-  private void clearTable() {
+  private void clearRows() {
     isTableFull = false;
-    if (!reservation.tryRetain(table.getRetainedBytes())) {
-      table = new KeyTable(types);
-    } else if (table.getGroupCount() > 0) {
+    if (retainedRows != null) {
+      retainedRows.clear();
+      if (!reservation.tryRetain(retainedRows.getRetainedBytes())) {
+        retainedRows = new RetainedRowSet(types);
+      }
+    } else if (reservation.tryRetain(table.getRetainedBytes())) {
       table.clear();
+    } else {
+      table = new KeyTable(types);
     }
   }
 }

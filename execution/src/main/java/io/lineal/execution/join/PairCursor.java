@@ -1,6 +1,7 @@
 package io.lineal.execution.join;
 
 import io.lineal.core.column.Page;
+import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PrunedExpressions;
@@ -77,11 +78,7 @@ final class PairCursor {
   }
 
   private void pairUniqueRows(int rowCount, int[] groupIds, int[] groupRows) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      probeRows[count] = row;
-      count += ~groupIds[row] >>> 31;
-    }
+    int count = RowSelections.selectNonNegative(groupIds, rowCount, probeRows);
     for (int i = 0; i < count; i++) {
       buildRows[i] = groupRows[groupIds[probeRows[i]]];
     }

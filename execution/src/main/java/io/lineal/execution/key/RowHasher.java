@@ -10,6 +10,7 @@ public final class RowHasher {
   private final FloatNormalizer normalizer;
   private final ColumnHasher[] columnHashers;
   private long[] hashes = new long[0];
+  private int[] tableHashes = new int[0];
 
   public RowHasher(List<DataType> types) {
     normalizer = new FloatNormalizer(types);
@@ -28,6 +29,22 @@ public final class RowHasher {
       combineHashes(hashes, columnHashers[i].hashValues(normalized.getColumn(i)), rowCount);
     }
     return hashes;
+  }
+
+  /** Like {@link #hashRows}, for hash tables. */
+  int[] computeTableHashes(Page page) {
+    long[] rowHashes = hashRows(page);
+    if (tableHashes.length < page.rowCount()) {
+      tableHashes = new int[page.rowCount()];
+    }
+    narrowHashes(rowHashes, tableHashes, page.rowCount());
+    return tableHashes;
+  }
+
+  private static void narrowHashes(long[] rowHashes, int[] target, int count) {
+    for (int i = 0; i < count; i++) {
+      target[i] = Hashes.getTableHash(rowHashes[i]);
+    }
   }
 
   static void combineHashes(long[] rowHashes, long[] valueHashes, int count) {

@@ -36,15 +36,6 @@ public final class Columns {
         : Arrays.copyOf(buffer, Math.max(length, 2 * buffer.length));
   }
 
-  /** Returns the rows {@code 0 .. count)}. */
-  public static int[] createSequence(int count) {
-    int[] rows = new int[count];
-    for (int i = 0; i < count; i++) {
-      rows[i] = i;
-    }
-    return rows;
-  }
-
   public static Column createNulls(DataType type, int rowCount) {
     ColumnBuilder builder = ColumnBuilder.create(type);
     builder.appendNull();

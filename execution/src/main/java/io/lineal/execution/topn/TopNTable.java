@@ -10,6 +10,7 @@ import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.key.KeyLookup;
 import io.lineal.execution.key.KeyTable;
+import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.partial.Reducer;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.CountingSort;
@@ -146,7 +147,7 @@ public final class TopNTable implements Reducer {
   private void assignGroups(Page page) {
     if (groupIds.length < page.rowCount()) {
       groupIds = new int[page.rowCount()];
-      sequence = Columns.createSequence(page.rowCount());
+      sequence = RowSelections.createSequence(page.rowCount());
       selectedRows = new int[page.rowCount()];
       prefixes = new long[page.rowCount()];
     }
