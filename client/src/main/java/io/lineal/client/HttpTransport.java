@@ -3,6 +3,7 @@ package io.lineal.client;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,7 +59,8 @@ final class HttpTransport {
     if (request.body() != null) {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);
-      Serialization.JSON.writeValue(connection.getOutputStream(), request.body());
+      byte[] json = encodeBody(request.body());
+      connection.getOutputStream().write(json);
     }
     try (InputStream body = openBody(connection)) {
       if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
@@ -66,6 +68,17 @@ final class HttpTransport {
       }
       throw readError(connection.getResponseCode(), body);
     }
+  }
+
+  /** A server that refuses a large body closes the connection, which would look like a failover. */
+  private static byte[] encodeBody(Object body) throws IOException {
+    byte[] json = Serialization.JSON.writeValueAsBytes(body);
+    if (json.length > JobRequest.MAX_BYTES) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The request of %d bytes exceeds %d bytes".formatted(json.length, JobRequest.MAX_BYTES));
+    }
+    return json;
   }
 
   private static LinealException readError(int statusCode, InputStream body) throws IOException {

@@ -21,6 +21,9 @@ public record JobRequest(
     Map<String, String> parameters,
     List<String> jars,
     @Nullable String submissionKey) {
+  /** The limit on a request in JSON. */
+  public static final int MAX_BYTES = 8 << 20;
+
   /** A JSON request may omit every field but {@code sql}. */
   public JobRequest {
     Objects.requireNonNull(sql, "sql is required");

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
+import io.lineal.client.JobRequest;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -21,7 +22,6 @@ final class Exchange {
   static final String JSON_TYPE = "application/json";
   static final String TEXT_TYPE = "text/plain; charset=utf-8";
 
-  private static final int MAX_BODY_SIZE = 8 << 20;
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
@@ -75,10 +75,12 @@ final class Exchange {
   }
 
   <T> T readJsonBody(Class<T> type) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_SIZE + 1);
-    if (body.length > MAX_BODY_SIZE) {
+    byte[] body = exchange.getRequestBody().readNBytes(JobRequest.MAX_BYTES + 1);
+    if (body.length > JobRequest.MAX_BYTES) {
       throw new HttpError(
-          413, ErrorCode.INVALID_ARGUMENT, "The request exceeds " + MAX_BODY_SIZE + " bytes");
+          413,
+          ErrorCode.INVALID_ARGUMENT,
+          "The request exceeds " + JobRequest.MAX_BYTES + " bytes");
     }
     String problem;
     try {

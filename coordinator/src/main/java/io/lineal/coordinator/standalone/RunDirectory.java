@@ -2,7 +2,6 @@ package io.lineal.coordinator.standalone;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.JobCleaner;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,14 @@ record RunDirectory(Store store, String uri) {
   /** This removes the log's fence, so the caller must hold the lock: no owner can resume (F33). */
   void deleteAll(RunLock lock) {
     deleteHeartbeat();
-    new JobCleaner(store).deleteDirectory(uri);
+    // The lock file goes last, because it lets the next run finish an interrupted deletion.
+    store.deleteObjects(
+        store.listObjects(uri).stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(objectUri -> !objectUri.endsWith(RunLock.SUFFIX))
+            .toList());
     lock.deleteFile();
+    store.deleteEmptyDirectories(uri);
   }
 
   String getParentUri() {

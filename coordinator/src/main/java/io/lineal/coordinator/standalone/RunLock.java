@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * one does not, which no timeout can tell apart.
  */
 final class RunLock implements AutoCloseable {
+  static final String SUFFIX = ".lock";
+
   /** Closing any channel of a file drops this process's lock on it, so none is opened twice. */
   private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
@@ -33,7 +35,7 @@ final class RunLock implements AutoCloseable {
 
   /** A run on S3 has its lock on its own machine, where only runs of that machine see it. */
   static Path getLockPath(String runUri) {
-    String name = "lineal-run-" + Uris.getFileName(runUri) + ".lock";
+    String name = "lineal-run-" + Uris.getFileName(runUri) + SUFFIX;
     return runUri.startsWith(Uris.FILE_PREFIX)
         ? Uris.convertToPath(runUri).resolve(name)
         : Path.of(System.getProperty("java.io.tmpdir"), name);

@@ -33,7 +33,6 @@ public final class StandaloneLeadership implements Leadership {
       run.writeHeartbeat();
       new AbandonedRuns(context, run).cleanRuns();
     } catch (RuntimeException e) {
-      lock.deleteFile();
       lock.close();
       throw e;
     }
