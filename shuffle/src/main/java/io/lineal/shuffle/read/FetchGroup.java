@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * interrupt closes the file that they share.
  */
 final class FetchGroup {
-  private static final int MAX_THREAD_COUNT = 8;
+  private static final int MAX_THREAD_COUNT = 16;
   private static final long POLL_MILLIS = 50;
 
   private final Deque<Runnable> steps = new ArrayDeque<>();

@@ -1,0 +1,57 @@
+# Strings in the shuffle
+
+## Problem
+
+A click row has 25 bytes of numbers that are close to incompressible, and a URL of 43 bytes. The
+main job shuffles 190 million such rows, and its budget of 8.5 GB leaves about 15 bytes per URL. On
+a small VM a byte on the network costs about 10 ns of CPU time, so bytes matter even more than the
+time to compress them. Other jobs have identifiers, free text and JSON.
+
+## Measurements
+
+One core, best of repeated passes over 16,384 strings. LZ4 and zstd compress pages of 1,024 strings.
+Each cell is bytes per string, then nanoseconds per string to compress and to decompress. Lengths are
+stored separately in all cases and not counted.
+
+| Data | Plain | Symbol table | LZ4 | zstd -3 | zstd 1 |
+| --- | --- | --- | --- | --- | --- |
+| URL of the main job | 43.0 | 6.6, 63, 13 | 9.2, 36, 5 | 8.0, 64, 17 | 5.5, 63, 19 |
+| User agent | 67.3 | 6.9, 41, 14 | 4.5, 16, 4 | 3.5, 36, 13 | 2.7, 43, 15 |
+| UUID | 36.0 | 19.8, 114, 43 | 34.0, 87, 7 | 36.0, 7, 1 | 18.5, 39, 17 |
+| Eight English words | 50.7 | 23.0, 221, 56 | 26.5, 137, 20 | 24.3, 223, 47 | 18.1, 247, 50 |
+| JSON event | 205.7 | 47.2, 368, 114 | 44.1, 218, 44 | 38.6, 270, 88 | 26.1, 325, 112 |
+
+The table leaves out three costs of page compression. The writer buffers the plain strings, so its
+runs are shorter. It gathers them in partition order, with a cache miss per string (27 ns measured,
+for strings a fifth as long). And pages shrink to 48 rows on large clusters, where a page compressor
+has little context. A symbol table compresses each string on arrival, while it is in the cache, and
+its ratio does not depend on the page size.
+
+## Decision
+
+Each run chooses per column:
+
+1. A dictionary, while the distinct values are few. Readers merge the dictionaries of all runs, so
+   operators get one dictionary for a whole batch.
+2. A symbol table, if it codes the sample in at most 14 bytes per string. The codes then fit in two
+   words and are sorted like numbers. The sample is the dictionary that just overflowed.
+3. Otherwise zstd 1 per page. It beats the symbol table on size for all three such data sets, and
+   on time for two. LZ4 is 40% faster on text, but its output is 46 to 84% larger.
+
+## What was tried
+
+`ShuffleBenchmark`, per click row, on a machine shared with other work; differences under 15% are noise.
+
+| Change | Result |
+| --- | --- |
+| First version: 8-byte symbols, sort references, gather the strings | 34.4 bytes; write 180 ns, of which the gather 27 |
+| A prefetching pass before the gather | No gain: the pass cost as much as the gather, which did not get faster. Removed |
+| Codes of up to 15 bytes inline in two words | The gather disappears; one more word to scatter costs about 3 ns |
+| Symbols of up to 16 bytes, not FSST's 8 | 34.4 to 32.6 bytes per row |
+| Advance 256 strings by one symbol per pass, without branches | 50 against 57 ns on one thread, 73 against 76 ns on 32. Removed as not worth its code |
+| Transparent huge pages | No measurable change in this benchmark |
+
+The wrong guess was that the encoder is bound by the latency of its dependent lookups. Removing the
+dependency doubled the instruction count, and the core had no spare issue slots for that. A second
+guess, that the virtual machine disables speculative store bypass, was refuted by a small test: a
+loop with data-dependent store addresses ran only 24% slower than one without.
