@@ -65,7 +65,7 @@ public final class NestedFunctions {
         .addTryVariant("try_element_at")
         .implementNode(site -> new ElementAccess(site, true, !site.nullOnError()));
     family
-        .define("subscript(ARRAY<T>, INT) -> T", DETERMINISTIC)
+        .define("get_item(ARRAY<T>, INT) -> T", DETERMINISTIC)
         .implementNode(site -> new ElementAccess(site, false, true));
     family
         .define("get(ARRAY<T>, INT) -> T", DETERMINISTIC)
