@@ -1,20 +1,60 @@
 package io.lineal.planner;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.functions.Functions;
+import io.lineal.planner.analyzer.ScriptAnalyzer;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.optimizer.Optimizer;
+import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.parser.SourceText;
+import io.lineal.planner.parser.Statement;
+import io.lineal.planner.stage.StagePlanner;
+import java.util.List;
 
-/** Turns a SQL script into a stage graph. */
+/** Converts a SQL script to a graph of stages. */
 public final class Planner {
   private Planner() {}
 
+  /**
+   * Plans a script without changing any table.
+   *
+   * @throws LinealException with the line and column of SQL that is invalid or not supported
+   */
   public static JobPlan planJob(
       String sql,
       Catalog catalog,
       Functions functions,
       Settings settings,
       PlanningContext context) {
-    throw new UnsupportedOperationException();
+    SourceText source = new SourceText(sql);
+    ColumnRegistry registry = new ColumnRegistry();
+    ExpressionFactory factory =
+        new ExpressionFactory(
+            functions,
+            new Functions.Environment(
+                settings.getValue(Settings.TIME_ZONE), context.submitTimeMicros(), 0));
+    try {
+      List<Statement> statements = ScriptParser.parseScript(sql, context.parameters());
+      List<QueryOutput> outputs =
+          ScriptAnalyzer.analyzeScript(statements, source, catalog, registry, factory);
+      List<QueryOutput> optimized =
+          new Optimizer(registry, factory, settings).optimizeOutputs(outputs);
+      List<StagePlan> stages =
+          new StagePlanner(source, registry, factory, settings, context.slotCount())
+              .planStages(optimized);
+      return new JobPlan(sql, stages, settings, context.submitTimeMicros(), context.jarUris());
+    } catch (StackOverflowError e) {
+      // A chain of thousands of operators passes the parser's limit on parentheses.
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The script nests operators too deeply; split it into several statements");
+    }
   }
 }

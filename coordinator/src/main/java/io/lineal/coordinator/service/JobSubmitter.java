@@ -15,7 +15,7 @@ import io.lineal.coordinator.leader.Leadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
-import io.lineal.planner.Explainer;
+import io.lineal.planner.explain.Explainer;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.JobSubmission;
 import java.time.Instant;

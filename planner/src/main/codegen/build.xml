@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Generates the parser from the grammar template in Calcite's jar and the files in this directory. -->
+<project default="generate-parser">
+  <property name="work.directory" value="${project.build.directory}/codegen"/>
+  <property name="package.directory" value="${parser.directory}/io/lineal/planner/parser"/>
+  <uptodate property="parser.current" targetfile="${package.directory}/SparkGrammar.java">
+    <srcfiles dir="${basedir}" includes="pom.xml,src/main/codegen/*"/>
+  </uptodate>
+
+  <target name="generate-parser" unless="parser.current">
+    <delete dir="${package.directory}"/>
+    <unzip src="${org.apache.calcite:calcite-core:jar}" dest="${project.build.directory}" overwrite="true">
+      <patternset includes="codegen/**"/>
+    </unzip>
+    <copy todir="${work.directory}/includes" overwrite="true">
+      <fileset dir="src/main/codegen" includes="*.ftl"/>
+    </copy>
+    <copy file="src/main/codegen/config.fmpp" todir="${work.directory}" overwrite="true"/>
+    <!-- The template has no extension point for these productions. Each is renamed, so that ours replaces it. -->
+    <replaceregexp file="${work.directory}/templates/Parser.jj" flags="gm" encoding="UTF-8"
+        match="^(\w+) (AddHint|AddSelectItem|BinaryRowOperator|Expression3|GroupBy|JoinOrCommaTable|OrderByLimitOpt|TableRef3)\("
+        replace="\1 Calcite\2("/>
+    <taskdef name="fmpp" classname="fmpp.tools.AntTask" classpathref="maven.plugin.classpath"/>
+    <fmpp configuration="${work.directory}/config.fmpp"/>
+    <java classname="org.javacc.parser.Main" classpathref="maven.plugin.classpath" fork="true"
+        failonerror="true" output="${work.directory}/javacc.log">
+      <arg value="-OUTPUT_DIRECTORY=${package.directory}"/>
+      <arg file="${work.directory}/output/javacc/Parser.jj"/>
+    </java>
+  </target>
+</project>

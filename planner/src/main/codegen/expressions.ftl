@@ -1,0 +1,226 @@
+<#-- Spark SQL's operators, literals, calls and types. -->
+
+SqlBinaryOperator BinaryRowOperator() :
+{
+    final SqlBinaryOperator operator;
+}
+{
+    <DOUBLE_EQUALS> { return SqlStdOperatorTable.EQUALS; }
+|   <NULL_SAFE_EQUALS> { return SqlStdOperatorTable.IS_NOT_DISTINCT_FROM; }
+|   <DIV> { return ScriptParser.createOperator("div", 60); }
+|   <CONCAT> { return ScriptParser.createOperator("concat", 40); }
+|   <LEFTSHIFT> { return ScriptParser.createOperator("shiftleft", 38); }
+|   <AMPERSAND> { return ScriptParser.createOperator("&", 36); }
+|   <CARET> { return ScriptParser.createOperator("^", 34); }
+|   <VERTICAL_BAR> { return ScriptParser.createOperator("|", 32); }
+|   operator = CalciteBinaryRowOperator() { return operator; }
+}
+
+SqlNode Expression3(ExprContext context) :
+{
+    SqlNode expression;
+    DataType type;
+}
+{
+    expression = PrimaryExpression(context)
+    (
+        <DOUBLE_COLON> type = SparkType() {
+            expression = new SyntaxNode(new Syntax.Cast(expression, type, false), Span.of(expression).end(this));
+        }
+    )*
+    { return expression; }
+}
+
+SqlNode PrimaryExpression(ExprContext context) :
+{
+    final Span span = Span.of(ScriptParser.getParserPosition(getToken(1)));
+    final SqlNodeList list;
+    final SqlNode node;
+    final Syntax syntax;
+}
+{
+    list = ParenthesizedQueryOrCommaList(context)
+    { return list.size() == 1 ? list.get(0) : SqlStdOperatorTable.ROW.createCall(list); }
+|
+    (
+        LOOKAHEAD(2) syntax = Constant() { node = new SyntaxNode(syntax, span.end(this)); }
+    |
+        syntax = SparkCast() { node = new SyntaxNode(syntax, span.end(this)); }
+    |
+        syntax = SparkCase() { node = new SyntaxNode(syntax, span.end(this)); }
+    |
+        <TILDE> node = Expression3(context) {
+            return new SyntaxNode(Syntax.FunctionCall.create("~", List.of(node)), span.end(this));
+        }
+    |
+        LOOKAHEAD(2) node = FunctionCall()
+    |
+        node = CompoundIdentifier()
+    )
+    { checkNonQueryExpression(context); return node; }
+}
+
+Syntax Constant() :
+{
+    final Token first = getToken(1);
+    final StringBuilder text = new StringBuilder();
+}
+{
+    AnyNumber() { return Literals.parseNumber(token); }
+|
+    ( LOOKAHEAD(1) <STRING_VALUE> { text.append(token.image); } )+
+    { return Literals.createString(text.toString()); }
+|
+    <BINARY_STRING_LITERAL> { return Literals.parseBinary(token); }
+|
+    ( <TRUE> | <FALSE> | <NULL> ) { return Literals.parseKeyword(token); }
+|
+    <IDENTIFIER> <STRING_VALUE> { return Literals.parseTypedString(first, token); }
+|
+    <INTERVAL> AddIntervalPart(text)
+    ( LOOKAHEAD({ Intervals.isPart(getToken(1)) }) AddIntervalPart(text) )*
+    { return Intervals.parse(text.toString(), first); }
+}
+
+void AnyNumber() : {}
+{
+    <UNSIGNED_INTEGER_LITERAL> | <DECIMAL_NUMERIC_LITERAL> | <APPROX_NUMERIC_LITERAL> | <SUFFIXED_NUMBER>
+}
+
+void AddIntervalPart(StringBuilder text) : {}
+{
+    [ ( <MINUS> | <PLUS> ) { text.append(token.image); } ]
+    ( AnyNumber() | <STRING_VALUE> ) { text.append(token.image).append(' '); }
+    [
+        LOOKAHEAD({ Intervals.isUnit(getToken(1)) }) <IDENTIFIER> { text.append(token.image).append(' '); }
+        [
+            LOOKAHEAD({ ScriptParser.isWord(getToken(1), "TO") }) <IDENTIFIER> <IDENTIFIER>
+            { text.append("to ").append(token.image).append(' '); }
+        ]
+    ]
+}
+
+Syntax SparkCast() :
+{
+    final Token keyword;
+    final SqlNode operand;
+    final DataType type;
+}
+{
+    ( keyword = <CAST> | keyword = <TRY_CAST> )
+    <LPAREN> operand = Expression(ExprContext.ACCEPT_SUB_QUERY) <AS> type = SparkType() <RPAREN>
+    { return new Syntax.Cast(operand, type, keyword.kind == TRY_CAST); }
+}
+
+Syntax SparkCase() :
+{
+    SqlNode operand = null;
+    final List<SqlNode> conditions = new ArrayList<SqlNode>();
+    final List<SqlNode> results = new ArrayList<SqlNode>();
+    SqlNode defaultResult = null;
+}
+{
+    <CASE> [ operand = Expression(ExprContext.ACCEPT_SUB_QUERY) ]
+    (
+        <WHEN> AddExpression(conditions, ExprContext.ACCEPT_SUB_QUERY)
+        <THEN> AddExpression(results, ExprContext.ACCEPT_SUB_QUERY)
+    )+
+    [ <ELSE> defaultResult = Expression(ExprContext.ACCEPT_SUB_QUERY) ] <END>
+    { return new Syntax.Case(operand, conditions, results, defaultResult); }
+}
+
+SqlNode FunctionCall() :
+{
+    String name;
+    final Span span;
+    final List<SqlNode> arguments = new ArrayList<SqlNode>();
+    boolean distinct = false;
+    boolean ignoreNulls = false;
+    SqlNode filter = null;
+    SqlNode window = null;
+}
+{
+    (
+        <TRIM> { span = span(); } <LPAREN> name = TrimArguments(arguments)
+    |
+        name = Identifier() { span = span(); name = name.toLowerCase(Locale.ROOT); } <LPAREN>
+        [ <DISTINCT> { distinct = true; } | <ALL> ]
+        [ AddArgument(arguments) ( ( <COMMA> | <FROM> | <FOR> ) AddArgument(arguments) )* ]
+        [ ignoreNulls = SparkNullTreatment() ]
+    )
+    <RPAREN>
+    [ <FILTER> <LPAREN> <WHERE> filter = Expression(ExprContext.ACCEPT_SUB_QUERY) <RPAREN> ]
+    [ ignoreNulls = SparkNullTreatment() ]
+    [ <OVER> ( window = SimpleIdentifier() | window = WindowSpecification() ) ]
+    {
+        return new SyntaxNode(
+            new Syntax.FunctionCall(name, arguments, distinct, ignoreNulls, filter, window), span.end(this));
+    }
+}
+
+void AddArgument(List<SqlNode> arguments) :
+{
+    SqlNode argument;
+    final String alias;
+}
+{
+    argument = SelectExpression()
+    [
+        <AS> alias = Identifier() {
+            argument = new SyntaxNode(
+                new Syntax.SelectItem(argument, List.of(alias), List.of()), argument.getParserPosition());
+        }
+    ]
+    { arguments.add(argument); }
+}
+
+/** Returns the function's name, and adds the arguments in Spark's order: characters, then string. */
+String TrimArguments(List<SqlNode> arguments) :
+{
+    String name = "trim";
+}
+{
+    [ <BOTH> | <LEADING> { name = "ltrim"; } | <TRAILING> { name = "rtrim"; } ]
+    [ AddExpression(arguments, ExprContext.ACCEPT_SUB_QUERY) ]
+    [ ( <FROM> | <COMMA> ) AddExpression(arguments, ExprContext.ACCEPT_SUB_QUERY) ]
+    { return name; }
+}
+
+boolean SparkNullTreatment() : {}
+{
+    <IGNORE> expectWord("NULLS") { return true; }
+|
+    <RESPECT> expectWord("NULLS") { return false; }
+}
+
+DataType SparkType() :
+{
+    final Token name;
+    final List<Integer> parameters = new ArrayList<Integer>();
+    int parameter;
+    final List<Field> fields = new ArrayList<Field>();
+    final DataType element;
+}
+{
+    LOOKAHEAD({ ScriptParser.isWord(getToken(1), "ARRAY") }) <IDENTIFIER> <LT> element = SparkType() <GT>
+    { return DataType.createArray(element); }
+|
+    LOOKAHEAD({ ScriptParser.isWord(getToken(1), "STRUCT") }) <IDENTIFIER> <LT> AddField(fields) ( <COMMA> AddField(fields) )* <GT>
+    { return DataType.createStruct(fields); }
+|
+    name = <IDENTIFIER>
+    [
+        <LPAREN> parameter = UnsignedIntLiteral() { parameters.add(parameter); }
+        [ <COMMA> parameter = UnsignedIntLiteral() { parameters.add(parameter); } ] <RPAREN>
+    ]
+    { return Literals.parseType(name, parameters); }
+}
+
+void AddField(List<Field> fields) :
+{
+    final String name;
+    final DataType type;
+}
+{
+    name = Identifier() [ <COLON> ] type = SparkType() { fields.add(new Field(name, type)); }
+}

@@ -1,0 +1,165 @@
+<#-- Clauses of a query in which Spark SQL differs from Calcite. -->
+
+SqlNode OrderByLimitOpt(SqlNode query) :
+{
+    SqlNodeList orderBy = SqlNodeList.EMPTY;
+    SqlNodeList distributeBy = SqlNodeList.EMPTY;
+    final List<SqlNode> sortBy = new ArrayList<SqlNode>();
+    SqlNode limit = null;
+    SqlNode offset = null;
+    final Token previous = token;
+}
+{
+    [
+        orderBy = OrderBy(query.isA(SqlKind.QUERY))
+    |
+        <CLUSTER> <BY> distributeBy = ExpressionCommaList(span(), ExprContext.ACCEPT_NON_QUERY)
+        { sortBy.addAll(distributeBy); }
+    |
+        <DISTRIBUTE> <BY> distributeBy = ExpressionCommaList(span(), ExprContext.ACCEPT_NON_QUERY)
+        [ <SORT> <BY> OrderItemList(sortBy) ]
+    |
+        <SORT> <BY> OrderItemList(sortBy)
+    ]
+    [ <LIMIT> ( <ALL> | limit = Expression(ExprContext.ACCEPT_NON_QUERY) ) ]
+    [ <OFFSET> offset = Expression(ExprContext.ACCEPT_NON_QUERY) ]
+    {
+        return token == previous ? query : new SyntaxNode(
+            new Syntax.OrderedQuery(query, orderBy, distributeBy, sortBy, limit, offset),
+            Span.of(query).end(this));
+    }
+}
+
+void AddHint(List<SqlNode> hints) :
+{
+    final SqlNode hint;
+}
+{
+    hint = Expression3(ExprContext.ACCEPT_NON_QUERY) { hints.add(hint); }
+    [ LOOKAHEAD(<IDENTIFIER>) AddHint(hints) ]
+}
+
+void AddSelectItem(List<SqlNode> items) :
+{
+    final Span span = Span.of(ScriptParser.getParserPosition(getToken(1)));
+    final SqlNode expression;
+    final String alias;
+    SqlNodeList list = SqlNodeList.EMPTY;
+    List<String> aliases = List.of();
+}
+{
+    expression = SelectExpression() { span.add(this); }
+    (
+        LOOKAHEAD(<EXCEPT> <LPAREN> SimpleIdentifier()) <EXCEPT>
+        <LPAREN> list = ExpressionCommaList(span(), ExprContext.ACCEPT_NON_QUERY) <RPAREN>
+    |
+        LOOKAHEAD(2) <AS> list = ParenthesizedSimpleIdentifierList() {
+            aliases = Syntax.getNames(list);
+            list = SqlNodeList.EMPTY;
+        }
+    |
+        [ <AS> ] alias = Identifier() { aliases = List.of(alias); }
+    )?
+    { items.add(new SyntaxNode(new Syntax.SelectItem(expression, aliases, list), span.pos())); }
+}
+
+SqlNodeList GroupBy() :
+{
+    SqlNodeList keys;
+    final SqlOperator operator;
+}
+{
+    keys = CalciteGroupBy()
+    [
+        <WITH>
+        (
+            LOOKAHEAD({ ScriptParser.isWord(getToken(1), "CUBE") }) <IDENTIFIER> { operator = SqlStdOperatorTable.CUBE; }
+        |
+            expectWord("ROLLUP") { operator = SqlStdOperatorTable.ROLLUP; }
+        )
+        { keys = SqlNodeList.of(operator.createCall(getPos(), keys.getList())); }
+    ]
+    { return keys; }
+}
+
+JoinType SemiOrAntiJoin() :
+{
+    final JoinType type;
+}
+{
+    [ <LEFT> ]
+    ( <SEMI> { type = JoinType.LEFT_SEMI_JOIN; } | <ANTI> { type = JoinType.LEFT_ANTI_JOIN; } )
+    <JOIN> { return type; }
+}
+
+SqlNode JoinOrCommaTable(SqlNode input) :
+{
+    final Span span;
+    boolean outer = false;
+    final SqlNode generator;
+    String alias = null;
+    final List<String> columns = new ArrayList<String>();
+    String column;
+}
+{
+    <LATERAL> { span = span(); } expectWord("VIEW") [ <OUTER> { outer = true; } ]
+    generator = FunctionCall() [ alias = Identifier() ]
+    [
+        [ <AS> ] column = Identifier() { columns.add(column); }
+        ( LOOKAHEAD(2) <COMMA> column = Identifier() { columns.add(column); } )*
+    ]
+    {
+        return new SyntaxNode(
+            new Syntax.LateralView(input, generator, outer, alias, columns), span.end(this));
+    }
+|
+    input = CalciteJoinOrCommaTable(input) { return input; }
+}
+
+SqlNode TableRef3(ExprContext context, boolean lateral) :
+{
+    SqlNode relation;
+    final SqlIdentifier name;
+    SqlNode version = null;
+    final String alias;
+    SqlNodeList columns = SqlNodeList.EMPTY;
+}
+{
+    (
+        LOOKAHEAD(3) [ <LATERAL> ] relation = FunctionCall()
+    |
+        name = CompoundIdentifier()
+        [ [ <FOR> ] <VERSION> <AS> expectWord("OF") version = Expression3(ExprContext.ACCEPT_NON_QUERY) ]
+        { relation = new SyntaxNode(new Syntax.TableName(name, version), name.getParserPosition()); }
+    |
+        relation = ParenthesizedExpression(ExprContext.ACCEPT_QUERY_OR_JOIN)
+    |
+        relation = TableConstructor()
+    )
+    [ relation = Sample(relation) ]
+    [
+        [ <AS> ] alias = Identifier() [ columns = ParenthesizedSimpleIdentifierList() ] {
+            relation = new SyntaxNode(new Syntax.AliasedRelation(relation, alias, Syntax.getNames(columns)),
+                Span.of(relation).end(this));
+        }
+        [ relation = Sample(relation) ]
+    ]
+    { return relation; }
+}
+
+SqlNode Sample(SqlNode relation) :
+{
+    final Span span;
+    final SqlNode amount;
+    final boolean percent;
+    SqlNode seed = null;
+}
+{
+    <TABLESAMPLE> { span = span(); } <LPAREN> amount = Expression(ExprContext.ACCEPT_NON_QUERY)
+    { percent = !ScriptParser.isWord(getToken(1), "ROWS"); expectWord(percent ? "PERCENT" : "ROWS"); } <RPAREN>
+    [
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "REPEATABLE") }) <IDENTIFIER>
+        <LPAREN> seed = Expression(ExprContext.ACCEPT_NON_QUERY) <RPAREN>
+    ]
+    { return new SyntaxNode(new Syntax.Sample(relation, amount, percent, seed), span.end(this)); }
+}

@@ -1,0 +1,132 @@
+<#-- Statements. Their words are not keywords, so they remain usable as names. -->
+
+JAVACODE void expectWord(String word) {
+    if (!ScriptParser.isWord(getToken(1), word)) {
+        throw ScriptParser.createSyntaxError(getToken(1), "expected " + word);
+    }
+    getNextToken();
+}
+
+List<Statement> Script() :
+{
+    final List<Statement> statements = new ArrayList<Statement>();
+}
+{
+    [ AddStatement(statements) ] ( <SEMICOLON> [ AddStatement(statements) ] )* <EOF>
+    { return statements; }
+}
+
+void AddStatement(List<Statement> statements) :
+{
+    final Statement statement;
+    final SqlNodeList withList;
+    final SqlNode query;
+}
+{
+    (
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "COMMIT") }) <IDENTIFIER> { statement = new Statement.Commit(); }
+    |
+        <INSERT> statement = Insert(null)
+    |
+        <CREATE> statement = Create()
+    |
+        LOOKAHEAD({ ScriptParser.isInsertAfterWith(getToken(1)) })
+        withList = WithList() <INSERT> statement = Insert(withList)
+    |
+        LOOKAHEAD(1) <IDENTIFIER> { if (true) throw ScriptParser.createStatementError(token); statement = null; }
+    |
+        query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) { statement = new Statement.Query(query); }
+    )
+    { statements.add(statement); }
+}
+
+Statement Insert(SqlNodeList withList) :
+{
+    WriteMode mode;
+    final SqlIdentifier table;
+    final Map<String, SqlNode> partitionValues = new LinkedHashMap<String, SqlNode>();
+    List<String> partitionColumns = null;
+    SqlNodeList columns = SqlNodeList.EMPTY;
+    boolean byName = false;
+    final SqlNode query;
+}
+{
+    ( <INTO> { mode = WriteMode.APPEND; } | expectWord("OVERWRITE") { mode = WriteMode.OVERWRITE; } )
+    [ <TABLE> ] table = CompoundIdentifier()
+    [
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITION") }) <IDENTIFIER> {
+            partitionColumns = new ArrayList<String>();
+            mode = mode == WriteMode.OVERWRITE ? WriteMode.OVERWRITE_PARTITIONS : mode;
+        }
+        <LPAREN> AddPartition(partitionColumns, partitionValues)
+        ( <COMMA> AddPartition(partitionColumns, partitionValues) )* <RPAREN>
+    ]
+    [
+        LOOKAHEAD(2) columns = ParenthesizedSimpleIdentifierList()
+    |
+        <BY> expectWord("NAME") { byName = true; }
+    ]
+    query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) {
+        return new Statement.Write(table, mode, partitionColumns, partitionValues,
+            Syntax.getNames(columns), byName, false, addWith(withList, query));
+    }
+}
+
+void AddPartition(List<String> columns, Map<String, SqlNode> values) :
+{
+    final String column;
+    final SqlNode value;
+}
+{
+    column = Identifier() { columns.add(column); }
+    [ <EQ> value = Expression(ExprContext.ACCEPT_NON_QUERY) { values.put(column, value); } ]
+}
+
+Statement Create() :
+{
+    boolean replace = false;
+    final Statement statement;
+}
+{
+    [ <OR> expectWord("REPLACE") { replace = true; } ]
+    (
+        <TABLE> statement = CreateTable(replace)
+    |
+        ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "TEMP") }) <IDENTIFIER> | expectWord("TEMPORARY") )
+        expectWord("VIEW") statement = CreateView(replace)
+    )
+    { return statement; }
+}
+
+Statement CreateTable(boolean replace) :
+{
+    boolean ifNotExists = false;
+    final SqlIdentifier table;
+    SqlNodeList partitionColumns = SqlNodeList.EMPTY;
+    final SqlNode query;
+}
+{
+    [ LOOKAHEAD(2) <IDENTIFIER> <NOT> <EXISTS> { ifNotExists = true; } ]
+    table = CompoundIdentifier()
+    [ <USING> ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARQUET") }) <IDENTIFIER> | expectWord("ICEBERG") ) ]
+    [
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITIONED") }) <IDENTIFIER> <BY>
+        partitionColumns = ParenthesizedSimpleIdentifierList()
+    ]
+    <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) {
+        return new Statement.Write(table, replace ? WriteMode.OVERWRITE : WriteMode.CREATE,
+            Syntax.getNames(partitionColumns), Map.of(), List.of(), false, ifNotExists, query);
+    }
+}
+
+Statement CreateView(boolean replace) :
+{
+    final SqlIdentifier name;
+    SqlNodeList columns = SqlNodeList.EMPTY;
+    final SqlNode query;
+}
+{
+    name = SimpleIdentifier() [ columns = ParenthesizedSimpleIdentifierList() ]
+    <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
+    { return new Statement.CreateView(name, Syntax.getNames(columns), replace, query); }
+}

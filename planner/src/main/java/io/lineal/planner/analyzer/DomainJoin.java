@@ -1,0 +1,207 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.PlanCopy;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.logical.WindowFunction;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlNode;
+
+/**
+ * Decorrelates any subquery by evaluating it for all distinct values of the outer columns at once.
+ * The join with these values, the domain, moves down until no correlation is left below it (the
+ * method of Neumann and Kemper).
+ */
+final class DomainJoin {
+  /** A plan whose {@code domainColumns} say which outer values each row belongs to. */
+  private record Evaluated(LogicalNode plan, List<ColumnReference> domainColumns) {}
+
+  private final List<ColumnReference> correlatedColumns;
+  private final ColumnRegistry registry;
+  private final SqlNode node;
+  private final LogicalNode outerPlan;
+  private final LogicalNode domain;
+
+  DomainJoin(
+      LogicalNode outer,
+      List<ColumnReference> correlatedColumns,
+      ColumnRegistry registry,
+      SqlNode node) {
+    this.correlatedColumns = correlatedColumns;
+    this.registry = registry;
+    this.node = node;
+    if (Plans.findOuterColumns(outer).isEmpty()) {
+      outerPlan =
+          new SharedRead(
+              new SharedPlan("outer query", outer), outer.getColumns(), outer.getColumns());
+    } else if (Plans.listNodes(outer).stream().allMatch(Plans::isRepeatable)) {
+      outerPlan = outer;
+    } else {
+      throw SqlErrors.createUnsupported(
+          node, "This correlation inside a correlated subquery that is not deterministic");
+    }
+    domain = Plans.createDistinct(outerPlan, correlatedColumns);
+  }
+
+  /** Returns the replacement of the outer plan, which has the same rows as the domain's source. */
+  LogicalNode getOuterPlan() {
+    return outerPlan;
+  }
+
+  Decorrelator.Decorrelated decorrelate(LogicalNode subquery) {
+    Evaluated result = evaluate(subquery);
+    return new Decorrelator.Decorrelated(
+        result.plan(), matchColumns(correlatedColumns, result.domainColumns()));
+  }
+
+  private Evaluated readDomain() {
+    PlanCopy copy = PlanCopy.create(domain, registry);
+    return new Evaluated(copy.plan(), copy.mapColumns(correlatedColumns));
+  }
+
+  private boolean isCorrelated(LogicalNode plan) {
+    return !Collections.disjoint(Plans.findOuterColumns(plan), correlatedColumns);
+  }
+
+  private Evaluated evaluate(LogicalNode plan) {
+    if (!isCorrelated(plan)) {
+      Evaluated values = readDomain();
+      return new Evaluated(
+          new Join(JoinKind.INNER, plan, values.plan(), List.of()), values.domainColumns());
+    }
+    return switch (plan) {
+      case Join join -> evaluateJoin(join);
+      case Union union -> evaluateUnion(union);
+      case Limit limit -> evaluate(convertToWindow(limit));
+      default -> evaluateUnary(plan);
+    };
+  }
+
+  private Evaluated evaluateUnary(LogicalNode original) {
+    Evaluated input = evaluate(original.getInputs().getFirst());
+    List<ColumnReference> keys = input.domainColumns();
+    LogicalNode plan =
+        PlanCopy.replaceInNode(
+            original.withInputs(List.of(input.plan())), Lists.zipToMap(correlatedColumns, keys));
+    return switch (plan) {
+      case Project project ->
+          new Evaluated(
+              new Project(
+                  input.plan(),
+                  Lists.concat(project.assignments(), Assignment.createIdentities(keys))),
+              keys);
+      case Aggregate aggregate -> evaluateAggregate(aggregate, keys);
+      case Window window ->
+          new Evaluated(
+              new Window(
+                  input.plan(),
+                  Lists.concat(keys, window.partitionKeys()),
+                  window.orderings(),
+                  window.functions()),
+              keys);
+      default -> new Evaluated(plan, keys);
+    };
+  }
+
+  private Evaluated evaluateAggregate(Aggregate aggregate, List<ColumnReference> keys) {
+    if (!aggregate.keys().isEmpty()) {
+      return new Evaluated(
+          new Aggregate(
+              aggregate.input(), Lists.concat(aggregate.keys(), keys), aggregate.aggregations()),
+          keys);
+    }
+    Aggregate grouped =
+        Decorrelator.renameResults(
+            new Aggregate(aggregate.input(), keys, aggregate.aggregations()), registry);
+    Evaluated values = readDomain();
+    Join join =
+        new Join(JoinKind.LEFT, values.plan(), grouped, matchColumns(values.domainColumns(), keys));
+    return new Evaluated(
+        Decorrelator.fillEmptyResults(join, grouped, aggregate), values.domainColumns());
+  }
+
+  private Evaluated evaluateJoin(Join join) {
+    if (join.kind() == JoinKind.FULL) {
+      throw SqlErrors.createUnsupported(node, "A correlated FULL JOIN");
+    }
+    if (join.kind() == JoinKind.INNER && !isCorrelated(join.left()) && isCorrelated(join.right())) {
+      return evaluateJoin(join.with(join.right(), join.left(), join.conditions()));
+    }
+    Evaluated left = evaluate(join.left());
+    Join result = join.with(left.plan(), join.right(), join.conditions());
+    if (isCorrelated(join.right())) {
+      Evaluated right = evaluate(join.right());
+      result =
+          join.with(
+              left.plan(),
+              right.plan(),
+              Lists.concat(
+                  matchColumns(left.domainColumns(), right.domainColumns()), join.conditions()));
+    }
+    return new Evaluated(
+        PlanCopy.replaceInNode(result, Lists.zipToMap(correlatedColumns, left.domainColumns())),
+        left.domainColumns());
+  }
+
+  private Evaluated evaluateUnion(Union union) {
+    List<Evaluated> inputs = Lists.map(union.inputs(), this::evaluate);
+    List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    for (int i = 0; i < inputs.size(); i++) {
+      inputColumns.add(Lists.concat(union.inputColumns().get(i), inputs.get(i).domainColumns()));
+    }
+    List<ColumnReference> keys = Lists.map(correlatedColumns, registry::createAlias);
+    return new Evaluated(
+        new Union(
+            Lists.map(inputs, Evaluated::plan), inputColumns, Lists.concat(union.columns(), keys)),
+        keys);
+  }
+
+  /** A limit applies to each outer value separately, as a filter on the row number does. */
+  private LogicalNode convertToWindow(Limit limit) {
+    WindowFunction rowNumber = WindowFunction.createRowNumber(registry, limit.position());
+    Window window =
+        limit.input() instanceof Sort sort
+            ? new Window(sort.input(), List.of(), sort.orderings(), List.of(rowNumber))
+            : new Window(limit.input(), List.of(), List.of(), List.of(rowNumber));
+    return new Filter(
+        window,
+        List.of(
+            Expressions.createPredicate(
+                "<=",
+                rowNumber.column(),
+                Expressions.createInt(
+                    Math.clamp(limit.offset() + limit.limit(), 0, Integer.MAX_VALUE))),
+            Expressions.createPredicate(
+                ">",
+                rowNumber.column(),
+                Expressions.createInt(Math.clamp(limit.offset(), 0, Integer.MAX_VALUE)))));
+  }
+
+  private static List<Expression> matchColumns(
+      List<ColumnReference> left, List<ColumnReference> right) {
+    return IntStream.range(0, left.size())
+        .<Expression>mapToObj(i -> Expressions.createPredicate("<=>", left.get(i), right.get(i)))
+        .toList();
+  }
+}

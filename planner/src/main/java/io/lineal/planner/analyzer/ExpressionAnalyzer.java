@@ -1,0 +1,223 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
+/** Resolves the names and types of an expression in one clause of a query. */
+record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder, Clause clause) {
+  record NamedValue(String name, Expression expression) {}
+
+  private static final Set<String> NILADIC_FUNCTIONS = Set.of("current_date", "current_timestamp");
+
+  /** Analyzes an expression that refers to no column and has no subquery. */
+  static Expression analyzeConstant(QueryContext context, SqlNode node, String clause) {
+    PlanBuilder builder = new PlanBuilder(FromAnalyzer.createSingleRow().plan(), context);
+    Expression expression =
+        new ExpressionAnalyzer(context, Scope.EMPTY, builder, Clause.createPlain(clause))
+            .analyzeExpression(node);
+    if (!Expressions.getColumns(expression).isEmpty()) {
+      throw SqlErrors.createUnsupported(
+          node, "A subquery or a repeatedly used volatile operand in " + clause);
+    }
+    return expression;
+  }
+
+  ExpressionAnalyzer withClause(Clause newClause) {
+    return new ExpressionAnalyzer(context, scope, builder, newClause);
+  }
+
+  /** Analyzes a predicate for which NULL and FALSE have the same effect. */
+  Expression analyzeFilter(SqlNode node) {
+    List<Expression> conjuncts = new ArrayList<>();
+    for (SqlNode conjunct : OperatorAnalyzer.flattenOperands(node, SqlKind.AND)) {
+      conjuncts.add(
+          SubqueryAnalyzer.isInSubquery(conjunct)
+              ? new SubqueryAnalyzer(this).analyzeIn((SqlCall) conjunct, true)
+              : analyzeBoolean(conjunct));
+    }
+    return Expressions.combineConjuncts(conjuncts);
+  }
+
+  Expression analyzeBoolean(SqlNode node) {
+    Expression expression = analyzeExpression(node);
+    if (expression.type().kind() != TypeKind.BOOLEAN && expression.type().kind() != TypeKind.NULL) {
+      throw SqlErrors.createInvalid(node, "A condition must be BOOLEAN, not " + expression.type());
+    }
+    return context.factory().createCast(expression, DataType.BOOLEAN);
+  }
+
+  Expression analyzeExpression(SqlNode node) {
+    if (node instanceof SqlIdentifier identifier) {
+      return resolveIdentifier(identifier);
+    }
+    if (node.isA(SqlKind.QUERY)) {
+      return new SubqueryAnalyzer(this).analyzeScalar(node);
+    }
+    if (node instanceof SqlCall call) {
+      return new OperatorAnalyzer(this).analyzeOperator(call);
+    }
+    return switch (Syntax.unwrap(node)) {
+      case Syntax.Constant constant -> constant.literal();
+      case Syntax.Cast cast -> analyzeCast(cast, node);
+      case Syntax.Case cases -> analyzeCase(cases, node);
+      case Syntax.FunctionCall call -> new FunctionAnalyzer(this, call, node).analyzeCall();
+      case null, default -> throw SqlErrors.createInvalid(node, "An expression is expected");
+    };
+  }
+
+  Expression createCall(SqlNode node, String function, Expression... arguments) {
+    return createCall(node, function, List.of(arguments));
+  }
+
+  Expression createCall(SqlNode node, String function, List<Expression> arguments) {
+    return SqlErrors.callAt(
+        node, () -> context.factory().createCall(function, arguments, SqlErrors.getPosition(node)));
+  }
+
+  Expression createStruct(SqlNode node, List<NamedValue> fields) {
+    return createCall(
+        node,
+        "named_struct",
+        Lists.flatMap(
+            fields,
+            field -> List.of(new Literal(field.name(), DataType.STRING), field.expression())));
+  }
+
+  private Expression analyzeCast(Syntax.Cast cast, SqlNode node) {
+    Expression operand = analyzeExpression(cast.operand());
+    if (!context.factory().getFunctions().canCast(operand.type(), cast.type())) {
+      throw SqlErrors.createInvalid(node, operand.type() + " cannot be cast to " + cast.type());
+    }
+    return cast.nullOnError() && !operand.type().equals(cast.type())
+        ? context.factory().simplify(Expressions.createCall("try_cast", cast.type(), operand))
+        : context.factory().createCast(operand, cast.type());
+  }
+
+  private Expression analyzeCase(Syntax.Case cases, SqlNode node) {
+    Expression operand =
+        cases.operand() == null ? null : builder.evaluateOnce(analyzeExpression(cases.operand()));
+    List<Expression> arguments = new ArrayList<>();
+    for (int i = 0; i < cases.conditions().size(); i++) {
+      SqlNode condition = cases.conditions().get(i);
+      arguments.add(
+          operand == null
+              ? analyzeBoolean(condition)
+              : createCall(condition, "=", operand, analyzeExpression(condition)));
+      arguments.add(analyzeExpression(cases.results().get(i)));
+    }
+    arguments.add(
+        cases.defaultResult() == null
+            ? Expressions.createNull(DataType.NULL)
+            : analyzeExpression(cases.defaultResult()));
+    return createCall(node, "case", arguments);
+  }
+
+  private Expression resolveIdentifier(SqlIdentifier identifier) {
+    if (identifier.isStar()) {
+      throw SqlErrors.createInvalid(identifier, "A star is not allowed here");
+    }
+    return resolveNames(identifier.names, identifier);
+  }
+
+  /**
+   * Resolves {@code [qualifier.]column[.field ...]}, in the innermost scope that has the column.
+   */
+  private Expression resolveNames(List<String> names, SqlNode node) {
+    String first = names.getFirst();
+    for (Scope level = scope; level != null; level = level.outer()) {
+      Scope current = level;
+      Expression value = names.size() > 1 ? level.findColumn(first, names.get(1), node) : null;
+      if (value != null) {
+        return getFields(value, names.subList(2, names.size()), node);
+      }
+      value =
+          level == scope
+              ? clause
+                  .aliases()
+                  .resolveName(
+                      first, () -> Optional.ofNullable(current.findColumn(null, first, node)), node)
+              : level.findColumn(null, first, node);
+      if (value != null && (names.size() == 1 || !value.type().children().isEmpty())) {
+        return getFields(value, names.subList(1, names.size()), node);
+      }
+    }
+    if (names.size() == 1 && NILADIC_FUNCTIONS.contains(first.toLowerCase(Locale.ROOT))) {
+      return createCall(node, first.toLowerCase(Locale.ROOT));
+    }
+    throw scope.createUnknownColumnError(String.join(".", names), node);
+  }
+
+  Expression getFields(Expression struct, List<String> path, SqlNode node) {
+    Expression value = struct;
+    for (String name : path) {
+      List<Integer> indexes =
+          Lists.findIndexes(value.type().children(), field -> field.name().equalsIgnoreCase(name));
+      if (value.type().kind() != TypeKind.STRUCT || indexes.size() != 1) {
+        throw SqlErrors.createInvalid(
+            node, "Type %s has no single field '%s'".formatted(value.type(), name));
+      }
+      value = getField(value, indexes.getFirst());
+    }
+    return value;
+  }
+
+  private static Expression getField(Expression struct, int index) {
+    return Expressions.createCall(
+        "get_field",
+        struct.type().children().get(index).type(),
+        struct,
+        Expressions.createInt(index));
+  }
+
+  /**
+   * Expands {@code *}, {@code table.*} or {@code struct.*}, without the {@code excluded} columns.
+   */
+  List<NamedValue> expandStar(SqlIdentifier star, List<SqlNode> excluded) {
+    List<String> prefix = star.names.subList(0, star.names.size() - 1);
+    String qualifier = prefix.isEmpty() ? null : String.join(".", prefix);
+    List<NamedValue> values =
+        Lists.map(
+            Lists.filter(scope.columns(), column -> column.isVisibleWith(qualifier)),
+            column -> new NamedValue(column.name(), column.column()));
+    if (values.isEmpty() && qualifier != null) {
+      Expression struct = resolveNames(prefix, star);
+      List<Field> fields =
+          struct.type().kind() == TypeKind.STRUCT ? struct.type().children() : List.of();
+      for (int i = 0; i < fields.size(); i++) {
+        values.add(new NamedValue(fields.get(i).name(), getField(struct, i)));
+      }
+    }
+    for (SqlNode node : excluded) {
+      boolean removed;
+      if (node instanceof SqlIdentifier name && name.isSimple()) {
+        removed = values.removeIf(value -> value.name().equalsIgnoreCase(name.getSimple()));
+      } else {
+        Expression column = analyzeExpression(node);
+        removed = values.removeIf(value -> value.expression().equals(column));
+      }
+      if (!removed) {
+        throw SqlErrors.createInvalid(node, "EXCEPT names a column that the star does not select");
+      }
+    }
+    if (values.isEmpty()) {
+      throw SqlErrors.createInvalid(star, "The star selects no column");
+    }
+    return values;
+  }
+}

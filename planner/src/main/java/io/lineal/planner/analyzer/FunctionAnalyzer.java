@@ -1,0 +1,192 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.Functions;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+
+/** Analyzes one call of a scalar, aggregate or window function. */
+record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, SqlNode node) {
+  /** The functions whose first argument is a unit such as DAY, with their argument counts. */
+  private static final Map<String, Integer> UNIT_FUNCTIONS =
+      Map.of(
+          "extract",
+          2,
+          "timestampadd",
+          3,
+          "timestampdiff",
+          3,
+          "dateadd",
+          3,
+          "datediff",
+          3,
+          "date_add",
+          3,
+          "date_diff",
+          3);
+
+  private static final Set<String> NULL_SKIPPING =
+      Set.of("first", "last", "first_value", "last_value", "any_value");
+
+  Expression analyzeCall() {
+    if (call.window() != null) {
+      return new WindowAnalyzer(this).analyzeCall();
+    }
+    if (analyzer.context().factory().getFunctions().isAggregate(call.name())) {
+      return analyzeAggregate();
+    }
+    if (call.distinct() || call.filter() != null || call.ignoreNulls()) {
+      throw SqlErrors.createInvalid(
+          node,
+          call.name()
+              + " is not an aggregate function; it takes no DISTINCT, FILTER or IGNORE NULLS");
+    }
+    if (WindowAnalyzer.isWindowFunction(call.name())) {
+      throw SqlErrors.createInvalid(
+          node, "Window function " + call.name() + " needs an OVER clause");
+    }
+    if (Generator.isCall(node)) {
+      throw SqlErrors.createInvalid(
+          node, call.name() + " must be a whole select item or a LATERAL VIEW");
+    }
+    return switch (call.name()) {
+      case "grouping" -> analyzeIndicator(DataType.TINYINT);
+      case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
+      case "struct" -> analyzeStruct(node, call.arguments(), analyzer);
+      default -> analyzeScalar();
+    };
+  }
+
+  private Expression analyzeScalar() {
+    List<SqlNode> nodes = call.arguments();
+    if (UNIT_FUNCTIONS.getOrDefault(call.name(), -1) == nodes.size()
+        && nodes.getFirst() instanceof SqlIdentifier unit
+        && unit.isSimple()) {
+      String name =
+          nodes.size() == 2
+              ? call.name()
+              : call.name().endsWith("add") ? "timestampadd" : "timestampdiff";
+      List<Expression> operands =
+          Lists.map(nodes.subList(1, nodes.size()), analyzer::analyzeExpression);
+      return analyzer.createCall(
+          node,
+          name,
+          Lists.concat(List.of(new Literal(unit.getSimple(), DataType.STRING)), operands));
+    }
+    return analyzer.createCall(node, call.name(), analyzeArguments(analyzer));
+  }
+
+  /** Returns the arguments with stars expanded; {@code count(*)} has none. */
+  List<Expression> analyzeArguments(ExpressionAnalyzer argumentAnalyzer) {
+    List<Expression> arguments = new ArrayList<>();
+    boolean countsRows = call.name().equals("count") && !call.distinct();
+    if (call.name().equals("count") && call.arguments().isEmpty()) {
+      throw SqlErrors.createInvalid(node, "count needs an argument; use count(*)");
+    }
+    for (SqlNode argument : call.arguments()) {
+      if (!(argument instanceof SqlIdentifier star && star.isStar())) {
+        arguments.add(argumentAnalyzer.analyzeExpression(argument));
+      } else if (!countsRows || star.names.size() > 1) {
+        argumentAnalyzer
+            .expandStar(star, List.of())
+            .forEach(value -> arguments.add(value.expression()));
+      }
+    }
+    if (countsRows) {
+      arguments.removeIf(argument -> argument instanceof Literal && !Expressions.isNull(argument));
+    }
+    return arguments;
+  }
+
+  Functions.Signature resolveAggregate(List<Expression> arguments) {
+    return SqlErrors.callAt(
+        node,
+        () -> analyzer.context().factory().getFunctions().resolveFunction(call.name(), arguments));
+  }
+
+  private Expression analyzeAggregate() {
+    Grouping grouping = getGrouping();
+    // An alias in an argument would denote the aggregate's own result, so input columns come first.
+    Clause.Aliases aliases =
+        analyzer.clause().name().equals("SELECT")
+            ? analyzer.clause().aliases()
+            : Clause.createPlain("").aliases();
+    ExpressionAnalyzer argumentAnalyzer =
+        analyzer.withClause(new Clause("an aggregate function", null, null, aliases));
+    List<Expression> arguments = analyzeArguments(argumentAnalyzer);
+    if (call.ignoreNulls()) {
+      if (!NULL_SKIPPING.contains(call.name())) {
+        throw SqlErrors.createInvalid(node, call.name() + " takes no IGNORE NULLS");
+      }
+      arguments.add(Expressions.TRUE);
+    }
+    Set<ColumnReference> columns = Expressions.getColumns(arguments);
+    if (!columns.isEmpty()
+        && columns.stream().allMatch(analyzer.context().outer()::containsColumn)) {
+      throw SqlErrors.createUnsupported(node, "An aggregate of only an enclosing query's columns");
+    }
+    Functions.Signature signature = resolveAggregate(arguments);
+    Expression filter =
+        call.filter() == null ? null : argumentAnalyzer.analyzeBoolean(call.filter());
+    boolean distinct = call.distinct() && !Set.of("min", "max").contains(signature.name());
+    return grouping.addAggregate(
+        new Grouping.AggregateValue(
+            signature,
+            analyzer.context().factory().castArguments(arguments, signature),
+            filter,
+            distinct),
+        SqlErrors.getPosition(node));
+  }
+
+  private Expression analyzeIndicator(DataType type) {
+    if (call.name().equals("grouping") && call.arguments().size() != 1) {
+      throw SqlErrors.createInvalid(
+          node, "grouping takes one argument; use grouping_id for several");
+    }
+    return getGrouping()
+        .addIndicator(
+            analyzeArguments(analyzer.withClause(Clause.createPlain(call.name()))), type, node);
+  }
+
+  private Grouping getGrouping() {
+    Grouping grouping = analyzer.clause().aggregations();
+    if (grouping == null) {
+      throw SqlErrors.createInvalid(
+          node,
+          "Aggregate function " + call.name() + " is not allowed in " + analyzer.clause().name());
+    }
+    return grouping;
+  }
+
+  static Expression analyzeStruct(
+      SqlNode node, List<SqlNode> arguments, ExpressionAnalyzer analyzer) {
+    List<ExpressionAnalyzer.NamedValue> fields = new ArrayList<>();
+    for (SqlNode argument : arguments) {
+      if (argument instanceof SqlIdentifier star && star.isStar()) {
+        fields.addAll(analyzer.expandStar(star, List.of()));
+      } else if (Syntax.unwrap(argument) instanceof Syntax.SelectItem item) {
+        fields.add(
+            new ExpressionAnalyzer.NamedValue(
+                item.aliases().getFirst(), analyzer.analyzeExpression(item.expression())));
+      } else {
+        String name =
+            argument instanceof SqlIdentifier column
+                ? column.names.getLast()
+                : "col" + (fields.size() + 1);
+        fields.add(new ExpressionAnalyzer.NamedValue(name, analyzer.analyzeExpression(argument)));
+      }
+    }
+    return analyzer.createStruct(node, fields);
+  }
+}

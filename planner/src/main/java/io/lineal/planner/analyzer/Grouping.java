@@ -1,0 +1,177 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.Functions;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the GROUP BY keys and aggregate calls of a SELECT, and creates its aggregation. */
+final class Grouping {
+  /** An aggregate call. Equal calls share a result; volatile arguments are never equal (F39). */
+  record AggregateValue(
+      Functions.Signature signature,
+      List<Expression> arguments,
+      @Nullable Expression filter,
+      boolean distinct) {
+    List<Expression> getOperands() {
+      return filter == null ? arguments : Lists.append(arguments, filter);
+    }
+  }
+
+  private record Result(ColumnReference column, SourcePosition position) {}
+
+  /** A call of {@code grouping} or {@code grouping_id}; no argument means all keys. */
+  private record Indicator(ColumnReference column, List<Expression> arguments, SqlNode node) {}
+
+  private final QueryContext context;
+  private final PlanBuilder builder;
+  private final Map<AggregateValue, Result> results = new LinkedHashMap<>();
+  private final List<Indicator> indicators = new ArrayList<>();
+  private List<List<Expression>> keySets = List.of(List.of());
+  private List<Expression> keys = List.of();
+
+  Grouping(QueryContext context, PlanBuilder builder) {
+    this.context = context;
+    this.builder = builder;
+  }
+
+  boolean hasCalls() {
+    return !results.isEmpty() || !indicators.isEmpty();
+  }
+
+  boolean isKey(Expression expression) {
+    return keys.contains(expression);
+  }
+
+  ColumnReference addAggregate(AggregateValue value, SourcePosition position) {
+    return results
+        .computeIfAbsent(
+            value,
+            _ ->
+                new Result(
+                    context
+                        .registry()
+                        .createResult(
+                            value.signature().resultType(), value.getOperands(), position),
+                    position))
+        .column();
+  }
+
+  ColumnReference addIndicator(List<Expression> arguments, DataType type, SqlNode node) {
+    for (Indicator indicator : indicators) {
+      if (indicator.arguments().equals(arguments) && indicator.column().type().equals(type)) {
+        return indicator.column();
+      }
+    }
+    indicators.add(
+        new Indicator(context.registry().createColumn("", type, List.of()), arguments, node));
+    return indicators.getLast().column();
+  }
+
+  void analyzeKeys(SqlNodeList group, SelectList selectList, ExpressionAnalyzer analyzer) {
+    if (SelectList.isAll(group, analyzer.scope())) {
+      keySets = List.of(Lists.filter(selectList.getExpressions(), this::isImplicitKey));
+    } else {
+      keySets =
+          GroupingSets.expandElements(
+              group,
+              node -> {
+                Expression item = SelectList.findByOrdinal(node, selectList.getExpressions());
+                return item != null ? item : analyzer.analyzeExpression(node);
+              });
+    }
+    keys = Lists.removeDuplicates(Lists.flatMap(keySets, set -> set));
+    if (keys.stream().anyMatch(builder::usesWindow)) {
+      throw SqlErrors.createInvalid(group, "A window function is not allowed in GROUP BY");
+    }
+  }
+
+  private boolean isImplicitKey(Expression item) {
+    Set<ColumnReference> sources = builder.findSourceColumns(item);
+    return !builder.usesWindow(item)
+        && (!sources.isEmpty() || Expressions.isVolatile(item) || !hasCalls())
+        && results.values().stream().noneMatch(result -> sources.contains(result.column()));
+  }
+
+  void addAggregation(SqlSelect select) {
+    SqlNode node = Objects.requireNonNullElse(select.getGroup(), select);
+    List<Expression> operands =
+        Lists.removeDuplicates(Lists.flatMap(results.keySet(), AggregateValue::getOperands));
+    List<ColumnReference> columns = builder.computeColumns(Lists.concat(keys, operands), node);
+    List<ColumnReference> keyColumns = columns.subList(0, keys.size());
+    List<ColumnReference> operandColumns = columns.subList(keys.size(), columns.size());
+    List<Aggregation> aggregations = new ArrayList<>();
+    results.forEach(
+        (value, result) -> {
+          List<ColumnReference> inputs =
+              Lists.map(
+                  value.getOperands(), operand -> operandColumns.get(operands.indexOf(operand)));
+          aggregations.add(
+              new Aggregation(
+                  result.column(),
+                  value.signature(),
+                  inputs.subList(0, value.arguments().size()),
+                  value.filter() == null ? null : inputs.getLast(),
+                  value.distinct(),
+                  result.position()));
+        });
+    boolean expands = keySets.size() > 1 || !indicators.isEmpty();
+    List<ColumnReference> groupColumns = expands ? addExpand(keyColumns) : keyColumns;
+    builder.setPlan(
+        new Aggregate(builder.getPlan(), Lists.removeDuplicates(groupColumns), aggregations));
+    builder.setGroupKeys(
+        Lists.zipToMap(keys, groupColumns), "GROUP BY or in an aggregate function");
+  }
+
+  /** Repeats each row per grouping set, and returns the columns to group by, the keys first. */
+  private List<ColumnReference> addExpand(List<ColumnReference> keyColumns) {
+    List<ColumnReference> groupColumns = Lists.map(keyColumns, context.registry()::createAlias);
+    groupColumns.add(context.registry().createColumn("", DataType.INT, List.of()));
+    groupColumns.addAll(Lists.map(indicators, Indicator::column));
+    List<List<Expression>> projections = new ArrayList<>();
+    for (List<Expression> set : keySets) {
+      List<Expression> row = new ArrayList<>();
+      for (int i = 0; i < keys.size(); i++) {
+        row.add(
+            set.contains(keys.get(i))
+                ? keyColumns.get(i)
+                : Expressions.createNull(keys.get(i).type()));
+      }
+      row.add(Expressions.createInt(projections.size()));
+      indicators.forEach(indicator -> row.add(evaluateIndicator(indicator, set)));
+      projections.add(row);
+    }
+    builder.setPlan(new Expand(builder.getPlan(), projections, groupColumns));
+    return groupColumns;
+  }
+
+  private Literal evaluateIndicator(Indicator indicator, List<Expression> set) {
+    long bits = 0;
+    for (Expression argument : indicator.arguments().isEmpty() ? keys : indicator.arguments()) {
+      if (!keys.contains(argument)) {
+        throw SqlErrors.createInvalid(
+            indicator.node(), "The arguments of GROUPING must appear in GROUP BY");
+      }
+      bits = bits << 1 | (set.contains(argument) ? 0 : 1);
+    }
+    return new Literal(Long.toString(bits), indicator.column().type());
+  }
+}

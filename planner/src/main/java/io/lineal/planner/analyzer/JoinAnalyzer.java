@@ -1,0 +1,142 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+
+/** Analyzes the type and condition of one join. */
+final class JoinAnalyzer {
+  private final SqlJoin join;
+  private final QueryContext context;
+  private final JoinKind kind;
+
+  JoinAnalyzer(SqlJoin join, QueryContext context) {
+    this.join = join;
+    this.context = context;
+    this.kind = getKind(join);
+  }
+
+  static JoinKind getKind(SqlJoin join) {
+    return switch (join.getJoinType()) {
+      case INNER, CROSS, COMMA -> JoinKind.INNER;
+      case LEFT, RIGHT -> JoinKind.LEFT;
+      case FULL -> JoinKind.FULL;
+      case LEFT_SEMI_JOIN -> JoinKind.SEMI;
+      case LEFT_ANTI_JOIN -> JoinKind.ANTI;
+      default -> throw SqlErrors.createUnsupported(join, join.getJoinType() + " JOIN");
+    };
+  }
+
+  Relation joinRelations(Relation left, Relation right) {
+    if (join.isNatural()) {
+      if (join.getConditionType() != JoinConditionType.NONE) {
+        throw SqlErrors.createInvalid(join, "A NATURAL join takes no ON or USING");
+      }
+      return joinUsing(
+          left,
+          right,
+          Lists.filter(
+              left.getNames(), name -> right.getNames().stream().anyMatch(name::equalsIgnoreCase)));
+    }
+    SqlNode condition = join.getCondition();
+    if (condition instanceof SqlNodeList names) {
+      return joinUsing(left, right, Syntax.getNames(names));
+    }
+    List<NamedColumn> columns = Lists.concat(left.namedColumns(), right.namedColumns());
+    LogicalNode plan =
+        condition == null
+            ? createJoin(left.plan(), right.plan(), List.of())
+            : joinOn(left.plan(), right.plan(), condition, new Scope(columns, context.outer()));
+    return new Relation(plan, kind.emitsRightColumns() ? columns : left.namedColumns());
+  }
+
+  private LogicalNode joinOn(LogicalNode left, LogicalNode right, SqlNode node, Scope scope) {
+    PlanBuilder builder =
+        new PlanBuilder(new Join(JoinKind.INNER, left, right, List.of()), context);
+    Expression condition =
+        new ExpressionAnalyzer(context, scope, builder, Clause.createPlain("ON"))
+            .analyzeFilter(node);
+    if (kind == JoinKind.INNER) {
+      builder.addFilter(condition, node);
+      return builder.getPlan();
+    }
+    // An outer join has no filter above it, so each subquery joins the one input that it refers to.
+    PlanBuilder leftBuilder = new PlanBuilder(left, context);
+    PlanBuilder rightBuilder = new PlanBuilder(right, context);
+    for (Deferred operator : builder.getDeferredOperators()) {
+      Set<ColumnReference> inputs = operator.getInputColumns();
+      PlanBuilder side =
+          leftBuilder.getPlan().getColumns().containsAll(inputs) ? leftBuilder : rightBuilder;
+      if (!(operator instanceof Deferred.Subquery)
+          || !side.getPlan().getColumns().containsAll(inputs)) {
+        throw SqlErrors.createUnsupported(
+            node,
+            "In the condition of an outer, semi or anti join, a subquery that refers to both inputs, or a volatile operand of BETWEEN or CASE,");
+      }
+      side.defer(operator);
+      side.prepareExpressions(operator.getOutputColumns(), node);
+    }
+    return createJoin(
+        leftBuilder.getPlan(), rightBuilder.getPlan(), Expressions.splitConjuncts(condition));
+  }
+
+  private Relation joinUsing(Relation left, Relation right, List<String> names) {
+    List<Expression> conditions = new ArrayList<>();
+    List<Assignment> assignments = new ArrayList<>();
+    List<NamedColumn> columns = new ArrayList<>();
+    for (String name : names) {
+      ColumnReference leftKey = getColumn(left, name);
+      ColumnReference rightKey = getColumn(right, name);
+      conditions.add(
+          SqlErrors.callAt(join, () -> context.factory().createCall("=", leftKey, rightKey)));
+      Expression merged =
+          kind == JoinKind.FULL
+              ? context.factory().createCall("coalesce", leftKey, rightKey)
+              : join.getJoinType() == JoinType.RIGHT ? rightKey : leftKey;
+      assignments.add(new Assignment(context.registry().createColumn(name, merged), merged));
+      columns.add(new NamedColumn(null, name, assignments.getLast().column()));
+    }
+    for (Relation input : kind.emitsRightColumns() ? List.of(left, right) : List.of(left)) {
+      for (NamedColumn column : input.namedColumns()) {
+        boolean merged = names.stream().anyMatch(column.name()::equalsIgnoreCase);
+        columns.add(
+            merged
+                ? new NamedColumn(column.qualifier(), column.name(), column.column(), true)
+                : column);
+      }
+    }
+    return new Relation(
+        Plans.addColumns(createJoin(left.plan(), right.plan(), conditions), assignments), columns);
+  }
+
+  private ColumnReference getColumn(Relation input, String name) {
+    Scope scope = context.createScope(input);
+    ColumnReference column = scope.findColumn(null, name, join);
+    if (column == null) {
+      throw scope.createUnknownColumnError(name, join);
+    }
+    return column;
+  }
+
+  private Join createJoin(LogicalNode left, LogicalNode right, List<Expression> conditions) {
+    return join.getJoinType() == JoinType.RIGHT
+        ? new Join(kind, right, left, conditions)
+        : new Join(kind, left, right, conditions);
+  }
+}

@@ -1,0 +1,191 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+
+/** Converts prefix, infix and postfix operators to function calls. */
+record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
+  /** Returns the operands of a chain of one operator, without recursion. */
+  static List<SqlNode> flattenOperands(SqlNode node, SqlKind kind) {
+    List<SqlNode> operands = new ArrayList<>();
+    Deque<SqlNode> pending = new ArrayDeque<>(List.of(node));
+    while (!pending.isEmpty()) {
+      SqlNode next = pending.pop();
+      if (next.getKind() == kind) {
+        ((SqlCall) next).getOperandList().reversed().forEach(pending::push);
+      } else {
+        operands.add(next);
+      }
+    }
+    return operands;
+  }
+
+  Expression analyzeOperator(SqlCall call) {
+    return switch (call.getKind()) {
+      case AND ->
+          Expressions.combineConjuncts(
+              Lists.map(flattenOperands(call, SqlKind.AND), analyzer::analyzeBoolean));
+      case OR ->
+          Expressions.combineDisjuncts(
+              Lists.map(flattenOperands(call, SqlKind.OR), analyzer::analyzeBoolean));
+      case NOT -> negate(analyzer.analyzeBoolean(call.operand(0)));
+      case EQUALS,
+          LESS_THAN,
+          LESS_THAN_OR_EQUAL,
+          GREATER_THAN,
+          GREATER_THAN_OR_EQUAL,
+          PLUS,
+          MINUS,
+          TIMES,
+          DIVIDE,
+          MOD,
+          OTHER ->
+          callFunction(call, call.getOperator().getName());
+      case NOT_EQUALS -> callFunction(call, "<>");
+      case IS_NOT_DISTINCT_FROM -> callFunction(call, "<=>");
+      case IS_DISTINCT_FROM -> negate(callFunction(call, "<=>"));
+      case IS_NULL -> callFunction(call, "is_null");
+      case IS_NOT_NULL -> callFunction(call, "is_not_null");
+      case IS_TRUE -> testTruth(call, Expressions.TRUE);
+      case IS_FALSE -> testTruth(call, Expressions.FALSE);
+      case IS_NOT_TRUE -> negate(testTruth(call, Expressions.TRUE));
+      case IS_NOT_FALSE -> negate(testTruth(call, Expressions.FALSE));
+      case PLUS_PREFIX -> analyzer.analyzeExpression(call.operand(0));
+      case MINUS_PREFIX -> analyzeNegation(call);
+      case BETWEEN -> analyzeBetween(call);
+      case LIKE, RLIKE -> analyzeLike(call);
+      case IN, NOT_IN -> analyzeIn(call);
+      case EXISTS -> new SubqueryAnalyzer(analyzer).analyzeExists(call.operand(0));
+      case ITEM -> analyzeSubscript(call);
+      case DOT -> analyzeField(call);
+      case ROW -> FunctionAnalyzer.analyzeStruct(call, call.getOperandList(), analyzer);
+      default ->
+          throw SqlErrors.createUnsupported(call, "Operator " + call.getOperator().getName());
+    };
+  }
+
+  private Expression callFunction(SqlCall call, String function) {
+    return analyzer.createCall(
+        call, function, Lists.map(call.getOperandList(), analyzer::analyzeExpression));
+  }
+
+  private Expression negate(Expression operand) {
+    return analyzer.context().factory().createCall("not", operand);
+  }
+
+  private Expression testTruth(SqlCall call, Literal value) {
+    return analyzer.createCall(call, "<=>", analyzer.analyzeBoolean(call.operand(0)), value);
+  }
+
+  /** The sign is part of a literal, so the smallest INT and BIGINT keep their types. */
+  private Expression analyzeNegation(SqlCall call) {
+    if (Syntax.unwrap(call.operand(0)) instanceof Syntax.Constant(Literal literal)
+        && literal.type().isNumeric()) {
+      String negated = "-" + literal.value();
+      if (literal.type().equals(DataType.BIGINT)
+          && negated.equals(Integer.toString(Integer.MIN_VALUE))) {
+        return new Literal(negated, DataType.INT);
+      }
+      if (literal.type().scale() == 0 && negated.equals(Long.toString(Long.MIN_VALUE))) {
+        return new Literal(negated, DataType.BIGINT);
+      }
+    }
+    return callFunction(call, "negate");
+  }
+
+  private Expression analyzeBetween(SqlCall call) {
+    Expression value = analyzer.builder().evaluateOnce(analyzer.analyzeExpression(call.operand(0)));
+    Expression inside =
+        Expressions.createPredicate(
+            "and",
+            analyzer.createCall(call, ">=", value, analyzer.analyzeExpression(call.operand(1))),
+            analyzer.createCall(call, "<=", value, analyzer.analyzeExpression(call.operand(2))));
+    return ((SqlBetweenOperator) call.getOperator()).isNegated() ? negate(inside) : inside;
+  }
+
+  private Expression analyzeLike(SqlCall call) {
+    SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
+    Expression match =
+        callFunction(
+            call,
+            call.getKind() == SqlKind.RLIKE
+                ? "rlike"
+                : operator.isCaseSensitive() ? "like" : "ilike");
+    return operator.isNegated() ? negate(match) : match;
+  }
+
+  private Expression analyzeIn(SqlCall call) {
+    if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+      return new SubqueryAnalyzer(analyzer).analyzeIn(call, false);
+    }
+    SqlNode value = call.operand(0);
+    Expression member =
+        value.getKind() == SqlKind.ROW
+            ? analyzeRowIn((SqlCall) value, candidates)
+            : analyzer.createCall(
+                call,
+                "in",
+                Lists.map(Lists.concat(List.of(value), candidates), analyzer::analyzeExpression));
+    return call.getKind() == SqlKind.NOT_IN ? negate(member) : member;
+  }
+
+  private Expression analyzeRowIn(SqlCall row, SqlNodeList candidates) {
+    List<Expression> values =
+        Lists.map(
+            row.getOperandList(),
+            node -> analyzer.builder().evaluateOnce(analyzer.analyzeExpression(node)));
+    List<Expression> matches = new ArrayList<>();
+    for (SqlNode node : candidates) {
+      if (!(node instanceof SqlCall candidate)
+          || node.getKind() != SqlKind.ROW
+          || candidate.operandCount() != values.size()) {
+        throw SqlErrors.createInvalid(node, "IN needs a row of " + values.size() + " values");
+      }
+      matches.add(
+          Expressions.combineConjuncts(
+              IntStream.range(0, values.size())
+                  .mapToObj(
+                      i ->
+                          analyzer.createCall(
+                              node,
+                              "=",
+                              values.get(i),
+                              analyzer.analyzeExpression(candidate.operand(i))))
+                  .toList()));
+    }
+    return Expressions.combineDisjuncts(matches);
+  }
+
+  private Expression analyzeSubscript(SqlCall call) {
+    Expression container = analyzer.analyzeExpression(call.operand(0));
+    Expression subscript = analyzer.analyzeExpression(call.operand(1));
+    return container.type().kind() == TypeKind.STRUCT && subscript instanceof Literal name
+        ? analyzer.getFields(container, List.of(String.valueOf(name.value())), call)
+        : analyzer.createCall(call, "get_item", container, subscript);
+  }
+
+  private Expression analyzeField(SqlCall call) {
+    if (!(call.operand(1) instanceof SqlIdentifier field)) {
+      throw SqlErrors.createUnsupported(call, "A qualified function name");
+    }
+    return analyzer.getFields(analyzer.analyzeExpression(call.operand(0)), field.names, call);
+  }
+}

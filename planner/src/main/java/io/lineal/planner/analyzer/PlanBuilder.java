@@ -1,0 +1,223 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.PlanCopy;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
+
+/** Stacks the operators of one query block on its FROM clause. */
+final class PlanBuilder {
+  private final QueryContext context;
+  private final Map<ColumnReference, Deferred> deferred = new LinkedHashMap<>();
+  private LogicalNode plan;
+  private Map<Expression, ColumnReference> groupKeys = Map.of();
+  private String groupingClause = "";
+
+  PlanBuilder(LogicalNode plan, QueryContext context) {
+    this.plan = plan;
+    this.context = context;
+  }
+
+  LogicalNode getPlan() {
+    return plan;
+  }
+
+  void setPlan(LogicalNode plan) {
+    this.plan = plan;
+  }
+
+  /** From now on, replaces the expressions of {@code keys} by the columns of an aggregation. */
+  void setGroupKeys(Map<Expression, ColumnReference> keys, String clause) {
+    groupKeys = keys;
+    groupingClause = clause;
+  }
+
+  void defer(Deferred operator) {
+    operator.getOutputColumns().forEach(column -> deferred.put(column, operator));
+  }
+
+  List<Deferred> getDeferredOperators() {
+    return Lists.removeDuplicates(deferred.values());
+  }
+
+  /** Returns an expression that has the value of {@code expression} and may be used repeatedly. */
+  Expression evaluateOnce(Expression expression) {
+    if (!Expressions.isVolatile(expression)) {
+      return expression;
+    }
+    ColumnReference column = context.registry().createColumn("", expression);
+    defer(new Deferred.Computation(new Assignment(column, expression)));
+    return column;
+  }
+
+  /** Returns the input columns that {@code expression} needs, also through deferred operators. */
+  Set<ColumnReference> findSourceColumns(Expression expression) {
+    Set<ColumnReference> sources = new LinkedHashSet<>();
+    for (ColumnReference column : Expressions.getColumns(expression)) {
+      Deferred operator = deferred.get(column);
+      sources.addAll(
+          operator == null
+              ? List.of(column)
+              : Lists.flatMap(operator.getInputColumns(), this::findSourceColumns));
+    }
+    return sources;
+  }
+
+  boolean usesWindow(Expression expression) {
+    return Expressions.getColumns(expression).stream()
+        .anyMatch(column -> deferred.get(column) instanceof Deferred.WindowValue);
+  }
+
+  /** Applies the conjuncts without a subquery first, so that the subqueries see fewer rows. */
+  void addFilter(Expression predicate, SqlNode node) {
+    List<Expression> conjuncts =
+        Expressions.splitConjuncts(Expressions.replaceSubexpressions(predicate, groupKeys));
+    List<Expression> dependent =
+        Lists.filter(conjuncts, conjunct -> Expressions.usesAny(conjunct, deferred.keySet()));
+    List<Expression> simple = Lists.filter(conjuncts, conjunct -> !dependent.contains(conjunct));
+    // A window function must see the rows that the other conjuncts of QUALIFY reject.
+    if (usesWindow(predicate)) {
+      prepareExpressions(dependent, node);
+    }
+    addConjuncts(simple, node);
+    dependent.forEach(conjunct -> addConjuncts(List.of(conjunct), node));
+  }
+
+  private void addConjuncts(List<Expression> conjuncts, SqlNode node) {
+    List<Expression> prepared = prepareExpressions(conjuncts, node);
+    plan = Plans.addFilter(plan, prepared);
+  }
+
+  /** Adds the operators that {@code expressions} need, and returns them in terms of the plan. */
+  List<Expression> prepareExpressions(List<? extends Expression> expressions, SqlNode node) {
+    List<Expression> result =
+        Lists.map(
+            expressions, expression -> Expressions.replaceSubexpressions(expression, groupKeys));
+    Set<ColumnReference> columns = Expressions.getColumns(result);
+    addWindows(columns, node);
+    // Generators come last, so that they multiply finished rows.
+    for (boolean generators : List.of(false, true)) {
+      for (ColumnReference column : columns) {
+        Deferred operator = deferred.get(column);
+        if (operator != null && operator instanceof Deferred.Elements == generators) {
+          addOperator(operator, node);
+        }
+      }
+    }
+    checkAvailable(columns, node);
+    return result;
+  }
+
+  /** Returns a column of the plan with the value of each expression. */
+  List<ColumnReference> computeColumns(List<? extends Expression> expressions, SqlNode node) {
+    List<Expression> prepared = prepareExpressions(expressions, node);
+    Map<Expression, ColumnReference> columns = new HashMap<>();
+    plan.getColumns().forEach(column -> columns.put(column, column));
+    List<Assignment> assignments = new ArrayList<>();
+    for (Expression expression : prepared) {
+      if (!columns.containsKey(expression)) {
+        assignments.add(
+            new Assignment(context.registry().createColumn("", expression), expression));
+        columns.put(expression, assignments.getLast().column());
+      }
+    }
+    plan = Plans.addColumns(plan, assignments);
+    return Lists.map(prepared, expression -> Objects.requireNonNull(columns.get(expression)));
+  }
+
+  private void checkAvailable(Set<ColumnReference> columns, SqlNode node) {
+    Set<ColumnReference> available = new HashSet<>(plan.getColumns());
+    for (ColumnReference column : columns) {
+      if (!available.contains(column) && !context.outer().containsColumn(column)) {
+        String name = context.registry().getName(column);
+        throw SqlErrors.createInvalid(
+            node,
+            name.isEmpty()
+                ? "An aggregate or window function is not allowed here"
+                : "Column '" + name + "' must appear in " + groupingClause);
+      }
+    }
+  }
+
+  private void addWindows(Set<ColumnReference> columns, SqlNode node) {
+    List<Deferred.WindowValue> values = new ArrayList<>();
+    for (ColumnReference column : columns) {
+      if (deferred.get(column) instanceof Deferred.WindowValue value) {
+        values.add(value);
+      }
+    }
+    if (values.isEmpty()) {
+      return;
+    }
+    List<Expression> operands = Lists.flatMap(values, Deferred.WindowValue::operands);
+    // A window in these operands, reached through an alias, is added by this call.
+    Map<Expression, ColumnReference> operandColumns =
+        Lists.zipToMap(operands, computeColumns(operands, node));
+    List<WindowAnalyzer.BoundCall> calls = new ArrayList<>();
+    for (Deferred.WindowValue value : values) {
+      if (deferred.remove(value.column()) != null) {
+        calls.add(
+            value.function().apply(operand -> Objects.requireNonNull(operandColumns.get(operand))));
+      }
+    }
+    plan = WindowAnalyzer.addWindows(plan, calls);
+  }
+
+  private void addOperator(Deferred operator, SqlNode node) {
+    operator.getOutputColumns().forEach(deferred::remove);
+    switch (operator) {
+      case Deferred.Computation(Assignment assignment) -> {
+        Expression expression =
+            prepareExpressions(List.of(assignment.expression()), node).getFirst();
+        plan = Plans.addColumns(plan, List.of(new Assignment(assignment.column(), expression)));
+      }
+      case Deferred.Elements elements -> {
+        ColumnReference array = computeColumns(List.of(elements.array()), node).getFirst();
+        plan = new Explode(plan, array, elements.outer(), elements.index(), elements.element());
+      }
+      case Deferred.Subquery subquery -> addSubquery(subquery);
+      case Deferred.WindowValue _ -> throw new IllegalStateException("addWindows adds " + operator);
+    }
+  }
+
+  private void addSubquery(Deferred.Subquery subquery) {
+    List<ColumnReference> outerColumns = List.copyOf(Plans.findOuterColumns(subquery.plan()));
+    LogicalNode inner =
+        PlanCopy.replaceColumns(
+            subquery.plan(),
+            Lists.zipToMap(
+                outerColumns,
+                Lists.map(
+                    prepareExpressions(outerColumns, subquery.node()),
+                    ColumnReference.class::cast)));
+    List<Expression> conditions =
+        Lists.map(
+            subquery.conditions(),
+            condition -> Expressions.replaceSubexpressions(condition, groupKeys));
+    List<ColumnReference> innerColumns = inner.getColumns();
+    prepareExpressions(
+        Lists.filter(Expressions.getColumns(conditions), column -> !innerColumns.contains(column)),
+        subquery.node());
+    Decorrelator decorrelator = new Decorrelator(plan, context.registry(), subquery.node());
+    plan =
+        subquery.mark()
+            ? decorrelator.joinMark(inner, subquery.column(), conditions, subquery.threeValued())
+            : decorrelator.joinScalar(inner);
+  }
+}

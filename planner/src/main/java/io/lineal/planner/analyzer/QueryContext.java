@@ -1,0 +1,69 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.parser.SourceText;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.calcite.sql.SqlNode;
+
+/**
+ * What a query can refer to.
+ *
+ * @param commonTables the CTEs in scope, by lower-case name
+ * @param outer the scope of the enclosing query, for correlated references
+ */
+record QueryContext(
+    SourceText source,
+    ColumnRegistry registry,
+    ExpressionFactory factory,
+    Namespace namespace,
+    Map<String, SharedRelation> commonTables,
+    Scope outer) {
+  QueryContext withOuter(Scope scope) {
+    return new QueryContext(source, registry, factory, namespace, commonTables, scope);
+  }
+
+  QueryContext withCommonTable(String name, SharedRelation relation) {
+    Map<String, SharedRelation> tables = new HashMap<>(commonTables);
+    tables.put(name.toLowerCase(Locale.ROOT), relation);
+    return new QueryContext(source, registry, factory, namespace, tables, outer);
+  }
+
+  /** Returns the context of a statement, in which views are analyzed. */
+  QueryContext getTopLevel() {
+    return new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY);
+  }
+
+  Scope createScope(Relation relation) {
+    return new Scope(relation.namedColumns(), outer);
+  }
+
+  /** Evaluates {@code node}, which must be a non-NULL constant that can be cast to {@code type}. */
+  Object evaluateConstant(SqlNode node, DataType type, String clause) {
+    Expression expression = ExpressionAnalyzer.analyzeConstant(this, node, clause);
+    boolean truncates =
+        type.isIntegral() && (expression.type().isFloatingPoint() || expression.type().scale() > 0);
+    if (!truncates
+        && factory.getFunctions().canCast(expression.type(), type)
+        && factory.createCast(expression, type) instanceof Literal literal
+        && JavaValues.getValue(literal) instanceof Object value) {
+      return value;
+    }
+    throw SqlErrors.createInvalid(node, clause + " needs a constant of type " + type);
+  }
+
+  long evaluateCount(SqlNode node, String clause) {
+    long count = (Long) evaluateConstant(node, DataType.BIGINT, clause);
+    if (count < 0) {
+      throw SqlErrors.createInvalid(node, clause + " must not be negative, but is " + count);
+    }
+    return count;
+  }
+}

@@ -1,0 +1,46 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.List;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that an expression can name: those of its FROM clause, then of enclosing queries. */
+record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
+  static final Scope EMPTY = new Scope(List.of(), null);
+
+  /** Searches this scope only. Throws if the name is ambiguous. */
+  @Nullable ColumnReference findColumn(@Nullable String qualifier, String name, SqlNode node) {
+    List<NamedColumn> matches =
+        Lists.filter(
+            columns,
+            column -> column.name().equalsIgnoreCase(name) && column.isVisibleWith(qualifier));
+    if (matches.size() > 1) {
+      throw SqlErrors.createInvalid(
+          node,
+          "Column '%s' is ambiguous; it can be any of %s".formatted(name, formatNames(matches)));
+    }
+    return matches.isEmpty() ? null : matches.getFirst().column();
+  }
+
+  boolean containsColumn(ColumnReference column) {
+    return columns.stream().anyMatch(candidate -> candidate.column().equals(column))
+        || (outer != null && outer.containsColumn(column));
+  }
+
+  LinealException createUnknownColumnError(String name, SqlNode node) {
+    return SqlErrors.createInvalid(
+        node,
+        "Column '%s' does not exist; the columns are %s".formatted(name, formatNames(columns)));
+  }
+
+  private static List<String> formatNames(List<NamedColumn> candidates) {
+    return Lists.map(
+        candidates,
+        column ->
+            column.qualifier() == null ? column.name() : column.qualifier() + "." + column.name());
+  }
+}

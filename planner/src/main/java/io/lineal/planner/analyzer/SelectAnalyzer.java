@@ -1,0 +1,122 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.parser.Syntax;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Analyzes one SELECT. All clauses are resolved first, because any of them can add an aggregate
+ * call; the operators are then stacked in SQL's order of evaluation.
+ */
+final class SelectAnalyzer {
+  private final SqlSelect select;
+  private final QueryContext context;
+  private final Hints hints;
+  private final Scope scope;
+  private final PlanBuilder builder;
+  private final Grouping grouping;
+  private final SelectList selectList;
+
+  SelectAnalyzer(SqlSelect select, QueryContext context) {
+    this.select = select;
+    this.context = context;
+    hints = new Hints(Objects.requireNonNullElse(select.getHints(), SqlNodeList.EMPTY));
+    SqlNode from = select.getFrom();
+    Relation input =
+        from == null
+            ? FromAnalyzer.createSingleRow()
+            : new FromAnalyzer(context, hints.getBroadcastNames()).analyzeRelation(from);
+    scope = context.createScope(input);
+    builder = new PlanBuilder(input.plan(), context);
+    grouping = new Grouping(context, builder);
+    selectList = new SelectList(context, builder);
+  }
+
+  Relation analyzeSelect(Syntax.OrderedQuery clauses) {
+    SqlNode where = select.getWhere();
+    if (where != null) {
+      builder.addFilter(createAnalyzer(Clause.createPlain("WHERE")).analyzeFilter(where), where);
+    }
+    List<SqlNode> windows = select.getWindowList();
+    ExpressionAnalyzer itemAnalyzer =
+        createAnalyzer(new Clause("SELECT", grouping, windows, selectList::resolveInputFirst));
+    select.getSelectList().forEach(item -> selectList.addItem(item, itemAnalyzer));
+    SqlNodeList group = select.getGroup();
+    if (group != null) {
+      grouping.analyzeKeys(
+          group,
+          selectList,
+          createAnalyzer(new Clause("GROUP BY", null, null, selectList::resolveInputFirst)));
+    }
+    Expression having =
+        analyzeFilter(
+            select.getHaving(), new Clause("HAVING", grouping, null, this::resolveInHaving));
+    Expression qualify =
+        analyzeFilter(
+            select.getQualify(), new Clause("QUALIFY", grouping, windows, this::resolveInQualify));
+    ExpressionAnalyzer orderAnalyzer =
+        createAnalyzer(new Clause("ORDER BY", grouping, windows, selectList::resolveOutputFirst));
+    OrderAnalyzer order = new OrderAnalyzer(clauses, selectList.getColumns(), orderAnalyzer);
+
+    if (group != null || select.getHaving() != null || grouping.hasCalls()) {
+      grouping.addAggregation(select);
+    }
+    builder.addFilter(having, Objects.requireNonNullElse(select.getHaving(), select));
+    selectList.addProjection();
+    if (select.getQualify() != null) {
+      order.prepareWindows();
+      builder.addFilter(qualify, select.getQualify());
+    }
+    if (select.isDistinct()) {
+      builder.setPlan(Plans.createDistinct(builder.getPlan(), selectList.getColumns()));
+      builder.setGroupKeys(
+          Lists.zipToMap(selectList.getExpressions(), selectList.getColumns()),
+          "the select list of SELECT DISTINCT");
+    }
+    hints.applyRepartition(orderAnalyzer);
+    order.applyClauses();
+    return Relation.create(builder.getPlan(), selectList.getNames(), selectList.getColumns());
+  }
+
+  private ExpressionAnalyzer createAnalyzer(Clause clause) {
+    return new ExpressionAnalyzer(context, scope, builder, clause);
+  }
+
+  private Expression analyzeFilter(@Nullable SqlNode node, Clause clause) {
+    return node == null ? Expressions.TRUE : createAnalyzer(clause).analyzeFilter(node);
+  }
+
+  private @Nullable Expression resolveInHaving(
+      String name, Supplier<Optional<ColumnReference>> inputColumn, SqlNode node) {
+    if (!selectList.hasItem(name)) {
+      return inputColumn.get().orElse(null);
+    }
+    return namesGroupKey(name) ? inputColumn.get().orElse(null) : selectList.shareItem(name, node);
+  }
+
+  private @Nullable Expression resolveInQualify(
+      String name, Supplier<Optional<ColumnReference>> inputColumn, SqlNode node) {
+    boolean aggregated = select.getGroup() != null || grouping.hasCalls();
+    Expression column = !aggregated || namesGroupKey(name) ? inputColumn.get().orElse(null) : null;
+    return column != null ? column : selectList.resolveOutputFirst(name, inputColumn, node);
+  }
+
+  private boolean namesGroupKey(String name) {
+    List<NamedColumn> matches =
+        Lists.filter(
+            scope.columns(),
+            column -> column.isVisibleWith(null) && column.name().equalsIgnoreCase(name));
+    return matches.size() == 1 && grouping.isKey(matches.getFirst().column());
+  }
+}

@@ -1,0 +1,165 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** The items of a SELECT, with stars expanded. */
+final class SelectList {
+  private record Item(String name, Expression expression, ColumnReference column, SqlNode node) {}
+
+  private final QueryContext context;
+  private final PlanBuilder builder;
+  private final List<Item> items = new ArrayList<>();
+
+  SelectList(QueryContext context, PlanBuilder builder) {
+    this.context = context;
+    this.builder = builder;
+  }
+
+  List<String> getNames() {
+    return Lists.map(items, Item::name);
+  }
+
+  List<Expression> getExpressions() {
+    return Lists.map(items, Item::expression);
+  }
+
+  List<ColumnReference> getColumns() {
+    return Lists.map(items, Item::column);
+  }
+
+  void addItem(SqlNode node, ExpressionAnalyzer analyzer) {
+    Syntax.SelectItem item = (Syntax.SelectItem) Objects.requireNonNull(Syntax.unwrap(node));
+    SqlNode expression = item.expression();
+    boolean star = expression instanceof SqlIdentifier identifier && identifier.isStar();
+    if (star ? !item.aliases().isEmpty() : !item.excludedColumns().isEmpty()) {
+      throw SqlErrors.createInvalid(node, "A star takes no alias, and only a star takes EXCEPT");
+    }
+    if (star) {
+      analyzer
+          .expandStar((SqlIdentifier) expression, item.excludedColumns())
+          .forEach(value -> addValue(value.name(), value.expression(), node));
+    } else if (Generator.isCall(expression)) {
+      Generator.analyzeCall(expression, false, null, item.aliases(), analyzer)
+          .forEach(column -> addValue(column.name(), column.column(), node));
+    } else if (item.aliases().size() > 1) {
+      throw SqlErrors.createInvalid(node, "An expression takes one alias, not " + item.aliases());
+    } else {
+      Expression value = analyzer.analyzeExpression(expression);
+      addValue(
+          item.aliases().isEmpty() ? getDefaultName(expression, node) : item.aliases().getFirst(),
+          value,
+          node);
+    }
+  }
+
+  private String getDefaultName(SqlNode expression, SqlNode item) {
+    if (expression instanceof SqlIdentifier identifier) {
+      return identifier.names.getLast();
+    }
+    // Spark names a cast after its operand.
+    if (Syntax.unwrap(expression) instanceof Syntax.Cast cast
+        && cast.operand() instanceof SqlIdentifier identifier) {
+      return identifier.names.getLast();
+    }
+    return context.source().getText(SqlErrors.getPosition(item));
+  }
+
+  private void addValue(String name, Expression expression, SqlNode node) {
+    items.add(new Item(name, expression, context.registry().createColumn(name, expression), node));
+  }
+
+  /** Evaluates all items in one projection, so that they belong to one stage. */
+  void addProjection() {
+    List<Expression> expressions;
+    try {
+      expressions = builder.prepareExpressions(getExpressions(), items.getFirst().node());
+    } catch (LinealException e) {
+      // Repeats the check per item, to report the position of the one that fails.
+      items.forEach(item -> builder.prepareExpressions(List.of(item.expression()), item.node()));
+      throw e;
+    }
+    builder.setPlan(
+        Plans.addColumns(
+            builder.getPlan(),
+            Plans.renameColumns(builder.getPlan(), expressions, getColumns()).assignments()));
+  }
+
+  boolean hasItem(String name) {
+    return items.stream().anyMatch(item -> item.name().equalsIgnoreCase(name));
+  }
+
+  /** Resolves a name that is used before the select list is evaluated. */
+  @Nullable Expression resolveInputFirst(
+      String name, Supplier<Optional<ColumnReference>> inputColumn, SqlNode node) {
+    Expression column = inputColumn.get().orElse(null);
+    return column == null && hasItem(name) ? shareItem(name, node) : column;
+  }
+
+  /** Resolves a name that is used after the select list is evaluated. */
+  @Nullable Expression resolveOutputFirst(
+      String name, Supplier<Optional<ColumnReference>> inputColumn, SqlNode node) {
+    return hasItem(name)
+        ? items.get(findItem(name, node)).column()
+        : inputColumn.get().orElse(null);
+  }
+
+  /**
+   * Returns the value of an item for a second use, which must not evaluate a volatile call again.
+   */
+  Expression shareItem(String name, SqlNode node) {
+    int index = findItem(name, node);
+    Item item = items.get(index);
+    Expression shared = builder.evaluateOnce(item.expression());
+    items.set(index, new Item(item.name(), shared, item.column(), item.node()));
+    return shared;
+  }
+
+  private int findItem(String name, SqlNode node) {
+    List<Integer> indexes = Lists.findIndexes(items, item -> item.name().equalsIgnoreCase(name));
+    if (Set.copyOf(Lists.select(getExpressions(), indexes)).size() > 1) {
+      throw SqlErrors.createInvalid(node, "Name '" + name + "' is ambiguous in the select list");
+    }
+    return indexes.getFirst();
+  }
+
+  /** Returns the element of {@code values} that an ordinal selects, or null for another node. */
+  static <T> @Nullable T findByOrdinal(SqlNode node, List<T> values) {
+    if (!(Syntax.unwrap(node) instanceof Syntax.Constant(Literal literal))
+        || !literal.type().equals(DataType.INT)) {
+      return null;
+    }
+    int ordinal = Integer.parseInt(Objects.requireNonNull(literal.value()));
+    if (ordinal < 1 || ordinal > values.size()) {
+      throw SqlErrors.createInvalid(
+          node,
+          "Position %d is outside the select list, 1 to %d".formatted(ordinal, values.size()));
+    }
+    return values.get(ordinal - 1);
+  }
+
+  /** Returns whether {@code nodes} is the word ALL, and no column has this name. */
+  static boolean isAll(List<SqlNode> nodes, Scope scope) {
+    return nodes.size() == 1
+        && nodes.getFirst() instanceof SqlIdentifier name
+        && name.isSimple()
+        && name.getSimple().equalsIgnoreCase("all")
+        && scope.findColumn(null, "all", name) == null;
+  }
+}

@@ -1,0 +1,92 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.WindowFunction;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSetOperator;
+
+/** Converts UNION, INTERSECT and EXCEPT to unions, aggregations and joins. */
+final class SetOperations {
+  private SetOperations() {}
+
+  static Relation analyzeOperation(SqlCall call, QueryContext context) {
+    List<Relation> operands =
+        Lists.map(listOperands(call), operand -> QueryAnalyzer.analyzeQuery(operand, context));
+    List<DataType> types =
+        QueryAnalyzer.findCommonTypes(Lists.map(operands, Relation::getColumns), call, context);
+    List<Relation> inputs =
+        Lists.map(operands, operand -> QueryAnalyzer.castColumns(operand, types, context));
+    boolean keepsDuplicates = ((SqlSetOperator) call.getOperator()).isAll();
+    if (call.getKind() == SqlKind.UNION) {
+      Relation union = createUnion(inputs, context);
+      return keepsDuplicates ? union : removeDuplicates(union);
+    }
+    Relation left =
+        keepsDuplicates
+            ? numberDuplicates(inputs.getFirst(), call, context)
+            : removeDuplicates(inputs.getFirst());
+    Relation right =
+        keepsDuplicates ? numberDuplicates(inputs.getLast(), call, context) : inputs.getLast();
+    List<Expression> conditions = new ArrayList<>();
+    for (int i = 0; i < left.getColumns().size(); i++) {
+      conditions.add(
+          Expressions.createPredicate("<=>", left.getColumns().get(i), right.getColumns().get(i)));
+    }
+    JoinKind kind = call.getKind() == SqlKind.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;
+    return inputs.getFirst().withPlan(new Join(kind, left.plan(), right.plan(), conditions));
+  }
+
+  /** Returns the UNION ALL of relations with equal column types. */
+  static Relation createUnion(List<Relation> inputs, QueryContext context) {
+    List<List<ColumnReference>> inputColumns = Lists.map(inputs, Relation::getColumns);
+    List<String> names = inputs.getFirst().getNames();
+    List<ColumnReference> columns = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      int index = i;
+      List<ColumnReference> sources = Lists.map(inputColumns, row -> row.get(index));
+      columns.add(
+          context.registry().createColumn(names.get(i), sources.getFirst().type(), sources));
+    }
+    return Relation.create(
+        new Union(Lists.map(inputs, Relation::plan), inputColumns, columns), names, columns);
+  }
+
+  /** Flattens a chain of equal unions. */
+  private static List<SqlNode> listOperands(SqlCall call) {
+    List<SqlNode> operands = new ArrayList<>(call.getOperandList());
+    while (call.getKind() == SqlKind.UNION
+        && operands.getFirst() instanceof SqlCall first
+        && first.getOperator().equals(call.getOperator())) {
+      operands.removeFirst();
+      operands.addAll(0, first.getOperandList());
+    }
+    return operands;
+  }
+
+  private static Relation removeDuplicates(Relation input) {
+    return input.withPlan(Plans.createDistinct(input.plan(), input.getColumns()));
+  }
+
+  /** Appends a column that numbers equal rows, which turns a multiset into a set. */
+  private static Relation numberDuplicates(Relation input, SqlNode node, QueryContext context) {
+    WindowFunction rowNumber =
+        WindowFunction.createRowNumber(context.registry(), SqlErrors.getPosition(node));
+    return new Relation(
+        new Window(input.plan(), input.getColumns(), List.of(), List.of(rowNumber)),
+        Lists.append(input.namedColumns(), new NamedColumn(null, "", rowNumber.column())));
+  }
+}

@@ -1,0 +1,20 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.List;
+
+/** A CTE, a view or a written table: a relation that is analyzed once and read many times. */
+record SharedRelation(SharedPlan source, List<String> names, List<ColumnReference> columns) {
+  SharedRelation(String name, Relation relation) {
+    this(new SharedPlan(name, relation.plan()), relation.getNames(), relation.getColumns());
+  }
+
+  Relation createRead(ColumnRegistry registry) {
+    List<ColumnReference> aliases = Lists.map(columns, registry::createAlias);
+    return Relation.create(new SharedRead(source, columns, aliases), names, aliases);
+  }
+}

@@ -1,0 +1,294 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.Functions;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.WindowFunction;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWindow;
+
+/** Analyzes a function call with an OVER clause. */
+final class WindowAnalyzer {
+  /** A window function whose operands are columns. */
+  record BoundCall(
+      List<ColumnReference> partitionKeys, List<Ordering> orderings, WindowFunction function) {}
+
+  private record Signature(
+      String name,
+      List<Expression> arguments,
+      DataType type,
+      boolean ignoreNulls,
+      Determinism determinism) {}
+
+  /** The functions that need an ORDER BY, with their largest argument counts. */
+  private static final Map<String, Integer> ORDERED_FUNCTIONS =
+      Map.of(
+          "row_number",
+          0,
+          "rank",
+          0,
+          "dense_rank",
+          0,
+          "percent_rank",
+          0,
+          "cume_dist",
+          0,
+          "ntile",
+          1,
+          "lag",
+          3,
+          "lead",
+          3,
+          "nth_value",
+          2);
+
+  private final FunctionAnalyzer functionAnalyzer;
+  private final Syntax.FunctionCall call;
+  private final SqlNode node;
+  private final ExpressionAnalyzer analyzer;
+  private final List<SqlNode> namedWindows;
+
+  WindowAnalyzer(FunctionAnalyzer functionAnalyzer) {
+    this.functionAnalyzer = functionAnalyzer;
+    call = functionAnalyzer.call();
+    node = functionAnalyzer.node();
+    Clause clause = functionAnalyzer.analyzer().clause();
+    if (clause.windows() == null) {
+      throw SqlErrors.createInvalid(node, "A window function is not allowed in " + clause.name());
+    }
+    namedWindows = clause.windows();
+    analyzer =
+        functionAnalyzer
+            .analyzer()
+            .withClause(
+                new Clause("a window function", clause.aggregations(), null, clause.aliases()));
+  }
+
+  static boolean isWindowFunction(String name) {
+    return ORDERED_FUNCTIONS.containsKey(name);
+  }
+
+  /**
+   * Adds one operator per partitioning and order; equal partitionings are adjacent, to share a
+   * shuffle.
+   */
+  static LogicalNode addWindows(LogicalNode input, List<BoundCall> calls) {
+    LogicalNode plan = input;
+    List<Set<ColumnReference>> partitionings =
+        Lists.removeDuplicates(Lists.map(calls, call -> Set.copyOf(call.partitionKeys())));
+    partitionings.sort(
+        Comparator.comparingInt(keys -> keys.isEmpty() ? Integer.MAX_VALUE : keys.size()));
+    for (Set<ColumnReference> keys : partitionings) {
+      List<BoundCall> group =
+          Lists.filter(calls, call -> keys.equals(Set.copyOf(call.partitionKeys())));
+      for (List<Ordering> orderings :
+          Lists.removeDuplicates(Lists.map(group, BoundCall::orderings))) {
+        List<WindowFunction> functions =
+            Lists.map(
+                Lists.filter(group, call -> call.orderings().equals(orderings)),
+                BoundCall::function);
+        plan =
+            new Window(
+                plan,
+                Lists.removeDuplicates(group.getFirst().partitionKeys()),
+                orderings,
+                functions);
+      }
+    }
+    return plan;
+  }
+
+  Expression analyzeCall() {
+    if (call.distinct()) {
+      throw SqlErrors.createUnsupported(node, "DISTINCT in a window function");
+    }
+    SqlWindow window = resolveWindow(Objects.requireNonNull(call.window()), namedWindows);
+    List<Expression> partitionKeys =
+        Lists.map(window.getPartitionList(), analyzer::analyzeExpression);
+    List<SortItem> sortItems = Lists.map(window.getOrderList(), SortItem::parse);
+    List<Expression> sortKeys =
+        Lists.map(sortItems, item -> analyzer.analyzeExpression(item.key()));
+    if (sortKeys.isEmpty() && isWindowFunction(call.name())) {
+      throw SqlErrors.createInvalid(
+          node, "Window function " + call.name() + " needs ORDER BY in its window");
+    }
+    Signature signature = resolveSignature(functionAnalyzer.analyzeArguments(analyzer));
+    WindowFrame frame =
+        WindowFrame.analyzeFrame(window, sortItems, sortKeys, analyzer)
+            .simplifyFor(signature.name(), signature.ignoreNulls());
+    List<Expression> operands =
+        Lists.flatMap(
+            List.of(signature.arguments(), partitionKeys, sortKeys, frame.getOperands()),
+            list -> list);
+    SourcePosition position = SqlErrors.getPosition(node);
+    ColumnReference column =
+        analyzer.context().registry().createResult(signature.type(), operands, position);
+    analyzer
+        .builder()
+        .defer(
+            new Deferred.WindowValue(
+                column,
+                operands,
+                columns ->
+                    new BoundCall(
+                        Lists.map(partitionKeys, columns),
+                        SortItem.createOrderings(sortItems, Lists.map(sortKeys, columns)),
+                        new WindowFunction(
+                            column,
+                            signature.name(),
+                            Lists.map(signature.arguments(), columns),
+                            frame.range(),
+                            frame.start().bindValue(columns),
+                            frame.end().bindValue(columns),
+                            signature.ignoreNulls(),
+                            signature.determinism(),
+                            position))));
+    return column;
+  }
+
+  /** Replaces a reference by the named window; a definition sees only the ones before it. */
+  private static SqlWindow resolveWindow(SqlNode window, List<SqlNode> definitions) {
+    SqlIdentifier name =
+        window instanceof SqlWindow specification
+            ? specification.getRefName()
+            : (SqlIdentifier) window;
+    if (name == null) {
+      return (SqlWindow) window;
+    }
+    List<Integer> indexes =
+        Lists.findIndexes(
+            definitions,
+            item ->
+                Objects.requireNonNull(((SqlWindow) item).getDeclName())
+                    .getSimple()
+                    .equalsIgnoreCase(name.getSimple()));
+    if (indexes.size() != 1) {
+      throw SqlErrors.createInvalid(name, "WINDOW must define '" + name.getSimple() + "' once");
+    }
+    SqlWindow base =
+        resolveWindow(
+            definitions.get(indexes.getFirst()), definitions.subList(0, indexes.getFirst()));
+    if (!(window instanceof SqlWindow refinement)) {
+      return base;
+    }
+    if (!refinement.getPartitionList().isEmpty()
+        || (!refinement.getOrderList().isEmpty() && !base.getOrderList().isEmpty())) {
+      throw SqlErrors.createInvalid(
+          window,
+          "A window cannot override PARTITION BY or ORDER BY of '" + name.getSimple() + "'");
+    }
+    SqlWindow merged =
+        (SqlWindow)
+            (refinement.getLowerBound() == null ? base : refinement)
+                .clone(window.getParserPosition());
+    merged.setPartitionList(base.getPartitionList());
+    merged.setOrderList(
+        refinement.getOrderList().isEmpty() ? base.getOrderList() : refinement.getOrderList());
+    return merged;
+  }
+
+  private Signature resolveSignature(List<Expression> arguments) {
+    String name = call.name();
+    boolean valueFunction = Set.of("first", "last", "first_value", "last_value").contains(name);
+    if (!valueFunction && !isWindowFunction(name)) {
+      return resolveAggregate(arguments);
+    }
+    int maximum = valueFunction ? 2 : ORDERED_FUNCTIONS.getOrDefault(name, 0);
+    int minimum = name.equals("nth_value") ? 2 : Math.min(maximum, 1);
+    if (arguments.size() < minimum || arguments.size() > maximum || call.filter() != null) {
+      throw SqlErrors.createInvalid(
+          node, "%s takes %d to %d arguments and no FILTER".formatted(name, minimum, maximum));
+    }
+    return switch (name) {
+      case "row_number", "rank", "dense_rank" -> createSignature(arguments, DataType.INT);
+      case "percent_rank", "cume_dist" -> createSignature(arguments, DataType.DOUBLE);
+      case "ntile" -> createSignature(List.of(evaluateOffset(0, 1)), DataType.INT);
+      case "nth_value" ->
+          createSignature(
+              List.of(arguments.getFirst(), evaluateOffset(1, 1)), arguments.getFirst().type());
+      case "lag", "lead" -> resolveOffsetFunction(arguments);
+      default -> {
+        boolean ignoreNulls =
+            call.ignoreNulls()
+                || (arguments.size() > 1
+                    && (Boolean)
+                        analyzer
+                            .context()
+                            .evaluateConstant(call.arguments().get(1), DataType.BOOLEAN, name));
+        yield new Signature(
+            name.startsWith("first") ? "first_value" : "last_value",
+            arguments.subList(0, 1),
+            arguments.getFirst().type(),
+            ignoreNulls,
+            Determinism.DETERMINISTIC);
+      }
+    };
+  }
+
+  private Signature resolveOffsetFunction(List<Expression> arguments) {
+    ExpressionFactory factory = analyzer.context().factory();
+    Expression value = arguments.getFirst();
+    Expression defaultValue =
+        arguments.size() > 2 ? arguments.get(2) : Expressions.createNull(value.type());
+    DataType type =
+        SqlErrors.callAt(
+            node, () -> factory.findCommonType(List.of(value.type(), defaultValue.type())));
+    Expression offset =
+        arguments.size() > 1 ? evaluateOffset(1, -Integer.MAX_VALUE) : Expressions.createInt(1);
+    return createSignature(
+        List.of(factory.createCast(value, type), offset, factory.createCast(defaultValue, type)),
+        type);
+  }
+
+  private Signature createSignature(List<Expression> arguments, DataType type) {
+    return new Signature(
+        call.name(), arguments, type, call.ignoreNulls(), Determinism.DETERMINISTIC);
+  }
+
+  private Literal evaluateOffset(int argumentIndex, int minimum) {
+    SqlNode argument = call.arguments().get(argumentIndex);
+    long value = (Long) analyzer.context().evaluateConstant(argument, DataType.INT, call.name());
+    if (value < minimum) {
+      throw SqlErrors.createInvalid(
+          argument,
+          "%s needs a value of at least %d, not %d".formatted(call.name(), minimum, value));
+    }
+    return Expressions.createInt((int) value);
+  }
+
+  private Signature resolveAggregate(List<Expression> arguments) {
+    ExpressionFactory factory = analyzer.context().factory();
+    if (!factory.getFunctions().isAggregate(call.name())) {
+      throw SqlErrors.createInvalid(node, call.name() + " is not a window or aggregate function");
+    }
+    if (call.filter() != null || call.ignoreNulls()) {
+      throw SqlErrors.createUnsupported(
+          node, "FILTER or IGNORE NULLS on an aggregate over a window");
+    }
+    Functions.Signature signature = functionAnalyzer.resolveAggregate(arguments);
+    return new Signature(
+        signature.name(),
+        factory.castArguments(arguments, signature),
+        signature.resultType(),
+        false,
+        signature.determinism());
+  }
+}

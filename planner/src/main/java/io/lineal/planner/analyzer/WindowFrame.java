@@ -1,0 +1,156 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.WindowCall.BoundKind;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.WindowFunction;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWindow;
+import org.jspecify.annotations.Nullable;
+
+/** The ROWS or RANGE clause of a window. */
+record WindowFrame(boolean range, Bound start, Bound end) {
+  /** One end; for a RANGE offset, {@code value} is the sort key with the offset applied. */
+  record Bound(BoundKind kind, long rowOffset, @Nullable Expression value) {
+    Bound(BoundKind kind) {
+      this(kind, 0, null);
+    }
+
+    WindowFunction.Bound bindValue(Function<Expression, ColumnReference> columns) {
+      return new WindowFunction.Bound(kind, rowOffset, value == null ? null : columns.apply(value));
+    }
+  }
+
+  private static final WindowFrame WHOLE_PARTITION =
+      new WindowFrame(
+          false,
+          new Bound(BoundKind.UNBOUNDED_PRECEDING),
+          new Bound(BoundKind.UNBOUNDED_FOLLOWING));
+
+  /** Analyzes the frame. For a RANGE offset, it may replace the element of {@code sortKeys}. */
+  static WindowFrame analyzeFrame(
+      SqlWindow window,
+      List<SortItem> sortItems,
+      List<Expression> sortKeys,
+      ExpressionAnalyzer analyzer) {
+    SqlNode lower = window.getLowerBound();
+    SqlNode upper = window.getUpperBound();
+    if (lower == null) {
+      return sortKeys.isEmpty()
+          ? WHOLE_PARTITION
+          : new WindowFrame(true, WHOLE_PARTITION.start, new Bound(BoundKind.CURRENT_ROW));
+    }
+    BoundKind startKind = getKind(lower);
+    BoundKind endKind = getKind(upper);
+    if (startKind == BoundKind.UNBOUNDED_FOLLOWING
+        || endKind == BoundKind.UNBOUNDED_PRECEDING
+        || startKind.compareTo(endKind) > 0) {
+      throw SqlErrors.createInvalid(
+          window, "A frame cannot run from " + startKind + " to " + endKind);
+    }
+    Function<@Nullable SqlNode, Bound> boundAnalyzer =
+        node ->
+            node instanceof SqlCall offset && window.isRows()
+                ? new Bound(
+                    getKind(node),
+                    analyzer.context().evaluateCount(offset.operand(0), "A ROWS offset"),
+                    null)
+                : new Bound(getKind(node));
+    if (window.isRows() || !(lower instanceof SqlCall || upper instanceof SqlCall)) {
+      return new WindowFrame(
+          !window.isRows(), boundAnalyzer.apply(lower), boundAnalyzer.apply(upper));
+    }
+    if (sortKeys.size() != 1) {
+      throw SqlErrors.createInvalid(
+          window, "A RANGE frame with an offset needs exactly one ORDER BY key");
+    }
+    return analyzeRangeOffsets(window, sortItems.getFirst().descending(), sortKeys, analyzer);
+  }
+
+  private static WindowFrame analyzeRangeOffsets(
+      SqlWindow window,
+      boolean descending,
+      List<Expression> sortKeys,
+      ExpressionAnalyzer analyzer) {
+    ExpressionFactory factory = analyzer.context().factory();
+    Expression key = analyzer.builder().evaluateOnce(sortKeys.getFirst());
+    // A wider type keeps key + offset from overflowing.
+    Expression wideKey = key.type().isIntegral() ? factory.createCast(key, DataType.BIGINT) : key;
+    List<@Nullable SqlNode> nodes = Arrays.asList(window.getLowerBound(), window.getUpperBound());
+    Map<Integer, Expression> values = new HashMap<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      if (nodes.get(i) instanceof SqlCall bound) {
+        Expression offset =
+            ExpressionAnalyzer.analyzeConstant(
+                analyzer.context(), bound.operand(0), "a RANGE offset");
+        if (!(offset instanceof Literal literal)
+            || literal.value() == null
+            || literal.value().startsWith("-")) {
+          throw SqlErrors.createInvalid(
+              bound.operand(0), "A RANGE offset must be a constant that is not negative");
+        }
+        values.put(
+            i,
+            analyzer.createCall(
+                bound,
+                (getKind(bound) == BoundKind.PRECEDING) == descending ? "+" : "-",
+                wideKey,
+                offset));
+      }
+    }
+    DataType type =
+        SqlErrors.callAt(
+            window,
+            () ->
+                factory.findCommonType(
+                    Lists.map(Lists.append(values.values(), key), Expression::type)));
+    values.replaceAll((_, value) -> factory.createCast(value, type));
+    sortKeys.set(0, factory.createCast(key, type));
+    return new WindowFrame(
+        true,
+        new Bound(getKind(nodes.get(0)), 0, values.get(0)),
+        new Bound(getKind(nodes.get(1)), 0, values.get(1)));
+  }
+
+  private static BoundKind getKind(@Nullable SqlNode bound) {
+    if (bound == null || SqlWindow.isCurrentRow(bound)) {
+      return BoundKind.CURRENT_ROW;
+    }
+    if (bound instanceof SqlCall) {
+      return bound.getKind() == SqlKind.PRECEDING ? BoundKind.PRECEDING : BoundKind.FOLLOWING;
+    }
+    return SqlWindow.isUnboundedPreceding(bound)
+        ? BoundKind.UNBOUNDED_PRECEDING
+        : BoundKind.UNBOUNDED_FOLLOWING;
+  }
+
+  /** Returns the equivalent frame for {@code function} that depends least on peer rows. */
+  WindowFrame simplifyFor(String function, boolean ignoreNulls) {
+    boolean ignoresFrame =
+        WindowAnalyzer.isWindowFunction(function) && !function.equals("nth_value");
+    boolean readsFirstRow =
+        function.equals("first_value")
+            && !ignoreNulls
+            && start.kind() == BoundKind.UNBOUNDED_PRECEDING
+            && end.kind() == BoundKind.CURRENT_ROW;
+    return ignoresFrame || readsFirstRow ? WHOLE_PARTITION : this;
+  }
+
+  List<Expression> getOperands() {
+    return Stream.of(start.value(), end.value()).filter(Objects::nonNull).toList();
+  }
+}

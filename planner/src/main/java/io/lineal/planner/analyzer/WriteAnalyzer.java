@@ -1,0 +1,231 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Analyzes the writes of a script. A later statement reads a written table from the plan that
+ * writes it, and several writes of one table between two commits become one atomic write.
+ */
+final class WriteAnalyzer {
+  private record PendingWrite(
+      String key, int commitGroup, TableTarget target, SharedRelation rows) {}
+
+  private final Catalog catalog;
+  private final QueryContext context;
+  private final List<PendingWrite> writes = new ArrayList<>();
+
+  WriteAnalyzer(Catalog catalog, QueryContext context) {
+    this.catalog = catalog;
+    this.context = context;
+  }
+
+  boolean hasWrite(int commitGroup) {
+    return writes.stream().anyMatch(write -> write.commitGroup() == commitGroup);
+  }
+
+  void addWrite(Statement.Write statement, int commitGroup) {
+    SqlIdentifier name = statement.table();
+    if (context.namespace().isView(name)) {
+      throw SqlErrors.createInvalid(
+          name, "'" + Namespace.getKey(name) + "' is a view, not a table");
+    }
+    Relation query = QueryAnalyzer.analyzeQuery(statement.query(), context);
+    Relation content =
+        needsContent(statement) ? context.namespace().findTable(name, context.registry()) : null;
+    if (content != null && statement.ifNotExists() && statement.mode() == WriteMode.CREATE) {
+      return;
+    }
+    query = InsertColumns.arrangeColumns(statement, query, content, context);
+    PendingWrite earlier = findLastWrite(Namespace.getKey(name));
+    TableTarget target = planTarget(statement, query, earlier);
+    SharedRelation rows = new SharedRelation(target.name(), castToSchema(query, target, name));
+    context.namespace().setTableContent(name, applyWrite(content, rows, target));
+    if (earlier != null && earlier.commitGroup() == commitGroup) {
+      writes.remove(earlier);
+      rows =
+          new SharedRelation(
+              target.name(),
+              applyWrite(earlier.rows().createRead(context.registry()), rows, target));
+      target = copyTarget(target, mergeModes(earlier.target().mode(), target.mode(), name), false);
+    }
+    writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows));
+  }
+
+  /** Returns the writes in statement order; {@code results} are the script's other outputs. */
+  List<QueryOutput> createOutputs(List<QueryOutput> results) {
+    List<Relation> reads = Lists.map(writes, write -> write.rows().createRead(context.registry()));
+    List<LogicalNode> roots =
+        Lists.concat(Lists.map(reads, Relation::plan), Lists.map(results, QueryOutput::plan));
+    List<LogicalNode> nodes =
+        Lists.flatMap(
+            Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan)),
+            Plans::listNodes);
+    List<QueryOutput> outputs = new ArrayList<>();
+    for (int i = 0; i < writes.size(); i++) {
+      PendingWrite write = writes.get(i);
+      boolean readByJob =
+          nodes.stream().anyMatch(node -> context.namespace().isScanOf(node, write.key()));
+      StageOutput destination =
+          new StageOutput.TableWrite(copyTarget(write.target(), write.target().mode(), readByJob));
+      outputs.add(
+          new QueryOutput(
+              reads.get(i).plan(), reads.get(i).getColumns(), destination, write.commitGroup()));
+    }
+    return outputs;
+  }
+
+  /** Returns the fields of {@code relation}, with STRING for an untyped NULL. */
+  static List<Field> getStorableFields(Relation relation) {
+    List<ColumnReference> columns = relation.getColumns();
+    List<String> names = relation.getNames();
+    return IntStream.range(0, columns.size())
+        .mapToObj(i -> new Field(names.get(i), getStorableType(columns.get(i).type())))
+        .toList();
+  }
+
+  private static DataType getStorableType(DataType type) {
+    return type.kind() == TypeKind.NULL
+        ? DataType.STRING
+        : new DataType(
+            type.kind(),
+            type.precision(),
+            type.scale(),
+            Lists.map(
+                type.children(), field -> new Field(field.name(), getStorableType(field.type()))));
+  }
+
+  private static boolean needsContent(Statement.Write statement) {
+    return keepsRows(statement.mode())
+        || statement.ifNotExists()
+        || statement.byName()
+        || !statement.columns().isEmpty();
+  }
+
+  private static boolean keepsRows(WriteMode mode) {
+    return mode == WriteMode.APPEND || mode == WriteMode.OVERWRITE_PARTITIONS;
+  }
+
+  private @Nullable PendingWrite findLastWrite(String key) {
+    return writes.reversed().stream()
+        .filter(write -> write.key().equals(key))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private TableTarget planTarget(
+      Statement.Write statement, Relation query, @Nullable PendingWrite earlier) {
+    SqlIdentifier name = statement.table();
+    if (earlier != null && statement.mode() == WriteMode.CREATE) {
+      throw SqlErrors.createInvalid(
+          name, "Table '" + earlier.key() + "' exists; use CREATE OR REPLACE");
+    }
+    if (earlier != null && keepsRows(statement.mode())) {
+      return copyTarget(earlier.target(), statement.mode(), false);
+    }
+    List<String> partitionColumns =
+        statement.partitionColumns() == null && earlier != null
+            ? Lists.map(
+                Lists.select(earlier.target().schema(), earlier.target().partitionColumns()),
+                Field::name)
+            : statement.partitionColumns();
+    return SqlErrors.callAt(
+        name,
+        () ->
+            catalog.planWrite(
+                String.join(".", name.names),
+                statement.mode(),
+                getStorableFields(query),
+                partitionColumns,
+                false));
+  }
+
+  private Relation castToSchema(Relation query, TableTarget target, SqlNode node) {
+    List<Field> schema = target.schema();
+    List<ColumnReference> columns = query.getColumns();
+    List<String> names = Lists.map(schema, Field::name);
+    if (columns.size() != schema.size()) {
+      throw SqlErrors.createInvalid(
+          node,
+          "The query has %d columns, but table '%s' has %s"
+              .formatted(columns.size(), target.name(), names));
+    }
+    for (int i = 0; i < schema.size(); i++) {
+      if (!context.factory().getFunctions().canCast(columns.get(i).type(), schema.get(i).type())) {
+        throw SqlErrors.createInvalid(
+            node,
+            "Column '%s' has type %s and cannot store %s"
+                .formatted(names.get(i), schema.get(i).type(), columns.get(i).type()));
+      }
+    }
+    return QueryAnalyzer.castColumns(query, Lists.map(schema, Field::type), context)
+        .withNames(names, node);
+  }
+
+  /** Returns the rows that result from writing {@code rows} over {@code content}. */
+  private Relation applyWrite(@Nullable Relation content, SharedRelation rows, TableTarget target) {
+    Relation written = rows.createRead(context.registry());
+    if (content == null || !keepsRows(target.mode())) {
+      return written;
+    }
+    Relation kept = content;
+    if (target.mode() == WriteMode.OVERWRITE_PARTITIONS) {
+      Relation replacing = rows.createRead(context.registry());
+      List<Expression> conditions =
+          Lists.map(
+              target.partitionColumns(),
+              i ->
+                  Expressions.createPredicate(
+                      "<=>", content.getColumns().get(i), replacing.getColumns().get(i)));
+      kept =
+          content.withPlan(new Join(JoinKind.ANTI, content.plan(), replacing.plan(), conditions));
+    }
+    return SetOperations.createUnion(List.of(kept, written), context);
+  }
+
+  private static WriteMode mergeModes(WriteMode first, WriteMode second, SqlNode node) {
+    if (first == WriteMode.CREATE || first == WriteMode.OVERWRITE || first == second) {
+      return first;
+    }
+    if (second == WriteMode.OVERWRITE) {
+      return second;
+    }
+    throw SqlErrors.createUnsupported(
+        node, "An append and a partition overwrite of one table without a COMMIT between them");
+  }
+
+  private static TableTarget copyTarget(TableTarget target, WriteMode mode, boolean readByJob) {
+    return new TableTarget(
+        target.name(),
+        target.location(),
+        mode,
+        target.schema(),
+        target.fieldIds(),
+        target.partitionColumns(),
+        target.baseSnapshotId(),
+        readByJob);
+  }
+}

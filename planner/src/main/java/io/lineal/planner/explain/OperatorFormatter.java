@@ -1,0 +1,205 @@
+package io.lineal.planner.explain;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.AggregateCall;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.Field;
+import io.lineal.planner.logical.Lists;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Formats operators, one per line. {@code $2} is the third column of an operator's input. */
+final class OperatorFormatter {
+  private static final int MAX_LIST_LENGTH = 40;
+  private static final Set<String> WORD_OPERATORS = Set.of("and", "or", "div", "like");
+
+  private OperatorFormatter() {}
+
+  static List<String> formatTree(PlanNode node) {
+    List<String> inputLines = Lists.flatMap(node.getInputs(), OperatorFormatter::formatTree);
+    return Lists.concat(List.of(formatOperator(node)), Lists.map(inputLines, line -> "  " + line));
+  }
+
+  static String formatOutput(StageOutput output) {
+    return switch (output) {
+      case StageOutput.Result result -> "result " + formatList(result.fields(), Field::name);
+      case StageOutput.TableWrite(TableTarget target) -> target.mode() + " table " + target.name();
+      case StageOutput.Shuffle(Partitioning partitioning)
+          when partitioning.partitionCount() == 1
+              && !(partitioning instanceof Partitioning.Hash hash && !hash.columns().isEmpty()) ->
+          "one partition";
+      case StageOutput.Shuffle(Partitioning partitioning) ->
+          formatPartitioning(partitioning) + ", partition count " + partitioning.partitionCount();
+    };
+  }
+
+  private static String formatPartitioning(Partitioning partitioning) {
+    return switch (partitioning) {
+      case Partitioning.Hash hash -> "hash of " + formatColumns(hash.columns());
+      case Partitioning.ByTask _ -> "by task";
+      case Partitioning.RoundRobin _ -> "round-robin";
+      case Partitioning.KeyRange range ->
+          "range of "
+              + formatSortKeys(range.keys())
+              + " sampled by stage "
+              + range.sample().stageId();
+    };
+  }
+
+  private static String formatOperator(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Scan(TableScan scan, var _) ->
+          "Scan %s %s, file count %d"
+              .formatted(
+                  scan.tableName(),
+                  formatList(Lists.select(scan.schema(), scan.columns()), Field::name),
+                  scan.files().size());
+      case PlanNode.Values node ->
+          "Values " + formatList(node.rows(), OperatorFormatter::formatExpressions);
+      case PlanNode.Range node ->
+          "Range from %d, step %d, row count %d"
+              .formatted(node.start(), node.step(), node.rowCount());
+      case PlanNode.ShuffleRead node ->
+          "ShuffleRead stage " + node.stageId() + " " + formatColumns(node.columns());
+      case PlanNode.BroadcastRead node ->
+          "BroadcastRead stage " + node.stageId() + " " + formatColumns(node.columns());
+      case PlanNode.Filter node -> "Filter " + formatExpression(node.predicate());
+      case PlanNode.Project node -> "Project " + formatExpressions(node.expressions());
+      case PlanNode.Aggregate node ->
+          "Aggregate %s by %s %s"
+              .formatted(
+                  node.mode(),
+                  formatColumns(node.groupColumns()),
+                  formatList(node.calls(), OperatorFormatter::formatAggregate));
+      case PlanNode.Join node -> formatJoin(node);
+      case PlanNode.Window node ->
+          "Window by %s order %s %s"
+              .formatted(
+                  formatColumns(node.partitionColumns()),
+                  formatSortKeys(node.orderKeys()),
+                  formatList(
+                      node.calls(), call -> call.function() + formatColumns(call.arguments())));
+      case PlanNode.TopN node ->
+          "TopN %s %d by %s order %s"
+              .formatted(
+                  node.mode(),
+                  node.limit(),
+                  formatColumns(node.partitionColumns()),
+                  formatSortKeys(node.orderKeys()));
+      case PlanNode.Sort node -> "Sort " + formatSortKeys(node.keys());
+      case PlanNode.Limit node ->
+          "Limit " + node.limit() + (node.offset() == 0 ? "" : " offset " + node.offset());
+      case PlanNode.Union _ -> "Union";
+      case PlanNode.Expand node ->
+          "Expand " + formatList(node.projections(), OperatorFormatter::formatExpressions);
+      case PlanNode.Explode node ->
+          "Explode $" + node.arrayColumn() + (node.outer() ? " outer" : "");
+    };
+  }
+
+  private static String formatJoin(PlanNode.Join join) {
+    int buildOffset = join.probe().outputTypes().size();
+    return "Join %s on %s%s, output %s"
+        .formatted(
+            join.type(),
+            formatList(
+                join.keys(),
+                key ->
+                    "$"
+                        + key.probeColumn()
+                        + (key.nullSafe() ? " <=> $" : " = $")
+                        + (buildOffset + key.buildColumn())),
+            join.residual() == null ? "" : " where " + formatExpression(join.residual()),
+            formatColumns(join.outputColumns()));
+  }
+
+  private static String formatAggregate(AggregateCall call) {
+    return call.function()
+        + formatColumns(call.arguments())
+        + (call.filterColumn() == null ? "" : " filter $" + call.filterColumn());
+  }
+
+  private static String formatExpression(Expression expression) {
+    return switch (expression) {
+      case ColumnReference column -> "$" + column.index();
+      case Literal literal -> formatLiteral(literal);
+      case Call call when call.function().endsWith("cast") ->
+          call.function()
+              + "("
+              + formatExpression(call.arguments().getFirst())
+              + " as "
+              + call.type()
+              + ")";
+      case Call call
+          when call.arguments().size() == 2
+              && (!Character.isLetter(call.function().charAt(0))
+                  || WORD_OPERATORS.contains(call.function())) ->
+          "("
+              + formatExpression(call.arguments().getFirst())
+              + " "
+              + call.function()
+              + " "
+              + formatExpression(call.arguments().getLast())
+              + ")";
+      case Call call -> call.function() + formatExpressions(call.arguments());
+    };
+  }
+
+  private static String formatLiteral(Literal literal) {
+    if (literal.value() == null) {
+      return "NULL";
+    }
+    return switch (literal.type().kind()) {
+      case STRING -> "'" + literal.value().replace("\n", "\\n") + "'";
+      case BINARY -> "X'" + literal.value() + "'";
+      case INTERVAL_DAY_TIME ->
+          Duration.of(Long.parseLong(literal.value()), java.time.temporal.ChronoUnit.MICROS)
+              .toString();
+      case INTERVAL_YEAR_MONTH -> "P" + literal.value() + "M";
+      default -> String.valueOf(JavaValues.getValue(literal));
+    };
+  }
+
+  private static String formatExpressions(List<Expression> expressions) {
+    return formatList(expressions, OperatorFormatter::formatExpression);
+  }
+
+  private static String formatColumns(List<Integer> columns) {
+    return formatList(columns, column -> "$" + column);
+  }
+
+  private static String formatSortKeys(List<SortKey> keys) {
+    return formatList(
+        keys,
+        key ->
+            "$"
+                + key.column()
+                + (key.descending() ? " desc" : "")
+                + (key.descending() != key.nullsFirst()
+                    ? ""
+                    : key.nullsFirst() ? " nulls first" : " nulls last"));
+  }
+
+  private static <T> String formatList(List<T> values, Function<T, String> formatter) {
+    String omitted =
+        values.size() > MAX_LIST_LENGTH
+            ? ", and " + (values.size() - MAX_LIST_LENGTH) + " more"
+            : "";
+    return values.stream()
+        .limit(MAX_LIST_LENGTH)
+        .map(formatter)
+        .collect(Collectors.joining(", ", "(", omitted + ")"));
+  }
+}

@@ -1,0 +1,60 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.Functions;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call of an aggregate function.
+ *
+ * @param filter a BOOLEAN column that selects the rows, or null
+ */
+public record Aggregation(
+    ColumnReference column,
+    Functions.Signature signature,
+    List<ColumnReference> arguments,
+    @Nullable ColumnReference filter,
+    boolean distinct,
+    SourcePosition position) {
+  private static final Set<String> COUNTS =
+      Set.of("count", "count_if", "approx_count_distinct", "regr_count");
+  private static final Set<String> COLLECTIONS = Set.of("collect_list", "collect_set", "array_agg");
+
+  public List<ColumnReference> getInputColumns() {
+    return filter == null ? arguments : Lists.append(arguments, filter);
+  }
+
+  /** Returns {@code result}, with NULL replaced by the function's value for no rows. */
+  public Expression fillEmptyResult(Expression result) {
+    DataType type = column.type();
+    if (COUNTS.contains(signature.name())) {
+      return Expressions.createCall("coalesce", type, result, new Literal("0", type));
+    }
+    if (COLLECTIONS.contains(signature.name())) {
+      return Expressions.createCall(
+          "coalesce", type, result, Expressions.createCall("array", type));
+    }
+    return result;
+  }
+
+  public Aggregation withColumn(ColumnReference newColumn) {
+    return new Aggregation(newColumn, signature, arguments, filter, distinct, position);
+  }
+
+  public Aggregation mapColumns(UnaryOperator<ColumnReference> mapping) {
+    return new Aggregation(
+        mapping.apply(column),
+        signature,
+        Lists.map(arguments, mapping),
+        filter == null ? null : mapping.apply(filter),
+        distinct,
+        position);
+  }
+}

@@ -1,0 +1,122 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.type.DataType;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Allocates column ids, and records what each column is computed from. The records outlive the
+ * optimizer's rewrites, so the path to an origin names the columns as the script wrote them.
+ */
+public final class ColumnRegistry {
+  private static final int MAX_COLUMN_COUNT = 500_000;
+
+  /**
+   * The derivation of a column.
+   *
+   * @param name empty for a column that the script does not name
+   * @param position the aggregate or window call that computes it, or null
+   */
+  private record Definition(
+      String name, List<? extends Expression> sources, @Nullable SourcePosition position) {}
+
+  private final List<Definition> definitions = new ArrayList<>();
+
+  public ColumnReference createColumn(
+      String name, DataType type, List<? extends Expression> sources) {
+    return addDefinition(new Definition(name, sources, null), type);
+  }
+
+  public ColumnReference createColumn(String name, Expression source) {
+    return createColumn(name, source.type(), List.of(source));
+  }
+
+  public ColumnReference createAlias(ColumnReference source) {
+    return createColumn(getName(source), source);
+  }
+
+  /** Creates the result column of the aggregate or window call at {@code position}. */
+  public ColumnReference createResult(
+      DataType type, List<? extends Expression> sources, SourcePosition position) {
+    return addDefinition(new Definition("", sources, position), type);
+  }
+
+  /**
+   * Returns {@code expression} if it is a column; otherwise adds an assignment that computes it.
+   */
+  public ColumnReference assignColumn(Expression expression, List<Assignment> assignments) {
+    if (expression instanceof ColumnReference column) {
+      return column;
+    }
+    for (Assignment assignment : assignments) {
+      if (assignment.expression().equals(expression)) {
+        return assignment.column();
+      }
+    }
+    assignments.add(new Assignment(createColumn("", expression), expression));
+    return assignments.getLast().column();
+  }
+
+  public String getName(ColumnReference column) {
+    return definitions.get(column.index()).name();
+  }
+
+  /**
+   * Returns the column names through which the call at {@code origin} reaches one of {@code
+   * columns}, nearest first; empty if it reaches none.
+   */
+  public List<String> findPath(Collection<ColumnReference> columns, SourcePosition origin) {
+    Set<ColumnReference> visited = new HashSet<>();
+    Deque<String> path = new ArrayDeque<>();
+    for (ColumnReference column : columns) {
+      if (searchPath(column, origin, visited, path)) {
+        break;
+      }
+    }
+    return List.copyOf(path);
+  }
+
+  private boolean searchPath(
+      ColumnReference column,
+      SourcePosition origin,
+      Set<ColumnReference> visited,
+      Deque<String> path) {
+    if (!visited.add(column)) {
+      return false;
+    }
+    Definition definition = definitions.get(column.index());
+    boolean found =
+        origin.equals(definition.position())
+            || Expressions.findVolatileCalls(definition.sources()).stream()
+                .anyMatch(call -> origin.equals(call.volatilePosition()))
+            || Expressions.getColumns(definition.sources()).stream()
+                .anyMatch(source -> searchPath(source, origin, visited, path));
+    if (found && !definition.name().isEmpty() && !definition.name().equals(path.peekFirst())) {
+      path.addFirst(definition.name());
+    }
+    return found;
+  }
+
+  private ColumnReference addDefinition(Definition definition, DataType type) {
+    if (definitions.size() == MAX_COLUMN_COUNT) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The script expands to more than "
+              + MAX_COLUMN_COUNT
+              + " columns; split it into several jobs");
+    }
+    definitions.add(definition);
+    return new ColumnReference(definitions.size() - 1, type);
+  }
+}

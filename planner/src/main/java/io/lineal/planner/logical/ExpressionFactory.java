@@ -1,0 +1,132 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.Functions;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates typed expressions by the function registry's rules, and folds constants. */
+public final class ExpressionFactory {
+  private static final Page SINGLE_ROW = new Page(1, new Column[0]);
+  private static final int MAX_FOLDED_LENGTH = 1 << 16;
+
+  private final Functions functions;
+  private final Functions.Environment environment;
+
+  public ExpressionFactory(Functions functions, Functions.Environment environment) {
+    this.functions = functions;
+    this.environment = environment;
+  }
+
+  public Functions getFunctions() {
+    return functions;
+  }
+
+  /** Creates a call of a deterministic function. */
+  public Expression createCall(String function, Expression... arguments) {
+    return createCall(function, List.of(arguments), null);
+  }
+
+  /** Creates a call; {@code position} identifies it if the function is volatile (F39). */
+  public Expression createCall(
+      String function, List<Expression> arguments, @Nullable SourcePosition position) {
+    Functions.Signature signature = functions.resolveFunction(function, arguments);
+    boolean deterministic = signature.determinism() == Determinism.DETERMINISTIC;
+    return foldConstants(
+        new Call(
+            signature.name(),
+            castArguments(arguments, signature),
+            signature.resultType(),
+            deterministic ? null : Objects.requireNonNull(position)));
+  }
+
+  public List<Expression> castArguments(List<Expression> arguments, Functions.Signature signature) {
+    return IntStream.range(0, arguments.size())
+        .mapToObj(i -> createCast(arguments.get(i), signature.argumentTypes().get(i)))
+        .toList();
+  }
+
+  public Expression createCast(Expression operand, DataType type) {
+    if (operand.type().equals(type)) {
+      return operand;
+    }
+    return Expressions.isNull(operand)
+        ? Expressions.createNull(type)
+        : foldConstants(Expressions.createCall("cast", type, operand));
+  }
+
+  /** Returns the least common type of {@code types}, or throws SQL_INVALID. */
+  public DataType findCommonType(List<DataType> types) {
+    DataType result = DataType.NULL;
+    for (DataType type : types) {
+      DataType common = result.equals(type) ? type : functions.findCommonType(result, type);
+      if (common == null) {
+        throw new LinealException(
+            ErrorCode.SQL_INVALID,
+            "Types " + result + " and " + type + " are incompatible; add a CAST");
+      }
+      result = common;
+    }
+    return result;
+  }
+
+  /** Creates an aggregate call that a rewrite introduces. */
+  public Aggregation createAggregation(
+      ColumnRegistry registry,
+      String function,
+      List<ColumnReference> arguments,
+      @Nullable ColumnReference filter,
+      SourcePosition position) {
+    Functions.Signature signature = functions.resolveFunction(function, List.copyOf(arguments));
+    ColumnReference column = registry.createColumn("", signature.resultType(), arguments);
+    return new Aggregation(column, signature, arguments, filter, false, position);
+  }
+
+  public Expression simplify(Expression expression) {
+    if (!(Expressions.mapArguments(expression, this::simplify) instanceof Call call)) {
+      return expression;
+    }
+    Expression folded = foldConstants(call);
+    return folded instanceof Call remaining ? Simplifications.simplifyCall(remaining) : folded;
+  }
+
+  private Expression foldConstants(Call call) {
+    boolean constant = call.arguments().stream().allMatch(Literal.class::isInstance);
+    return constant && call.volatilePosition() == null && call.type().children().isEmpty()
+        ? evaluateConstant(call)
+        : call;
+  }
+
+  private Expression evaluateConstant(Call call) {
+    try {
+      Column result = functions.compileExpression(call, environment).evaluate(SINGLE_ROW);
+      if (result.getRetainedBytes() > MAX_FOLDED_LENGTH) {
+        return call;
+      }
+      Object value = JavaValues.getValue(call.type(), result, 0);
+      // A literal is Java text, which cannot hold invalid UTF-8.
+      return value instanceof String text && text.contains("\uFFFD")
+          ? call
+          : JavaValues.createLiteral(call.type(), value);
+    } catch (LinealException e) {
+      if (e.getCode().getCategory() != ErrorCode.Category.DATA) {
+        throw e;
+      }
+      // The error belongs to the run, and only if a row reaches the call.
+      return call;
+    }
+  }
+}

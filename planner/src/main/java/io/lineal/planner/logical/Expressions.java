@@ -1,0 +1,178 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Structural operations on expressions, which need no type resolution. */
+public final class Expressions {
+  public static final Literal TRUE = new Literal("1", DataType.BOOLEAN);
+  public static final Literal FALSE = new Literal("0", DataType.BOOLEAN);
+
+  private Expressions() {}
+
+  /** Creates a deterministic call whose arguments already have the function's parameter types. */
+  public static Call createCall(String function, DataType type, Expression... arguments) {
+    return new Call(function, List.of(arguments), type, null);
+  }
+
+  public static Call createPredicate(String function, Expression... arguments) {
+    return createCall(function, DataType.BOOLEAN, arguments);
+  }
+
+  public static Literal createInt(int value) {
+    return new Literal(Integer.toString(value), DataType.INT);
+  }
+
+  public static Literal createBigint(long value) {
+    return new Literal(Long.toString(value), DataType.BIGINT);
+  }
+
+  public static Literal createNull(DataType type) {
+    return new Literal(null, type);
+  }
+
+  public static boolean isNull(Expression expression) {
+    return expression instanceof Literal literal && literal.value() == null;
+  }
+
+  public static boolean isCall(Expression expression, String function) {
+    return expression instanceof Call call && call.function().equals(function);
+  }
+
+  public static List<Expression> getArguments(Expression expression) {
+    return expression instanceof Call call ? call.arguments() : List.of();
+  }
+
+  public static Expression combineConjuncts(List<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? TRUE : combineBalanced("and", conjuncts);
+  }
+
+  public static Expression combineDisjuncts(List<Expression> disjuncts) {
+    return disjuncts.isEmpty() ? FALSE : combineBalanced("or", disjuncts);
+  }
+
+  /** Keeps the order of evaluation, at logarithmic depth. */
+  private static Expression combineBalanced(String operator, List<Expression> operands) {
+    int middle = (operands.size() + 1) / 2;
+    return operands.size() == 1
+        ? operands.getFirst()
+        : createPredicate(
+            operator,
+            combineBalanced(operator, operands.subList(0, middle)),
+            combineBalanced(operator, operands.subList(middle, operands.size())));
+  }
+
+  public static List<Expression> splitConjuncts(Expression expression) {
+    return expression.equals(TRUE) ? List.of() : splitOperands("and", expression);
+  }
+
+  public static List<Expression> splitDisjuncts(Expression expression) {
+    return splitOperands("or", expression);
+  }
+
+  private static List<Expression> splitOperands(String operator, Expression expression) {
+    return isCall(expression, operator)
+        ? Lists.flatMap(getArguments(expression), operand -> splitOperands(operator, operand))
+        : List.of(expression);
+  }
+
+  /** Visits {@code expression} and all its subexpressions, each before its arguments. */
+  public static void visit(Expression expression, Consumer<Expression> visitor) {
+    visitor.accept(expression);
+    for (Expression argument : getArguments(expression)) {
+      visit(argument, visitor);
+    }
+  }
+
+  public static Set<ColumnReference> getColumns(Expression expression) {
+    return getColumns(List.of(expression));
+  }
+
+  public static Set<ColumnReference> getColumns(Collection<? extends Expression> expressions) {
+    Set<ColumnReference> columns = new LinkedHashSet<>();
+    for (Expression expression : expressions) {
+      visit(
+          expression,
+          part -> {
+            if (part instanceof ColumnReference column) {
+              columns.add(column);
+            }
+          });
+    }
+    return columns;
+  }
+
+  public static boolean usesOnly(Expression expression, Collection<ColumnReference> columns) {
+    return columns.containsAll(getColumns(expression));
+  }
+
+  public static boolean usesAny(Expression expression, Collection<ColumnReference> columns) {
+    return getColumns(expression).stream().anyMatch(columns::contains);
+  }
+
+  public static List<Call> findVolatileCalls(Collection<? extends Expression> expressions) {
+    List<Call> calls = new ArrayList<>();
+    for (Expression expression : expressions) {
+      visit(
+          expression,
+          part -> {
+            if (part instanceof Call call && call.volatilePosition() != null) {
+              calls.add(call);
+            }
+          });
+    }
+    return calls;
+  }
+
+  public static boolean isVolatile(Expression expression) {
+    return expression instanceof Call && !findVolatileCalls(List.of(expression)).isEmpty();
+  }
+
+  public static int countNodes(Expression expression) {
+    int count = 1;
+    for (Expression argument : getArguments(expression)) {
+      count += countNodes(argument);
+    }
+    return count;
+  }
+
+  public static Expression mapArguments(Expression expression, UnaryOperator<Expression> mapping) {
+    return expression instanceof Call call
+        ? new Call(
+            call.function(),
+            Lists.map(call.arguments(), mapping),
+            call.type(),
+            call.volatilePosition())
+        : expression;
+  }
+
+  /** Replaces each column that is a key of {@code replacements}. */
+  public static Expression substitute(
+      Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
+    if (expression instanceof ColumnReference column) {
+      Expression replacement = replacements.get(column);
+      return replacement == null ? column : replacement;
+    }
+    return mapArguments(expression, argument -> substitute(argument, replacements));
+  }
+
+  /** Replaces each largest subexpression that is a key of {@code replacements}. */
+  public static Expression replaceSubexpressions(
+      Expression expression, Map<Expression, ? extends Expression> replacements) {
+    Expression replacement = expression instanceof Literal ? null : replacements.get(expression);
+    return replacement != null
+        ? replacement
+        : mapArguments(expression, argument -> replaceSubexpressions(argument, replacements));
+  }
+}

@@ -1,0 +1,121 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Range;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.Window;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Constructors and traversals of logical plans. Traversals do not enter shared plans. */
+public final class Plans {
+  private Plans() {}
+
+  public static LogicalNode addFilter(LogicalNode input, Collection<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? input : new Filter(input, List.copyOf(conjuncts));
+  }
+
+  /** Returns {@code input} with all its columns and further computed ones. */
+  public static LogicalNode addColumns(LogicalNode input, List<Assignment> assignments) {
+    return assignments.isEmpty()
+        ? input
+        : new Project(
+            input, Lists.concat(Assignment.createIdentities(input.getColumns()), assignments));
+  }
+
+  public static Project renameColumns(
+      LogicalNode input, List<? extends Expression> sources, List<ColumnReference> columns) {
+    return new Project(
+        input,
+        IntStream.range(0, columns.size())
+            .mapToObj(i -> new Assignment(columns.get(i), sources.get(i)))
+            .toList());
+  }
+
+  public static Aggregate createDistinct(LogicalNode input, Collection<ColumnReference> columns) {
+    return new Aggregate(input, Lists.removeDuplicates(columns), List.of());
+  }
+
+  /** Returns the nodes of {@code plan}, each before its inputs. */
+  public static List<LogicalNode> listNodes(LogicalNode plan) {
+    List<LogicalNode> nodes = new ArrayList<>(List.of(plan));
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.addAll(nodes.get(i).getInputs());
+    }
+    return nodes;
+  }
+
+  public static List<SharedRead> listSharedReads(LogicalNode plan) {
+    return Lists.map(
+        Lists.filter(listNodes(plan), SharedRead.class::isInstance), SharedRead.class::cast);
+  }
+
+  public static LogicalNode rewriteBottomUp(LogicalNode plan, UnaryOperator<LogicalNode> rule) {
+    return rule.apply(plan.mapInputs(input -> rewriteBottomUp(input, rule)));
+  }
+
+  /** Returns the columns of enclosing queries that {@code plan} refers to. */
+  public static Set<ColumnReference> findOuterColumns(LogicalNode plan) {
+    List<LogicalNode> nodes = listNodes(plan);
+    Set<ColumnReference> columns =
+        Expressions.getColumns(Lists.flatMap(nodes, LogicalNode::getExpressions));
+    nodes.forEach(node -> node.getDefinedColumns().forEach(columns::remove));
+    return columns;
+  }
+
+  public static boolean hasVolatileCall(LogicalNode node) {
+    return node.getExpressions().stream().anyMatch(Expressions::isVolatile);
+  }
+
+  /** Returns whether the operator itself gives the same rows each time that it is evaluated. */
+  public static boolean isRepeatable(LogicalNode node) {
+    return switch (node) {
+      case Limit _, TopN _, Window _ -> false;
+      case Aggregate aggregate ->
+          aggregate.aggregations().stream()
+              .allMatch(call -> call.signature().determinism() == Determinism.DETERMINISTIC);
+      default -> !hasVolatileCall(node);
+    };
+  }
+
+  /** Returns whether evaluating {@code plan} twice is correct and cheaper than storing its rows. */
+  public static boolean isCheapToRepeat(LogicalNode plan) {
+    return switch (plan) {
+      case Scan _, Values _, Range _, SharedRead _, Filter _, Project _, Union _, BroadcastHint _ ->
+          !hasVolatileCall(plan) && plan.getInputs().stream().allMatch(Plans::isCheapToRepeat);
+      default -> false;
+    };
+  }
+
+  /** Returns the shared plans that {@code roots} read, each after all shared plans that read it. */
+  public static List<SharedPlan> listSharedPlans(List<LogicalNode> roots) {
+    Set<SharedPlan> producersFirst = new LinkedHashSet<>();
+    roots.forEach(root -> collectSharedPlans(root, producersFirst));
+    return new ArrayList<>(producersFirst).reversed();
+  }
+
+  private static void collectSharedPlans(LogicalNode plan, Set<SharedPlan> producersFirst) {
+    for (SharedRead read : listSharedReads(plan)) {
+      if (!producersFirst.contains(read.source())) {
+        collectSharedPlans(read.source().getPlan(), producersFirst);
+        producersFirst.add(read.source());
+      }
+    }
+  }
+}

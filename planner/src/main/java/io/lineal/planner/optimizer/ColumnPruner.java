@@ -1,0 +1,114 @@
+package io.lineal.planner.optimizer;
+
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Removes the columns, and the operators that compute only columns, that no output needs. */
+final class ColumnPruner {
+  private final Map<SharedPlan, Set<ColumnReference>> sharedColumns = new HashMap<>();
+
+  private ColumnPruner() {}
+
+  static List<QueryOutput> pruneOutputs(List<QueryOutput> outputs) {
+    ColumnPruner pruner = new ColumnPruner();
+    List<QueryOutput> result =
+        Lists.map(
+            outputs,
+            output -> output.withPlan(pruner.prune(output.plan(), Set.copyOf(output.columns()))));
+    for (SharedPlan shared : Plans.listSharedPlans(Lists.map(result, QueryOutput::plan))) {
+      Set<ColumnReference> required = pruner.sharedColumns.get(shared);
+      if (required != null) {
+        shared.setPlan(pruner.prune(shared.getPlan(), required));
+      }
+    }
+    return result;
+  }
+
+  /** Returns a plan that emits exactly those of its columns that are in {@code required}. */
+  private LogicalNode prune(LogicalNode original, Set<ColumnReference> required) {
+    LogicalNode node = pruneDefinitions(original, required);
+    if (computesOnlyUnusedColumns(node, required)) {
+      return prune(node.getInputs().getFirst(), required);
+    }
+    Set<ColumnReference> inputColumns = Expressions.getColumns(node.getExpressions());
+    if (!(node instanceof Project || node instanceof Aggregate || node instanceof Union)) {
+      inputColumns.addAll(required);
+    }
+    LogicalNode result = node.mapInputs(input -> prune(input, inputColumns));
+    List<ColumnReference> columns = result.getColumns();
+    return required.containsAll(columns)
+        ? result
+        : new Project(
+            result, Assignment.createIdentities(Lists.filter(columns, required::contains)));
+  }
+
+  private static boolean computesOnlyUnusedColumns(
+      LogicalNode node, Set<ColumnReference> required) {
+    return switch (node) {
+      case Project project -> project.getDefinedColumns().isEmpty();
+      case Window window -> window.functions().isEmpty();
+      case Join join -> join.mark() != null && !required.contains(join.mark());
+      default -> false;
+    };
+  }
+
+  private LogicalNode pruneDefinitions(LogicalNode plan, Set<ColumnReference> required) {
+    List<Integer> kept = Lists.findIndexes(plan.getDefinedColumns(), required::contains);
+    return switch (plan) {
+      case Scan node ->
+          new Scan(
+              node.name(),
+              node.table(),
+              Lists.select(node.fields(), kept),
+              Lists.select(node.columns(), kept));
+      case Values node ->
+          new Values(
+              Lists.map(node.rows(), row -> Lists.select(row, kept)),
+              Lists.select(node.columns(), kept));
+      case SharedRead node -> {
+        List<ColumnReference> sourceColumns = Lists.select(node.sourceColumns(), kept);
+        sharedColumns.computeIfAbsent(node.source(), _ -> new HashSet<>()).addAll(sourceColumns);
+        yield new SharedRead(node.source(), sourceColumns, Lists.select(node.columns(), kept));
+      }
+      case Project node ->
+          new Project(
+              node.input(),
+              Lists.filter(node.assignments(), item -> required.contains(item.column())));
+      case Aggregate node when node.keys().isEmpty() && kept.isEmpty() ->
+          new Values(List.of(List.of()), List.of());
+      case Aggregate node ->
+          new Aggregate(node.input(), node.keys(), Lists.select(node.aggregations(), kept));
+      case Window node ->
+          new Window(
+              node.input(),
+              node.partitionKeys(),
+              node.orderings(),
+              Lists.select(node.functions(), kept));
+      case Union node ->
+          new Union(
+              node.inputs(),
+              Lists.map(node.inputColumns(), row -> Lists.select(row, kept)),
+              Lists.select(node.columns(), kept));
+      default -> plan;
+    };
+  }
+}

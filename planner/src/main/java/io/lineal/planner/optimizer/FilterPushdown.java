@@ -1,0 +1,162 @@
+package io.lineal.planner.optimizer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Range;
+import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.WindowFunction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Moves each deterministic conjunct as far down as it can go, keeping the order of evaluation. */
+record FilterPushdown(ExpressionFactory factory) {
+  private static final int MAX_SUBSTITUTION_GROWTH = 200;
+
+  /** Returns {@code plan} filtered by {@code conjuncts}, none of which is volatile. */
+  LogicalNode pushFilters(LogicalNode plan, List<Expression> conjuncts) {
+    if (conjuncts.stream().anyMatch(conjunct -> conjunct instanceof Literal)) {
+      // Normalization has removed TRUE, so the literal is FALSE or NULL.
+      return new Values(List.of(), plan.getColumns());
+    }
+    return switch (plan) {
+      case Filter filter -> {
+        List<Expression> own = normalize(filter.conjuncts());
+        List<Expression> movable =
+            Lists.concat(
+                Lists.filter(own, conjunct -> !Expressions.isVolatile(conjunct)), conjuncts);
+
+        List<Expression> fixed = Lists.filter(own, Expressions::isVolatile);
+        yield Plans.addFilter(pushFilters(filter.input(), Lists.removeDuplicates(movable)), fixed);
+      }
+      case Project project -> pushIntoProject(project, conjuncts);
+      case Join join -> new JoinPushdown(this).pushFilters(join, conjuncts);
+      case Union union -> pushIntoUnion(union, conjuncts);
+      case Aggregate aggregate -> pushOnColumns(plan, conjuncts, aggregate.keys());
+      case Window window -> pushIntoWindow(window, conjuncts);
+      case Sort _, Repartition _, BroadcastHint _, Explode _, Expand _ ->
+          pushOnColumns(plan, conjuncts, plan.getInputs().getFirst().getColumns());
+      case Scan _, Values _, Range _, SharedRead _, Limit _, TopN _ ->
+          pushOnColumns(plan, conjuncts, List.of());
+    };
+  }
+
+  List<Expression> normalize(List<Expression> conjuncts) {
+    return Lists.removeDuplicates(
+        Lists.flatMap(
+            conjuncts, conjunct -> Predicates.factorConjuncts(factory.simplify(conjunct))));
+  }
+
+  private LogicalNode pushOnColumns(
+      LogicalNode plan, List<Expression> conjuncts, List<ColumnReference> columns) {
+    List<Expression> pushed =
+        Lists.filter(
+            conjuncts, conjunct -> !columns.isEmpty() && Expressions.usesOnly(conjunct, columns));
+    return Plans.addFilter(
+        plan.mapInputs(input -> pushFilters(input, pushed)),
+        Lists.filter(conjuncts, conjunct -> !pushed.contains(conjunct)));
+  }
+
+  private LogicalNode pushIntoProject(Project project, List<Expression> conjuncts) {
+    Map<ColumnReference, Expression> definitions = project.getDefinitions();
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> kept = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      Expression substituted = Expressions.substitute(conjunct, definitions);
+      // A kept conjunct may guard a later one that can fail.
+      if (Expressions.isVolatile(substituted)
+          || Expressions.countNodes(substituted)
+              > Math.max(MAX_SUBSTITUTION_GROWTH, Expressions.countNodes(conjunct))
+          || (!kept.isEmpty() && !Predicates.isInfallible(conjunct))) {
+        kept.add(conjunct);
+      } else {
+        pushed.add(substituted);
+      }
+    }
+    return Plans.addFilter(
+        new Project(pushFilters(project.input(), normalize(pushed)), project.assignments()), kept);
+  }
+
+  private LogicalNode pushIntoUnion(Union union, List<Expression> conjuncts) {
+    List<LogicalNode> inputs = new ArrayList<>();
+    for (int i = 0; i < union.inputs().size(); i++) {
+      Map<ColumnReference, ColumnReference> sources =
+          Lists.zipToMap(union.columns(), union.inputColumns().get(i));
+      inputs.add(
+          pushFilters(
+              union.inputs().get(i),
+              Lists.map(conjuncts, conjunct -> Expressions.substitute(conjunct, sources))));
+    }
+    return union.withInputs(inputs);
+  }
+
+  /** A bound on ROW_NUMBER turns its window into a top-N, which needs no sort. */
+  private LogicalNode pushIntoWindow(Window window, List<Expression> conjuncts) {
+    WindowFunction function = window.functions().getFirst();
+    long limit =
+        conjuncts.stream()
+            .mapToLong(conjunct -> findUpperBound(conjunct, function.column()))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    boolean convertible =
+        window.functions().size() == 1
+            && function.name().equals("row_number")
+            && limit <= SortRules.MAX_TOP_N_LIMIT;
+    if (!convertible || limit < 1) {
+      return pushOnColumns(window, conjuncts, window.partitionKeys());
+    }
+    TopN top =
+        new TopN(
+            window.input(),
+            window.partitionKeys(),
+            window.orderings(),
+            (int) limit,
+            function.column());
+    List<Expression> remaining =
+        Lists.filter(
+            conjuncts,
+            conjunct ->
+                findUpperBound(conjunct, function.column()) != limit
+                    || (limit > 1 && Expressions.isCall(conjunct, "=")));
+    return pushOnColumns(top, remaining, window.partitionKeys());
+  }
+
+  private static long findUpperBound(Expression conjunct, ColumnReference column) {
+    if (conjunct instanceof Call call && call.arguments().size() == 2) {
+      int index = call.arguments().indexOf(column);
+      if (index >= 0
+          && call.arguments().get(1 - index) instanceof Literal bound
+          && bound.type().isIntegral()
+          && bound.value() != null) {
+        String strict = index == 0 ? "<" : ">";
+        if (Set.of("=", strict, strict + "=").contains(call.function())) {
+          return Long.parseLong(bound.value()) - (call.function().equals(strict) ? 1 : 0);
+        }
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+}

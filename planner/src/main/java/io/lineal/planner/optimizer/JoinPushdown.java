@@ -1,0 +1,128 @@
+package io.lineal.planner.optimizer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.Plans;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Moves filters into a join and its inputs, and strengthens the join's kind where they allow it.
+ */
+record JoinPushdown(FilterPushdown pushdown) {
+  LogicalNode pushFilters(Join join, List<Expression> filters) {
+    ColumnReference mark = join.mark();
+    if (mark != null && filters.contains(mark)) {
+      return replaceMark(join, mark, Expressions.TRUE, filters);
+    }
+    if (mark != null
+        && join.membership() == null
+        && filters.contains(Expressions.createPredicate("not", mark))) {
+      return replaceMark(join, mark, Expressions.FALSE, filters);
+    }
+    Join strengthened = removeNullPadding(join, filters);
+    List<Expression> conditions = pushdown.normalize(strengthened.conditions());
+    return switch (strengthened.kind()) {
+      case INNER ->
+          pushIntoInnerJoin(
+              strengthened, Lists.removeDuplicates(Lists.concat(conditions, filters)));
+      case FULL ->
+          Plans.addFilter(pushIntoInputs(strengthened, List.of(), List.of(), conditions), filters);
+      default -> pushIntoLeftJoin(strengthened, conditions, filters);
+    };
+  }
+
+  /** Turns a mark that a filter tests into a semi or anti join. */
+  private LogicalNode replaceMark(
+      Join join, ColumnReference mark, Literal value, List<Expression> filters) {
+    Join filtering =
+        new Join(
+            value.equals(Expressions.TRUE) ? JoinKind.SEMI : JoinKind.ANTI,
+            join.left(),
+            join.right(),
+            join.getExpressions());
+    return pushdown.pushFilters(
+        Plans.addColumns(filtering, List.of(new Assignment(mark, value))), filters);
+  }
+
+  private static Join removeNullPadding(Join join, List<Expression> filters) {
+    if (join.kind() != JoinKind.LEFT && join.kind() != JoinKind.FULL) {
+      return join;
+    }
+    boolean padsLeft = join.kind() == JoinKind.FULL && !rejectsNulls(filters, join.left());
+    boolean padsRight = !rejectsNulls(filters, join.right());
+    if (padsLeft) {
+      return padsRight
+          ? join
+          : new Join(JoinKind.LEFT, join.right(), join.left(), join.conditions());
+    }
+    return new Join(
+        padsRight ? JoinKind.LEFT : JoinKind.INNER, join.left(), join.right(), join.conditions());
+  }
+
+  private static boolean rejectsNulls(List<Expression> filters, LogicalNode input) {
+    Set<ColumnReference> columns = Set.copyOf(input.getColumns());
+    return filters.stream().anyMatch(filter -> Predicates.rejectsNulls(filter, columns));
+  }
+
+  private LogicalNode pushIntoInnerJoin(Join join, List<Expression> conjuncts) {
+    List<Expression> all =
+        Lists.concat(
+            conjuncts,
+            Predicates.inferTransitively(
+                Lists.concat(conjuncts, Predicates.findConstraints(join))));
+    List<Expression> left = selectFor(join.left(), all);
+    List<Expression> right = selectFor(join.right(), all);
+    return pushIntoInputs(
+        join,
+        left,
+        right,
+        Lists.filter(conjuncts, conjunct -> !left.contains(conjunct) && !right.contains(conjunct)));
+  }
+
+  /** Handles the kinds whose rows each stem from one left row. */
+  private LogicalNode pushIntoLeftJoin(
+      Join join, List<Expression> conditions, List<Expression> filters) {
+    List<Expression> left =
+        selectFor(
+            join.left(),
+            join.kind() == JoinKind.SEMI ? Lists.concat(conditions, filters) : filters);
+    List<Expression> facts =
+        Lists.flatMap(
+            List.of(conditions, left, Predicates.findConstraints(join.left())), list -> list);
+    List<Expression> right =
+        selectFor(join.right(), Lists.concat(conditions, Predicates.inferTransitively(facts)));
+    List<Expression> remaining =
+        Lists.filter(
+            conditions, condition -> !right.contains(condition) && !left.contains(condition));
+    return Plans.addFilter(
+        pushIntoInputs(join, left, right, remaining),
+        Lists.filter(filters, filter -> !left.contains(filter)));
+  }
+
+  /** Returns the conjuncts that {@code input} can evaluate, and what the others imply for it. */
+  private static List<Expression> selectFor(LogicalNode input, List<Expression> conjuncts) {
+    Set<ColumnReference> columns = Set.copyOf(input.getColumns());
+    return Lists.concat(
+        Lists.filter(
+            conjuncts,
+            conjunct ->
+                Expressions.usesOnly(conjunct, columns) && !Expressions.isVolatile(conjunct)),
+        Predicates.deriveFromDisjunctions(conjuncts, columns));
+  }
+
+  private LogicalNode pushIntoInputs(
+      Join join, List<Expression> left, List<Expression> right, List<Expression> conditions) {
+    return join.with(
+        pushdown.pushFilters(join.left(), pushdown.normalize(left)),
+        pushdown.pushFilters(join.right(), pushdown.normalize(right)),
+        conditions);
+  }
+}

@@ -1,0 +1,49 @@
+package io.lineal.planner.optimizer;
+
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Values;
+import java.util.List;
+
+/** Removes sorts that nothing observes, and turns ORDER BY with LIMIT into a top-N. */
+record SortRules(ColumnRegistry registry) {
+  static final int MAX_TOP_N_LIMIT = 1_000_000;
+
+  /** Rewrites a plan; {@code ordered} says whether its consumer observes the order of its rows. */
+  LogicalNode rewrite(LogicalNode plan, boolean ordered) {
+    return switch (plan) {
+      case Sort sort when !ordered && sort.global() -> rewrite(sort.input(), false);
+      case Limit limit -> pushLimit(limit, rewrite(limit.input(), true));
+      case Project _, Filter _, Explode _ -> plan.mapInputs(input -> rewrite(input, ordered));
+      default -> plan.mapInputs(input -> rewrite(input, false));
+    };
+  }
+
+  private LogicalNode pushLimit(Limit limit, LogicalNode input) {
+    if (limit.limit() == 0) {
+      return new Values(List.of(), input.getColumns());
+    }
+    if (input instanceof Project project) {
+      return new Project(pushLimit(limit, project.input()), project.assignments());
+    }
+    long rowCount = limit.offset() + limit.limit();
+    if (input instanceof Sort sort && sort.global() && rowCount <= MAX_TOP_N_LIMIT) {
+      TopN top =
+          new TopN(
+              sort.input(),
+              List.of(),
+              sort.orderings(),
+              (int) rowCount,
+              registry.createColumn("", DataType.INT, List.of()));
+      return limit.offset() == 0 ? top : limit.withInputs(List.of(top));
+    }
+    return limit.withInputs(List.of(input));
+  }
+}

@@ -1,0 +1,136 @@
+package io.lineal.planner.parser;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import java.math.BigDecimal;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts tokens to literals and types by Spark SQL's rules. */
+final class Literals {
+  private static final Pattern SUFFIX = Pattern.compile("(.*?)(BD|[LSYDF]?)");
+  private static final int MAX_EXPONENT = 400;
+
+  private Literals() {}
+
+  static Syntax parseNumber(Token token) {
+    Matcher matcher = SUFFIX.matcher(token.image.toUpperCase(Locale.ROOT));
+    try {
+      if (!matcher.matches()) {
+        throw new NumberFormatException();
+      }
+      String digits = matcher.group(1);
+      BigDecimal value = new BigDecimal(digits);
+      if (Math.abs((long) value.scale()) > MAX_EXPONENT) {
+        throw new NumberFormatException();
+      }
+      return switch (matcher.group(2)) {
+        case "L" -> createConstant(DataType.BIGINT, value.longValueExact());
+        case "S" -> createConstant(DataType.SMALLINT, value.shortValueExact());
+        case "Y" -> createConstant(DataType.TINYINT, value.byteValueExact());
+        case "D" -> createFloatingPoint(DataType.DOUBLE, value.doubleValue());
+        case "F" -> createFloatingPoint(DataType.FLOAT, value.floatValue());
+        case "BD" -> createDecimal(value);
+        default -> createUnsuffixed(digits, value);
+      };
+    } catch (ArithmeticException | NumberFormatException | LinealException e) {
+      throw ScriptParser.createError(
+          ErrorCode.SQL_INVALID,
+          token,
+          "The number " + token.image + " is out of range for its type");
+    }
+  }
+
+  private static Syntax createUnsuffixed(String digits, BigDecimal value) {
+    if (digits.contains("E")) {
+      return createFloatingPoint(DataType.DOUBLE, value.doubleValue());
+    }
+    int bitLength = value.unscaledValue().bitLength();
+    if (digits.contains(".") || bitLength >= Long.SIZE) {
+      return createDecimal(value);
+    }
+    return createConstant(bitLength < Integer.SIZE ? DataType.INT : DataType.BIGINT, value);
+  }
+
+  private static Syntax createFloatingPoint(DataType type, double value) {
+    if (Double.isInfinite(value)) {
+      throw new NumberFormatException();
+    }
+    return createConstant(type, value);
+  }
+
+  private static Syntax createDecimal(BigDecimal value) {
+    BigDecimal scaled = value.setScale(Math.max(value.scale(), 0));
+    int precision = Math.max(scaled.precision(), scaled.scale());
+    return createConstant(DataType.createDecimal(precision, scaled.scale()), scaled);
+  }
+
+  static Syntax createString(String value) {
+    return createConstant(DataType.STRING, value);
+  }
+
+  static Syntax parseBinary(Token token) {
+    String digits = token.image.substring(2, token.image.length() - 1);
+    if (!digits.chars().allMatch(HexFormat::isHexDigit)) {
+      throw ScriptParser.createSyntaxError(
+          token, "a binary literal consists of hexadecimal digits");
+    }
+    return createConstant(
+        DataType.BINARY, HexFormat.of().parseHex("0".repeat(digits.length() % 2) + digits));
+  }
+
+  static Syntax parseKeyword(Token token) {
+    return token.kind == SparkGrammarConstants.NULL
+        ? createConstant(DataType.NULL, null)
+        : createConstant(DataType.BOOLEAN, token.kind == SparkGrammarConstants.TRUE);
+  }
+
+  /** Converts a literal such as {@code DATE '2026-12-01'} to a cast. */
+  static Syntax parseTypedString(Token type, Token value) {
+    return new Syntax.Cast(
+        new SyntaxNode(createString(value.image), ScriptParser.getParserPosition(value)),
+        parseType(type, List.of()),
+        false);
+  }
+
+  static DataType parseType(Token name, List<Integer> parameters) {
+    return switch (name.image.toLowerCase(Locale.ROOT)) {
+      case "boolean" -> DataType.BOOLEAN;
+      case "tinyint", "byte" -> DataType.TINYINT;
+      case "smallint", "short" -> DataType.SMALLINT;
+      case "int", "integer" -> DataType.INT;
+      case "bigint", "long" -> DataType.BIGINT;
+      case "float", "real" -> DataType.FLOAT;
+      case "double" -> DataType.DOUBLE;
+      case "decimal", "dec", "numeric" -> parseDecimalType(name, parameters);
+      case "string", "varchar", "char", "character" -> DataType.STRING;
+      case "binary" -> DataType.BINARY;
+      case "date" -> DataType.DATE;
+      case "timestamp", "timestamp_ltz" -> DataType.TIMESTAMP;
+      case "timestamp_ntz" -> DataType.TIMESTAMP_NTZ;
+      default ->
+          throw ScriptParser.createError(
+              ErrorCode.SQL_UNSUPPORTED, name, "Type " + name.image + " is not supported");
+    };
+  }
+
+  private static DataType parseDecimalType(Token name, List<Integer> parameters) {
+    try {
+      return DataType.createDecimal(
+          parameters.isEmpty() ? 10 : parameters.getFirst(),
+          parameters.size() < 2 ? 0 : parameters.get(1));
+    } catch (LinealException e) {
+      throw ScriptParser.createError(e.getCode(), name, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static Syntax createConstant(DataType type, @Nullable Object value) {
+    return new Syntax.Constant(JavaValues.createLiteral(type, value));
+  }
+}

@@ -1,0 +1,95 @@
+package io.lineal.planner.parser;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.SourcePosition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+
+/** Parses a script in Spark SQL's dialect with the grammar generated from Calcite's template. */
+public final class ScriptParser {
+  private static final int MAX_SCRIPT_LENGTH = 4 << 20;
+  private static final int MAX_IDENTIFIER_LENGTH = 1024;
+
+  private ScriptParser() {}
+
+  public static List<Statement> parseScript(String sql, Map<String, String> parameters) {
+    if (sql.length() > MAX_SCRIPT_LENGTH) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The script has %d characters; the limit is %d"
+              .formatted(sql.length(), MAX_SCRIPT_LENGTH));
+    }
+    SparkGrammar grammar = new SparkGrammar(new TokenSource(sql, parameters));
+    grammar.setOriginalSql(sql);
+    grammar.setQuotedCasing(Casing.UNCHANGED);
+    grammar.setUnquotedCasing(Casing.UNCHANGED);
+    grammar.setIdentifierMaxLength(MAX_IDENTIFIER_LENGTH);
+    grammar.setConformance(SqlConformanceEnum.LENIENT);
+    try {
+      return grammar.Script();
+    } catch (ParseException e) {
+      Token token = e.currentToken == null ? grammar.getToken(1) : e.currentToken.next;
+      throw createSyntaxError(token, "the syntax is invalid or not supported");
+    } catch (CalciteContextException e) {
+      throw SqlErrors.create(
+          ErrorCode.SQL_SYNTAX,
+          new SourcePosition(
+              e.getPosLine(), e.getPosColumn(), e.getEndPosLine(), e.getEndPosColumn()),
+          String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
+    }
+  }
+
+  static boolean isWord(Token token, String word) {
+    return token.kind == SparkGrammarConstants.IDENTIFIER && token.image.equalsIgnoreCase(word);
+  }
+
+  static LinealException createSyntaxError(Token token, String explanation) {
+    String text =
+        token.kind == SparkGrammarConstants.EOF ? "end of input" : "'" + token.image + "'";
+    return createError(ErrorCode.SQL_SYNTAX, token, "Unexpected " + text + ": " + explanation);
+  }
+
+  static LinealException createStatementError(Token token) {
+    return createSyntaxError(
+        token,
+        "a statement is a query, INSERT, CREATE TABLE ... AS, CREATE TEMPORARY VIEW or COMMIT");
+  }
+
+  static LinealException createError(ErrorCode code, Token token, String message) {
+    return SqlErrors.create(
+        code,
+        new SourcePosition(token.beginLine, token.beginColumn, token.endLine, token.endColumn),
+        message);
+  }
+
+  static SqlParserPos getParserPosition(Token token) {
+    return new SqlParserPos(token.beginLine, token.beginColumn, token.endLine, token.endColumn);
+  }
+
+  /** Returns a left-associative operator that calls {@code function}. */
+  static SqlBinaryOperator createOperator(String function, int precedence) {
+    return new SqlBinaryOperator(function, SqlKind.OTHER, precedence, true, null, null, null);
+  }
+
+  /** Returns whether the statement that starts at {@code first} is {@code WITH ... INSERT}. */
+  static boolean isInsertAfterWith(Token first) {
+    if (first.kind != SparkGrammarConstants.WITH) {
+      return false;
+    }
+    Token token = first;
+    while (token.kind != SparkGrammarConstants.EOF
+        && token.kind != SparkGrammarConstants.SEMICOLON
+        && token.kind != SparkGrammarConstants.INSERT) {
+      token = token.next;
+    }
+    return token.kind == SparkGrammarConstants.INSERT;
+  }
+}

@@ -1,0 +1,36 @@
+package io.lineal.planner.parser;
+
+import io.lineal.core.table.TableTarget;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** One statement of a script. */
+public sealed interface Statement {
+  record Query(SqlNode query) implements Statement {}
+
+  /**
+   * INSERT or CREATE TABLE AS.
+   *
+   * @param partitionColumns null if the statement keeps the table's partitioning
+   * @param partitionValues the constants of a PARTITION clause, by column name
+   * @param columns the column list of an INSERT, or empty
+   */
+  record Write(
+      SqlIdentifier table,
+      TableTarget.WriteMode mode,
+      @Nullable List<String> partitionColumns,
+      Map<String, SqlNode> partitionValues,
+      List<String> columns,
+      boolean byName,
+      boolean ifNotExists,
+      SqlNode query)
+      implements Statement {}
+
+  record CreateView(SqlIdentifier name, List<String> columns, boolean replace, SqlNode query)
+      implements Statement {}
+
+  record Commit() implements Statement {}
+}

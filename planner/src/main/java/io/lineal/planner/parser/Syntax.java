@@ -1,0 +1,76 @@
+package io.lineal.planner.parser;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import java.util.List;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** The constructs that the parser extension adds to Calcite's syntax tree. */
+public sealed interface Syntax {
+  record Constant(Expression.Literal literal) implements Syntax {}
+
+  record Cast(SqlNode operand, DataType type, boolean nullOnError) implements Syntax {}
+
+  record Case(
+      @Nullable SqlNode operand,
+      List<SqlNode> conditions,
+      List<SqlNode> results,
+      @Nullable SqlNode defaultResult)
+      implements Syntax {}
+
+  /**
+   * A call of a scalar, aggregate, window or table function, or a hint.
+   *
+   * @param name in lower case
+   * @param window a window specification or the name of one
+   */
+  record FunctionCall(
+      String name,
+      List<SqlNode> arguments,
+      boolean distinct,
+      boolean ignoreNulls,
+      @Nullable SqlNode filter,
+      @Nullable SqlNode window)
+      implements Syntax {
+    static FunctionCall create(String name, List<SqlNode> arguments) {
+      return new FunctionCall(name, arguments, false, false, null, null);
+    }
+  }
+
+  record SelectItem(SqlNode expression, List<String> aliases, List<SqlNode> excludedColumns)
+      implements Syntax {}
+
+  record TableName(SqlIdentifier name, @Nullable SqlNode version) implements Syntax {}
+
+  record AliasedRelation(SqlNode relation, String alias, List<String> columns) implements Syntax {}
+
+  record Sample(SqlNode relation, SqlNode amount, boolean percent, @Nullable SqlNode seed)
+      implements Syntax {}
+
+  record LateralView(
+      SqlNode input, SqlNode generator, boolean outer, @Nullable String alias, List<String> columns)
+      implements Syntax {}
+
+  record OrderedQuery(
+      SqlNode query,
+      List<SqlNode> orderBy,
+      List<SqlNode> distributeBy,
+      List<SqlNode> sortBy,
+      @Nullable SqlNode limit,
+      @Nullable SqlNode offset)
+      implements Syntax {}
+
+  /** Returns the construct that {@code node} holds, or null for one of Calcite's own nodes. */
+  static @Nullable Syntax unwrap(@Nullable SqlNode node) {
+    return node instanceof SyntaxNode wrapper ? wrapper.getSyntax() : null;
+  }
+
+  /** Returns the names in a list of simple identifiers, which may be absent. */
+  static List<String> getNames(@Nullable List<SqlNode> identifiers) {
+    return identifiers == null
+        ? List.of()
+        : identifiers.stream().map(node -> ((SqlIdentifier) node).getSimple()).toList();
+  }
+}

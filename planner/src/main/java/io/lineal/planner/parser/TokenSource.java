@@ -1,0 +1,154 @@
+package io.lineal.planner.parser;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.SourcePosition;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Adapts Calcite's tokens to Spark SQL: decodes strings, binds parameters and turns keywords into
+ * identifiers. A parameter always becomes one token, so its value cannot change the statement.
+ */
+final class TokenSource extends SparkGrammarTokenManager {
+  private static final int MAX_NESTING_DEPTH = 100;
+  private static final Pattern EMBEDDED_PARAMETER = Pattern.compile("\\$\\{([\\w.]+)}");
+  private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+  private static final Pattern NAME = Pattern.compile("[A-Za-z_]\\w*");
+
+  private final Map<String, String> parameters;
+  private final List<Token> tokens = new ArrayList<>();
+  private int nextIndex;
+
+  TokenSource(String sql, Map<String, String> parameters) {
+    // One buffer for the whole script; a byte order mark becomes a space.
+    super(
+        new SimpleCharStream(
+            new StringReader(sql.replaceFirst("^\\uFEFF", " ")), 1, 1, sql.length() + 2),
+        BQID);
+    this.parameters = parameters;
+    input_stream.setTabSize(1);
+    do {
+      addToken(readToken());
+    } while (tokens.getLast().kind != EOF);
+    Keywords.classifyWords(tokens);
+    checkNestingDepth();
+    for (int i = 1; i < tokens.size(); i++) {
+      tokens.get(i - 1).next = tokens.get(i);
+    }
+  }
+
+  @Override
+  public Token getNextToken() {
+    return tokens.get(nextIndex < tokens.size() - 1 ? nextIndex++ : nextIndex);
+  }
+
+  private Token readToken() {
+    try {
+      return super.getNextToken();
+    } catch (TokenMgrError e) {
+      int line = input_stream.getBeginLine();
+      int column = input_stream.getBeginColumn();
+      throw SqlErrors.create(
+          ErrorCode.SQL_SYNTAX,
+          new SourcePosition(line, column, line, column),
+          "Invalid character, or a comment or quoted name that is not closed");
+    }
+  }
+
+  private void addToken(Token token) {
+    switch (token.kind) {
+      case STRING_VALUE, BIG_QUERY_QUOTED_STRING, BIG_QUERY_DOUBLE_QUOTED_STRING ->
+          setString(token, bindEmbeddedParameters(token, StringEscapes.decode(token.image)));
+      case RAW_STRING -> setString(token, token.image.substring(2, token.image.length() - 1));
+      case JOB_PARAMETER -> bindParameter(token);
+      case QUOTE, DOUBLE_QUOTE ->
+          throw ScriptParser.createError(ErrorCode.SQL_SYNTAX, token, "The string is not closed");
+      case REGEXP -> token.kind = RLIKE;
+      default -> {}
+    }
+    if (Keywords.isWord(token) && followsDirectly(token, tokens.size())) {
+      Token previous = tokens.getLast();
+      if (previous.kind == COLON && !followsName(previous, tokens.size() - 1)) {
+        setString(token, getParameter(previous, token.image));
+        token.beginColumn = tokens.removeLast().beginColumn;
+      } else if (Keywords.isNumber(previous)) {
+        throw ScriptParser.createSyntaxError(token, "a number must be followed by a separator");
+      }
+    }
+    tokens.add(token);
+  }
+
+  /** Returns whether no space separates {@code token}, at {@code index}, from its predecessor. */
+  private boolean followsDirectly(Token token, int index) {
+    return index > 0
+        && tokens.get(index - 1).endLine == token.beginLine
+        && tokens.get(index - 1).endColumn + 1 == token.beginColumn;
+  }
+
+  private boolean followsName(Token token, int index) {
+    return followsDirectly(token, index)
+        && (Keywords.isWord(tokens.get(index - 1))
+            || tokens.get(index - 1).kind == BIG_QUERY_BACK_QUOTED_IDENTIFIER);
+  }
+
+  private void bindParameter(Token token) {
+    String value = getParameter(token, token.image.substring(2, token.image.length() - 1));
+    if (NUMBER.matcher(value).matches()) {
+      token.kind = DECIMAL_NUMERIC_LITERAL;
+      token.image = value;
+    } else if (value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false")) {
+      token.kind = Boolean.parseBoolean(value) ? TRUE : FALSE;
+      token.image = value;
+    } else if (NAME.matcher(value).matches()) {
+      token.kind = BIG_QUERY_BACK_QUOTED_IDENTIFIER;
+      token.image = "`" + value + "`";
+    } else {
+      setString(token, value);
+    }
+  }
+
+  private String bindEmbeddedParameters(Token token, String text) {
+    return EMBEDDED_PARAMETER
+        .matcher(text)
+        .replaceAll(match -> Matcher.quoteReplacement(getParameter(token, match.group(1))));
+  }
+
+  private String getParameter(Token token, String name) {
+    String value = parameters.get(name);
+    if (value == null) {
+      throw ScriptParser.createError(
+          ErrorCode.SQL_INVALID,
+          token,
+          "Parameter '%s' has no value; the job's parameters are %s"
+              .formatted(name, new TreeSet<>(parameters.keySet())));
+    }
+    return value;
+  }
+
+  private static void setString(Token token, String value) {
+    token.kind = STRING_VALUE;
+    token.image = value;
+  }
+
+  private void checkNestingDepth() {
+    int depth = 0;
+    for (Token token : tokens) {
+      switch (token.kind) {
+        case LPAREN, LBRACKET, CASE -> depth++;
+        case RPAREN, RBRACKET, END -> depth--;
+        default -> {}
+      }
+      if (depth > MAX_NESTING_DEPTH) {
+        throw ScriptParser.createError(
+            ErrorCode.SQL_UNSUPPORTED,
+            token,
+            "Parentheses and CASE are nested more than " + MAX_NESTING_DEPTH + " levels deep");
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.AggregateCall;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans an aggregation: in place, after a shuffle, or in a partial and a final step around one. */
+record AggregatePlanner(StageContext context) {
+  Fragment planAggregate(Aggregate aggregate, List<ColumnReference> preferredKeys) {
+    Estimate inputSize = context.estimate(aggregate.input());
+    Estimate outputSize = context.estimate(aggregate);
+    List<ColumnReference> keys = context.chooseKeys(aggregate.keys(), preferredKeys, inputSize);
+    Fragment input = context.planInput(aggregate.input(), context.proposeKeys(keys, inputSize));
+    Fragment result;
+    if (input.isGroupedBy(aggregate.keys())) {
+      result = addAggregate(input, aggregate, PlanNode.Mode.COMPLETE);
+    } else if (!keys.isEmpty()
+        && inputSize.countMeasuredGroups(aggregate.keys())
+            > Math.max(inputSize.rowCount() / 2, 1)) {
+      // A partial aggregation would not even halve the rows.
+      result =
+          addAggregate(
+              context.graph().shuffleByHash(input, keys, inputSize),
+              aggregate,
+              PlanNode.Mode.COMPLETE);
+    } else {
+      result = planInTwoSteps(input, aggregate, keys);
+    }
+    result.taskCount().raiseEstimate(context.sizing().countForState(outputSize.getByteCount()));
+    return result.addStep(aggregate.aggregations().isEmpty() ? "deduplicate" : "aggregate");
+  }
+
+  private Fragment planInTwoSteps(Fragment input, Aggregate aggregate, List<ColumnReference> keys) {
+    List<List<ColumnReference>> states =
+        Lists.map(
+            aggregate.aggregations(),
+            call ->
+                Lists.map(
+                    call.signature().stateTypes(),
+                    type -> context.registry().createColumn("", type, List.of(call.column()))));
+    List<ColumnReference> partialColumns =
+        Lists.concat(aggregate.keys(), Lists.flatMap(states, columns -> columns));
+    Fragment partial =
+        addOperator(
+            input, aggregate, PlanNode.Mode.PARTIAL, bindCalls(input, aggregate), partialColumns);
+    // Each slot emits a group about once.
+    Estimate groups = context.estimate(aggregate);
+    double rowCount =
+        Math.min(
+            context.estimate(aggregate.input()).rowCount(),
+            groups.rowCount() * context.sizing().slotCount());
+    Fragment shuffled =
+        context.graph().shuffleByHash(partial, keys, new Estimate(rowCount, groups.columns()));
+    List<AggregateCall> calls = new ArrayList<>();
+    for (Aggregation call : aggregate.aggregations()) {
+      calls.add(createCall(call, shuffled.getIndexes(states.get(calls.size())), null));
+    }
+    return addOperator(shuffled, aggregate, PlanNode.Mode.FINAL, calls, aggregate.getColumns());
+  }
+
+  private static Fragment addAggregate(Fragment input, Aggregate aggregate, PlanNode.Mode mode) {
+    return addOperator(input, aggregate, mode, bindCalls(input, aggregate), aggregate.getColumns());
+  }
+
+  private static List<AggregateCall> bindCalls(Fragment input, Aggregate aggregate) {
+    return Lists.map(
+        aggregate.aggregations(),
+        call ->
+            createCall(
+                call,
+                input.getIndexes(call.arguments()),
+                call.filter() == null ? null : Fragment.getIndex(call.filter(), input.columns())));
+  }
+
+  private static AggregateCall createCall(
+      Aggregation call, List<Integer> arguments, @Nullable Integer filter) {
+    return new AggregateCall(
+        call.signature().name(),
+        arguments,
+        call.signature().argumentTypes(),
+        filter,
+        call.column().type());
+  }
+
+  private static Fragment addOperator(
+      Fragment input,
+      Aggregate aggregate,
+      PlanNode.Mode mode,
+      List<AggregateCall> calls,
+      List<ColumnReference> columns) {
+    Fragment result =
+        input.withRoot(
+            new PlanNode.Aggregate(
+                input.root(),
+                mode,
+                input.getIndexes(aggregate.keys()),
+                calls,
+                Fragment.getTypes(columns)),
+            columns);
+    for (Aggregation call : aggregate.aggregations()) {
+      if (call.signature().determinism() != Determinism.DETERMINISTIC) {
+        result = result.addOrderSensitivity(call.position(), "");
+      }
+    }
+    return result;
+  }
+}

@@ -1,0 +1,141 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.Ordering;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The operators of a stage whose output is not decided yet.
+ *
+ * @param columns the logical column at each index of the root's output
+ */
+record Fragment(
+    PlanNode root,
+    List<ColumnReference> columns,
+    Distribution distribution,
+    TaskCount taskCount,
+    StageTraits traits) {
+  static List<DataType> getTypes(List<? extends Expression> expressions) {
+    return Lists.map(expressions, Expression::type);
+  }
+
+  /** Replaces the column ids in {@code expression} by their indexes in {@code layout}. */
+  static Expression bindExpression(Expression expression, List<ColumnReference> layout) {
+    return expression instanceof ColumnReference column
+        ? new ColumnReference(getIndex(column, layout), column.type())
+        : Expressions.mapArguments(expression, argument -> bindExpression(argument, layout));
+  }
+
+  static int getIndex(ColumnReference column, List<ColumnReference> layout) {
+    int index = layout.indexOf(column);
+    if (index < 0) {
+      throw new IllegalStateException("Column " + column + " is missing from the input " + layout);
+    }
+    return index;
+  }
+
+  List<Integer> getIndexes(List<ColumnReference> selected) {
+    return Lists.map(selected, column -> getIndex(column, columns));
+  }
+
+  List<SortKey> getSortKeys(List<Ordering> orderings) {
+    return Lists.map(
+        orderings,
+        key -> new SortKey(getIndex(key.column(), columns), key.descending(), key.nullsFirst()));
+  }
+
+  boolean isSingleTask() {
+    return taskCount.getPinnedCount() == 1;
+  }
+
+  /** Returns whether rows with equal {@code keys} are in the same task. */
+  boolean isGroupedBy(List<ColumnReference> keys) {
+    return isSingleTask() || !distribution.matchKeys(keys).isEmpty();
+  }
+
+  Fragment withRoot(PlanNode newRoot, List<ColumnReference> newColumns) {
+    return new Fragment(newRoot, newColumns, distribution, taskCount, traits);
+  }
+
+  Fragment withDistribution(Distribution newDistribution) {
+    return new Fragment(root, columns, newDistribution, taskCount, traits);
+  }
+
+  Fragment addTraits(StageTraits added) {
+    return new Fragment(root, columns, distribution, taskCount, traits.combine(added));
+  }
+
+  Fragment addStep(String step) {
+    return addTraits(new StageTraits(List.of(step), List.of(), List.of(), 0));
+  }
+
+  /** Records that the operator at {@code position} depends on the arrival order of its rows. */
+  Fragment addOrderSensitivity(SourcePosition position, String prefix) {
+    return addTraits(
+        new StageTraits(
+            List.of(), List.of(new StageTraits.OrderSensitivity(position, prefix)), List.of(), 0));
+  }
+
+  Fragment addFilter(Expression predicate) {
+    return withRoot(
+        new PlanNode.Filter(root, bindExpression(predicate, columns), root.outputTypes()), columns);
+  }
+
+  Fragment addColumns(List<Assignment> assignments) {
+    return addProject(Lists.concat(Assignment.createIdentities(columns), assignments));
+  }
+
+  Fragment selectColumns(List<ColumnReference> selected) {
+    return addProject(Assignment.createIdentities(selected));
+  }
+
+  Fragment addProject(List<Assignment> assignments) {
+    List<ColumnReference> outputs = Lists.map(assignments, Assignment::column);
+    List<Expression> sources = Lists.map(assignments, Assignment::expression);
+    return withRoot(
+            createProjection(Lists.map(sources, source -> bindExpression(source, columns))),
+            outputs)
+        .withDistribution(distribution.addAliases(outputs, sources));
+  }
+
+  /** A projection that only selects distinct columns becomes part of the operator below it. */
+  private PlanNode createProjection(List<Expression> expressions) {
+    List<DataType> types = getTypes(expressions);
+    List<Integer> indexes =
+        Lists.map(
+            expressions,
+            expression -> expression instanceof ColumnReference column ? column.index() : -1);
+    if (indexes.contains(-1) || Set.copyOf(indexes).size() < indexes.size()) {
+      return new PlanNode.Project(root, expressions, types);
+    }
+    if (indexes.equals(Lists.findIndexes(columns, _ -> true))) {
+      return root;
+    }
+    return switch (root) {
+      case PlanNode.ShuffleRead read ->
+          new PlanNode.ShuffleRead(read.stageId(), Lists.select(read.columns(), indexes), types);
+      case PlanNode.Project project ->
+          new PlanNode.Project(
+              project.input(), Lists.select(project.expressions(), indexes), types);
+      case PlanNode.Join join ->
+          new PlanNode.Join(
+              join.probe(),
+              join.build(),
+              join.type(),
+              join.keys(),
+              join.residual(),
+              Lists.select(join.outputColumns(), indexes),
+              types);
+      default -> new PlanNode.Project(root, expressions, types);
+    };
+  }
+}

@@ -1,0 +1,250 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.JoinType;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Project;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one join: its build side, and whether to broadcast it or to partition both sides. */
+final class JoinPlanner {
+  /** Below this size a broadcast is cheaper than a shuffle, even if the other side needs none. */
+  private static final long TINY_BYTE_COUNT = 256 << 10;
+
+  /** An input with a column for each join key. */
+  private record Side(
+      LogicalNode plan, List<ColumnReference> keys, List<Assignment> computedKeys) {}
+
+  private final StageContext context;
+  private final Join join;
+  private final List<EquiCondition> equalities;
+
+  JoinPlanner(StageContext context, Join join) {
+    this.context = context;
+    this.join = join;
+    equalities = EquiCondition.findAll(join);
+  }
+
+  /** Returns the input that is broadcast however the other one is partitioned, or null. */
+  @Nullable LogicalNode findTinyInput() {
+    boolean leftIsBuilt = isLeftBuilt();
+    LogicalNode build = leftIsBuilt ? join.left() : join.right();
+    boolean tiny = getByteCount(build) <= Math.min(TINY_BYTE_COUNT, context.broadcastThreshold());
+    return canBroadcast(leftIsBuilt) && (tiny || hasHint(build) || equalities.isEmpty())
+        ? build
+        : null;
+  }
+
+  Fragment planJoin(List<ColumnReference> preferredKeys) {
+    boolean leftIsBuilt = isLeftBuilt();
+    List<EquiCondition> keys =
+        Lists.concat(
+            equalities,
+            Stream.ofNullable(join.membership()).map(JoinPlanner::convertMembership).toList());
+    Side left = createSide(join.left(), Lists.map(keys, EquiCondition::left));
+    Side right = createSide(join.right(), Lists.map(keys, EquiCondition::right));
+    Side build = leftIsBuilt ? left : right;
+    Side probe = leftIsBuilt ? right : left;
+    boolean tiny = findTinyInput() != null;
+    boolean small =
+        canBroadcast(leftIsBuilt) && getByteCount(build.plan()) <= context.broadcastThreshold();
+    Fragment probeInput = planSide(probe, tiny || small ? preferredKeys : getHashKeys(probe));
+    Fragment buildInput;
+    if (tiny
+        || (small && (probeInput.isSingleTask() || !probeInput.isGroupedBy(getHashKeys(probe))))) {
+      buildInput =
+          context.graph().broadcast(planSide(build, List.of()), context.estimate(build.plan()));
+    } else {
+      List<Fragment> inputs = partitionSides(probe, probeInput, build);
+      probeInput = inputs.getFirst();
+      buildInput = inputs.getLast();
+    }
+    double pairCount =
+        equalities.isEmpty()
+            ? context.estimate(probe.plan()).rowCount() * context.estimate(build.plan()).rowCount()
+            : 0;
+    probeInput
+        .taskCount()
+        .raiseEstimate(
+            context.sizing().countForParallelism(Math.max(pairCount, getByteCount(join))));
+    List<PlanNode.JoinKey> joinKeys = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      joinKeys.add(
+          new PlanNode.JoinKey(
+              Fragment.getIndex(probe.keys().get(i), probeInput.columns()),
+              Fragment.getIndex(build.keys().get(i), buildInput.columns()),
+              keys.get(i).nullSafe()));
+    }
+    return createJoin(probeInput, buildInput, joinKeys, leftIsBuilt)
+        .withDistribution(deriveDistribution(probe, probeInput, build, buildInput, leftIsBuilt));
+  }
+
+  private static EquiCondition convertMembership(Call membership) {
+    return new EquiCondition(
+        membership.arguments().getFirst(), membership.arguments().getLast(), false);
+  }
+
+  private boolean isLeftBuilt() {
+    if (join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK) {
+      return false;
+    }
+    if (join.kind() == JoinKind.INNER && hasHint(join.left()) != hasHint(join.right())) {
+      return hasHint(join.left());
+    }
+    boolean onlyRightCanBeBroadcast = canBroadcast(false) && !canBroadcast(true);
+    if (onlyRightCanBeBroadcast
+        && (equalities.isEmpty()
+            || hasHint(join.right())
+            || getByteCount(join.right()) <= context.broadcastThreshold())) {
+      return false;
+    }
+    return getByteCount(join.left()) < getByteCount(join.right());
+  }
+
+  /** A broadcast side is seen by every task, so its unmatched rows cannot be part of the result. */
+  private boolean canBroadcast(boolean left) {
+    return left ? join.kind() == JoinKind.INNER : join.kind() != JoinKind.FULL;
+  }
+
+  private static boolean hasHint(LogicalNode plan) {
+    return plan instanceof BroadcastHint
+        || ((plan instanceof Project || plan instanceof Filter)
+            && hasHint(plan.getInputs().getFirst()));
+  }
+
+  private double getByteCount(LogicalNode plan) {
+    return context.estimate(plan).getByteCount();
+  }
+
+  private Side createSide(LogicalNode plan, List<Expression> keys) {
+    List<Assignment> computedKeys = new ArrayList<>();
+    return new Side(
+        plan,
+        Lists.map(keys, key -> context.registry().assignColumn(key, computedKeys)),
+        computedKeys);
+  }
+
+  /** Omits the key of IN, because a NULL in it concerns all partitions. */
+  private List<ColumnReference> getHashKeys(Side side) {
+    return side.keys().subList(0, equalities.size());
+  }
+
+  private Fragment planSide(Side side, List<ColumnReference> preferredKeys) {
+    return context.planInput(side.plan(), preferredKeys).addColumns(side.computedKeys());
+  }
+
+  /** Returns the probe and the build input, partitioned alike. An existing partitioning is kept. */
+  private List<Fragment> partitionSides(Side probe, Fragment probeInput, Side build) {
+    List<Integer> keyIndexes = findUsableKeys(probe, probeInput);
+    Fragment buildInput =
+        planSide(
+            build,
+            keyIndexes.isEmpty() ? getHashKeys(build) : Lists.select(build.keys(), keyIndexes));
+    if (probeInput.isSingleTask() && buildInput.isSingleTask()) {
+      return List.of(probeInput, buildInput);
+    }
+    if (keyIndexes.isEmpty()) {
+      keyIndexes = findUsableKeys(build, buildInput);
+    }
+    if (keyIndexes.isEmpty()) {
+      keyIndexes = Lists.findIndexes(equalities, _ -> true);
+    }
+    TaskCount taskCount = TaskCount.createForShuffle(equalities.isEmpty() ? 1 : 0);
+    List<Fragment> inputs =
+        List.of(
+            partitionSide(probe, probeInput, keyIndexes, taskCount),
+            partitionSide(build, buildInput, keyIndexes, taskCount));
+    taskCount.raiseEstimate(context.sizing().countForState(getByteCount(build.plan())));
+    return inputs;
+  }
+
+  private List<Integer> findUsableKeys(Side side, Fragment input) {
+    List<Integer> indexes = input.distribution().matchKeys(getHashKeys(side));
+    boolean usable =
+        !input.isSingleTask()
+            && context.hasEnoughValues(
+                Lists.select(side.keys(), indexes),
+                getHashKeys(side),
+                context.estimate(side.plan()));
+    return usable ? indexes : List.of();
+  }
+
+  private Fragment partitionSide(
+      Side side, Fragment input, List<Integer> keyIndexes, TaskCount taskCount) {
+    List<ColumnReference> keys = Lists.select(side.keys(), keyIndexes);
+    boolean partitioned =
+        keys.isEmpty()
+            ? input.isSingleTask()
+            : !input.isSingleTask() && input.distribution().isHashedBy(keys);
+    if (partitioned && taskCount.canMerge(input.taskCount())) {
+      taskCount.merge(input.taskCount());
+      return input;
+    }
+    return context.graph().shuffleByHash(input, keys, taskCount, context.estimate(side.plan()), "");
+  }
+
+  private Fragment createJoin(
+      Fragment probe, Fragment build, List<PlanNode.JoinKey> keys, boolean leftIsBuilt) {
+    List<ColumnReference> layout =
+        Lists.concat(Lists.concat(probe.columns(), build.columns()), join.getDefinedColumns());
+    List<ColumnReference> leftColumns = join.left().getColumns();
+    List<ColumnReference> rightColumns = join.right().getColumns();
+    List<Expression> residual =
+        Lists.filter(
+            join.conditions(),
+            condition -> EquiCondition.match(condition, leftColumns, rightColumns) == null);
+    List<ColumnReference> columns = join.getColumns();
+    PlanNode node =
+        new PlanNode.Join(
+            probe.root(),
+            build.root(),
+            getJoinType(leftIsBuilt),
+            keys,
+            residual.isEmpty()
+                ? null
+                : Fragment.bindExpression(Expressions.combineConjuncts(residual), layout),
+            Lists.map(columns, column -> Fragment.getIndex(column, layout)),
+            Fragment.getTypes(columns));
+    return probe
+        .addTraits(build.traits())
+        .withRoot(node, columns)
+        .addStep(
+            join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL ? "outer join" : "join");
+  }
+
+  private JoinType getJoinType(boolean leftIsBuilt) {
+    return switch (join.kind()) {
+      case INNER -> JoinType.INNER;
+      case LEFT -> leftIsBuilt ? JoinType.BUILD_OUTER : JoinType.PROBE_OUTER;
+      case FULL -> JoinType.FULL_OUTER;
+      case SEMI -> leftIsBuilt ? JoinType.BUILD_SEMI : JoinType.PROBE_SEMI;
+      case ANTI -> leftIsBuilt ? JoinType.BUILD_ANTI : JoinType.PROBE_ANTI;
+      case SINGLE -> JoinType.SINGLE;
+      case MARK -> join.membership() == null ? JoinType.MARK : JoinType.NULL_AWARE_MARK;
+    };
+  }
+
+  /** Columns that an outer join pads with NULL no longer say where a row is. */
+  private Distribution deriveDistribution(
+      Side probe, Fragment probeInput, Side build, Fragment buildInput, boolean leftIsBuilt) {
+    return switch (join.kind()) {
+      case INNER -> probeInput.distribution().addAliases(build.keys(), probe.keys());
+      case FULL -> Distribution.ARBITRARY;
+      default -> (leftIsBuilt ? buildInput : probeInput).distribution();
+    };
+  }
+}

@@ -1,0 +1,81 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.TableTarget;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Plans the last stage of a statement. Rows of a partitioned table are clustered, for large files.
+ */
+record OutputPlanner(StageContext context) {
+  /** A batch keeps one file open per table partition; this many cost little memory. */
+  private static final int MAX_UNCLUSTERED_PARTITION_COUNT = 4;
+
+  private static final double BYTES_PER_BUCKET = 256 << 20;
+
+  Fragment planOutput(QueryOutput output) {
+    Fragment rows = context.planInput(output.plan(), List.of());
+    Estimate size = context.estimate(output.plan());
+    rows.taskCount().raiseEstimate(context.sizing().countForInput(size.getByteCount()));
+    if (!(output.destination() instanceof StageOutput.TableWrite(TableTarget target))) {
+      return rows.selectColumns(output.columns()).addStep("return rows");
+    }
+    List<ColumnReference> keys =
+        Lists.removeDuplicates(Lists.select(output.columns(), target.partitionColumns()));
+    if (size.countGroups(keys) > MAX_UNCLUSTERED_PARTITION_COUNT
+        && !isArrangedByQuery(output.plan())) {
+      rows = clusterRows(rows, keys, size);
+    }
+    return rows.selectColumns(output.columns()).addStep("write " + target.name());
+  }
+
+  private static boolean isArrangedByQuery(LogicalNode plan) {
+    return plan instanceof Project project
+        ? isArrangedByQuery(project.input())
+        : plan instanceof Sort || plan instanceof Repartition;
+  }
+
+  /** Sends each table partition to as few tasks as its size and the slot count allow. */
+  private Fragment clusterRows(Fragment rows, List<ColumnReference> keys, Estimate size) {
+    Fragment clustered = rows;
+    if (!rows.isGroupedBy(keys)) {
+      double taskCount =
+          Math.max(
+              size.getByteCount() / BYTES_PER_BUCKET,
+              context.sizing().countForParallelism(size.getByteCount() / 16));
+      // Without a measured count, assume few partitions: too many buckets cost less than too few.
+      double partitionCount =
+          Math.max(
+              size.countMeasuredGroups(keys),
+              Math.min(size.countGroups(keys), 2 * MAX_UNCLUSTERED_PARTITION_COUNT));
+      List<Assignment> assignments = new ArrayList<>();
+      List<ColumnReference> shuffleKeys = new ArrayList<>(keys);
+      if (taskCount > partitionCount) {
+        ExpressionFactory factory = context.factory();
+        Expression hash = factory.createCall("xxhash64", List.copyOf(rows.columns()), null);
+        Expression bucket =
+            factory.createCall(
+                "pmod",
+                hash,
+                Expressions.createBigint((long) Math.ceil(taskCount / partitionCount)));
+        shuffleKeys.add(context.registry().assignColumn(bucket, assignments));
+      }
+      clustered = context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
+    }
+    return SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending));
+  }
+}

@@ -1,0 +1,162 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.statistics.Estimate;
+import java.util.List;
+
+/** Plans ORDER BY, SORT BY and LIMIT. */
+record SortPlanner(StageContext context) {
+  /** Up to this size, one task sorts faster than the stages of a range partitioning start. */
+  private static final long MAX_SINGLE_TASK_BYTE_COUNT = 32 << 20;
+
+  private static final int SAMPLE_ROWS_PER_PARTITION = 50;
+  private static final int MIN_SAMPLE_ROW_COUNT = 2000;
+  private static final int MAX_SAMPLE_ROW_COUNT = 200_000;
+
+  static Fragment addSort(Fragment input, List<Ordering> orderings) {
+    return orderings.isEmpty()
+        ? input
+        : input
+            .withRoot(
+                new PlanNode.Sort(
+                    input.root(), input.getSortKeys(orderings), input.root().outputTypes()),
+                input.columns())
+            .addStep("sort");
+  }
+
+  Fragment planSort(Sort sort) {
+    Fragment input = context.planInput(sort.input(), List.of());
+    Estimate size = context.estimate(sort);
+    if (sort.global() && !input.isSingleTask()) {
+      boolean distributed =
+          size.getByteCount() > MAX_SINGLE_TASK_BYTE_COUNT
+              || context.graph().hasExactPartitionCount();
+      input =
+          distributed
+              ? partitionByRange(input, sort)
+              : context.graph().shuffleByHash(input, List.of(), size);
+    }
+    return addSort(input, sort.orderings());
+  }
+
+  private Fragment partitionByRange(Fragment source, Sort sort) {
+    Estimate size = context.estimate(sort);
+    // The sample and the shuffle must see the same rows.
+    boolean repeatable =
+        Plans.isCheapToRepeat(sort.input()) || source.root() instanceof PlanNode.ShuffleRead;
+    Fragment input = repeatable ? source : context.graph().materialize(source, size, "");
+    int partitionCount = context.sizing().countForState(size.getByteCount());
+    PlanNode.BroadcastRead sample =
+        planSample(
+            input,
+            sort,
+            Math.clamp(
+                (long) partitionCount * SAMPLE_ROWS_PER_PARTITION,
+                MIN_SAMPLE_ROW_COUNT,
+                MAX_SAMPLE_ROW_COUNT));
+    List<SortKey> keys = input.getSortKeys(sort.orderings());
+    TaskCount taskCount = TaskCount.createForShuffle(0);
+    taskCount.raiseEstimate(partitionCount);
+    return context
+        .graph()
+        .shuffle(
+            input, count -> new Partitioning.KeyRange(keys, sample, count), taskCount, size, "");
+  }
+
+  /** Samples the keys with the smallest hashes, which every run agrees on. */
+  private PlanNode.BroadcastRead planSample(Fragment input, Sort sort, int rowCount) {
+    List<ColumnReference> keys = Ordering.getColumns(sort.orderings());
+    // One more column keeps the rows of a frequent key from entering the sample all or none.
+    List<ColumnReference> others =
+        Lists.filter(
+            input.columns(),
+            column -> !keys.contains(column) && column.type().getLayout() == Layout.LONG);
+    List<Expression> hashed = Lists.concat(keys, others.subList(0, Math.min(others.size(), 2)));
+    Expression hash = context.factory().createCall("xxhash64", hashed, null);
+    ColumnReference hashColumn = context.registry().createColumn("", hash);
+    Project project =
+        new Project(
+            sort.input(),
+            Lists.append(Assignment.createIdentities(keys), new Assignment(hashColumn, hash)));
+    ColumnReference rowNumber = context.registry().createColumn("", DataType.INT, List.of());
+    TopN top =
+        new TopN(
+            project, List.of(), List.of(Ordering.createAscending(hashColumn)), rowCount, rowNumber);
+    Fragment sample =
+        new WindowPlanner(context)
+            .addTopN(
+                input.addProject(project.assignments()).addStep("sample sort keys"),
+                top,
+                List.of());
+    return (PlanNode.BroadcastRead)
+        context.graph().broadcast(sample.selectColumns(keys), context.estimate(top)).root();
+  }
+
+  Fragment planLimit(Limit limit) {
+    LogicalNode source = limit.input();
+    if (source instanceof Project project
+        && project.input() instanceof Sort sort
+        && sort.global()) {
+      return planLimit(new Limit(sort, limit.offset(), limit.limit(), limit.position()))
+          .addProject(project.assignments());
+    }
+    if (source instanceof Sort sort && sort.global()) {
+      Fragment input = gather(context.planInput(sort.input(), List.of()), sort);
+      return addLimit(
+          addSort(input, WindowPlanner.breakTies(sort.orderings(), List.of(), input.columns())),
+          limit.offset(),
+          limit.limit());
+    }
+    Fragment input = context.planInput(source, List.of());
+    if (isTotallyOrdered(source)) {
+      return addLimit(input, limit.offset(), limit.limit());
+    }
+    String clause = limit.offset() + limit.limit() == Long.MAX_VALUE ? "OFFSET " : "LIMIT ";
+    if (!input.isSingleTask()) {
+      input =
+          gather(
+              addLimit(input, 0, limit.offset() + limit.limit())
+                  .addOrderSensitivity(limit.position(), clause),
+              limit);
+    }
+    return addLimit(input, limit.offset(), limit.limit())
+        .addOrderSensitivity(limit.position(), clause);
+  }
+
+  private Fragment gather(Fragment input, LogicalNode plan) {
+    return input.isSingleTask()
+        ? input
+        : context.graph().shuffleByHash(input, List.of(), context.estimate(plan));
+  }
+
+  private static boolean isTotallyOrdered(LogicalNode plan) {
+    return switch (plan) {
+      case TopN top -> top.partitionKeys().isEmpty();
+      case Project _, Limit _ -> isTotallyOrdered(plan.getInputs().getFirst());
+      default -> false;
+    };
+  }
+
+  private static Fragment addLimit(Fragment input, long offset, long limit) {
+    return input
+        .withRoot(
+            new PlanNode.Limit(input.root(), offset, limit, input.root().outputTypes()),
+            input.columns())
+        .addStep("limit");
+  }
+}

@@ -1,0 +1,168 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Origin;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** Collects stages, and connects each to its consumer by a shuffle or a broadcast. */
+final class StageGraph {
+  private static final int MAX_STAGE_COUNT = 2000;
+  private static final int MAX_STEP_COUNT = 5;
+
+  private record Draft(
+      Fragment fragment,
+      String name,
+      Supplier<StageOutput> output,
+      List<PlanNode> sampleReads,
+      int commitGroup) {}
+
+  private final Settings settings;
+  private final TaskSizing sizing;
+  private final List<Draft> drafts = new ArrayList<>();
+  private int commitGroup;
+
+  StageGraph(Settings settings, TaskSizing sizing) {
+    this.settings = settings;
+    this.sizing = sizing;
+  }
+
+  void setCommitGroup(int commitGroup) {
+    this.commitGroup = commitGroup;
+  }
+
+  boolean hasExactPartitionCount() {
+    return settings.getValue(Settings.SHUFFLE_PARTITIONS) > 1;
+  }
+
+  void addOutputStage(Fragment fragment, StageOutput output) {
+    addDraft(new Draft(fragment, "", () -> output, List.of(), commitGroup));
+  }
+
+  /**
+   * Ends the stage of {@code producer}, and starts one in which equal {@code keys} share a task.
+   */
+  Fragment shuffleByHash(Fragment producer, List<ColumnReference> keys, Estimate size) {
+    return shuffleByHash(
+        producer, keys, TaskCount.createForShuffle(keys.isEmpty() ? 1 : 0), size, "");
+  }
+
+  Fragment shuffleByHash(
+      Fragment producer,
+      List<ColumnReference> keys,
+      TaskCount taskCount,
+      Estimate size,
+      String name) {
+    List<Integer> indexes = producer.getIndexes(keys);
+    return shuffle(producer, count -> new Partitioning.Hash(indexes, count), taskCount, size, name)
+        .withDistribution(Distribution.createHash(keys));
+  }
+
+  /** Ends the stage of {@code producer} without moving rows between tasks. */
+  Fragment materialize(Fragment producer, Estimate size, String name) {
+    return shuffle(producer, Partitioning.ByTask::new, TaskCount.createForShuffle(0), size, name);
+  }
+
+  Fragment shuffle(
+      Fragment producer,
+      IntFunction<Partitioning> partitioning,
+      TaskCount taskCount,
+      Estimate size,
+      String name) {
+    List<PlanNode> sampleReads =
+        partitioning.apply(1) instanceof Partitioning.KeyRange range
+            ? List.of(range.sample())
+            : List.of();
+    addDraft(
+        new Draft(
+            producer,
+            name,
+            () -> new StageOutput.Shuffle(partitioning.apply(taskCount.resolveCount(settings))),
+            sampleReads,
+            commitGroup));
+    double byteCount = size.rowCount() * size.getRowWidth(producer.columns());
+    taskCount.raiseEstimate(sizing.countForInput(byteCount));
+    List<ColumnReference> columns = producer.columns();
+    PlanNode read =
+        new PlanNode.ShuffleRead(
+            drafts.size(), Lists.findIndexes(columns, _ -> true), Fragment.getTypes(columns));
+    return new Fragment(
+        read,
+        columns,
+        Distribution.ARBITRARY,
+        taskCount,
+        StageTraits.createForInput(columns, byteCount));
+  }
+
+  /** Returns a fragment whose root is a {@code BroadcastRead} of all rows of {@code producer}. */
+  Fragment broadcast(Fragment producer, Estimate size) {
+    Fragment stored =
+        producer.root() instanceof PlanNode.ShuffleRead
+            ? producer
+            : shuffleByHash(producer.addStep("broadcast"), List.of(), size);
+    PlanNode.ShuffleRead read = (PlanNode.ShuffleRead) stored.root();
+    return stored.withRoot(
+        new PlanNode.BroadcastRead(read.stageId(), read.columns(), read.outputTypes()),
+        stored.columns());
+  }
+
+  private void addDraft(Draft draft) {
+    if (drafts.size() == MAX_STAGE_COUNT) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The script needs more than " + MAX_STAGE_COUNT + " stages; split it into several jobs");
+    }
+    PlanLimits.checkDepth(draft.fragment().root());
+    drafts.add(draft);
+  }
+
+  List<StagePlan> createStages(DeterminismAnalysis analysis) {
+    List<StagePlan> stages = new ArrayList<>();
+    for (Draft draft : drafts) {
+      Fragment fragment = draft.fragment();
+      int id = stages.size() + 1;
+      List<Origin> origins = analysis.findOrigins(id, fragment);
+      List<StageInput> inputs =
+          StageInputs.findInputs(fragment.root(), draft.sampleReads(), origins.isEmpty());
+      List<Origin> inherited =
+          analysis.findInheritedOrigins(
+              fragment, Lists.map(inputs, input -> stages.get(input.stageId() - 1)));
+      stages.add(
+          new StagePlan(
+              id,
+              describeStage(draft),
+              fragment.root(),
+              fragment.taskCount().resolveCount(settings),
+              inputs,
+              draft.output().get(),
+              draft.commitGroup(),
+              DeterminismAnalysis.findWorstClass(origins),
+              DeterminismAnalysis.findWorstClass(Lists.concat(origins, inherited)),
+              origins,
+              inherited,
+              (long) fragment.traits().inputBytes()));
+    }
+    return stages;
+  }
+
+  private static String describeStage(Draft draft) {
+    List<String> steps = Lists.removeDuplicates(draft.fragment().traits().steps());
+    if (steps.size() > MAX_STEP_COUNT) {
+      steps = Lists.concat(steps.subList(0, MAX_STEP_COUNT - 1), List.of("...", steps.getLast()));
+    }
+    return (draft.name().isEmpty() ? "" : draft.name() + ": ")
+        + (steps.isEmpty() ? "repartition" : String.join(", ", steps));
+  }
+}

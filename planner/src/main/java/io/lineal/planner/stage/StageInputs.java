@@ -1,0 +1,67 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.JoinType;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StageInput;
+import io.lineal.planner.logical.Lists;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the lineage edges of a stage, and which of them the scheduler may split. */
+final class StageInputs {
+  private static final Set<JoinType> SPLITTABLE_BUILD =
+      Set.of(JoinType.INNER, JoinType.BUILD_OUTER, JoinType.BUILD_SEMI, JoinType.BUILD_ANTI);
+
+  private final Map<StageInput, Boolean> splittableByEdge = new LinkedHashMap<>();
+  private final boolean deterministic;
+
+  private StageInputs(boolean deterministic) {
+    this.deterministic = deterministic;
+  }
+
+  static List<StageInput> findInputs(
+      PlanNode root, List<PlanNode> sampleReads, boolean deterministic) {
+    StageInputs inputs = new StageInputs(deterministic);
+    inputs.visit(root, true);
+    sampleReads.forEach(read -> inputs.visit(read, false));
+    return Lists.map(
+        inputs.splittableByEdge.entrySet(),
+        entry ->
+            new StageInput(entry.getKey().stageId(), entry.getKey().broadcast(), entry.getValue()));
+  }
+
+  /**
+   * Visits a node; {@code splittable} says that the operators above it treat its rows one by one.
+   */
+  private void visit(PlanNode plan, boolean splittable) {
+    switch (plan) {
+      case PlanNode.ShuffleRead read ->
+          splittableByEdge.merge(
+              new StageInput(read.stageId(), false, false), splittable, (_, _) -> false);
+      case PlanNode.BroadcastRead read ->
+          splittableByEdge.put(new StageInput(read.stageId(), true, false), false);
+      case PlanNode.Join join -> {
+        // Each part of a split evaluates the other side again, which must then give the same rows.
+        boolean repeatable =
+            splittable && (deterministic || join.build() instanceof PlanNode.BroadcastRead);
+        boolean emitsBuildRows =
+            join.type() == JoinType.FULL_OUTER
+                || (SPLITTABLE_BUILD.contains(join.type()) && join.type() != JoinType.INNER);
+        visit(join.probe(), repeatable && !emitsBuildRows);
+        visit(join.build(), repeatable && SPLITTABLE_BUILD.contains(join.type()));
+      }
+      default -> plan.getInputs().forEach(input -> visit(input, splittable && isRowWise(plan)));
+    }
+  }
+
+  private static boolean isRowWise(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _, PlanNode.Explode _ -> true;
+      case PlanNode.Aggregate aggregate -> aggregate.mode() == PlanNode.Mode.PARTIAL;
+      case PlanNode.TopN top -> top.mode() == PlanNode.Mode.PARTIAL;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,262 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Range;
+import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.parser.SourceText;
+import io.lineal.planner.statistics.Estimate;
+import io.lineal.planner.statistics.Estimator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Cuts logical plans into stages, with as few shuffles as the operators' keys allow. */
+public final class StagePlanner {
+  private final SourceText source;
+  private final ColumnRegistry registry;
+  private final ExpressionFactory factory;
+  private final Settings settings;
+  private final TaskSizing sizing;
+  private final StageGraph graph;
+  private final Estimator estimator = new Estimator();
+  private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
+  private final SharedKeys sharedKeys = new SharedKeys();
+
+  public StagePlanner(
+      SourceText source,
+      ColumnRegistry registry,
+      ExpressionFactory factory,
+      Settings settings,
+      int slotCount) {
+    this.source = source;
+    this.registry = registry;
+    this.factory = factory;
+    this.settings = settings;
+    sizing = new TaskSizing(Math.max(slotCount, 1));
+    graph = new StageGraph(settings, sizing);
+  }
+
+  public List<StagePlan> planStages(List<QueryOutput> outputs) {
+    List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
+    Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan))
+        .forEach(plan -> sharedKeys.collectKeys(plan, createContext()));
+    for (QueryOutput output : outputs) {
+      graph.setCommitGroup(output.commitGroup());
+      graph.addOutputStage(
+          new OutputPlanner(createContext()).planOutput(output), output.destination());
+    }
+    return graph.createStages(new DeterminismAnalysis(source, registry, factory.getFunctions()));
+  }
+
+  private StageContext createContext() {
+    return new StageContext(
+        registry,
+        factory,
+        estimator,
+        sizing,
+        graph,
+        settings.getValue(Settings.BROADCAST_THRESHOLD),
+        this::planFragment);
+  }
+
+  private Fragment planFragment(LogicalNode plan, List<ColumnReference> preferredKeys) {
+    StageContext context = createContext();
+    return switch (plan) {
+      case Scan scan -> planScan(scan, List.of());
+      case Values values -> planValues(values);
+      case Range range -> planRange(range);
+      case SharedRead read -> planSharedRead(read);
+      case Filter filter ->
+          (filter.input() instanceof Scan scan
+                  ? planScan(scan, filter.conjuncts())
+                  : planFragment(filter.input(), preferredKeys))
+              .addFilter(Expressions.combineConjuncts(filter.conjuncts()));
+      case Project project ->
+          planFragment(project.input(), SharedKeys.translateKeys(preferredKeys, project))
+              .addProject(project.assignments());
+      case Aggregate aggregate ->
+          new AggregatePlanner(context).planAggregate(aggregate, preferredKeys);
+      case Join join -> new JoinPlanner(context, join).planJoin(preferredKeys);
+      case Window window -> new WindowPlanner(context).planWindow(window, preferredKeys);
+      case TopN top -> new WindowPlanner(context).planTopN(top, preferredKeys);
+      case Sort sort -> new SortPlanner(context).planSort(sort);
+      case Limit limit -> new SortPlanner(context).planLimit(limit);
+      case Union union -> planUnion(union);
+      case Expand expand -> planExpand(expand, planFragment(expand.input(), List.of()));
+      case Explode explode -> planExplode(explode, planFragment(explode.input(), preferredKeys));
+      case Repartition repartition -> planRepartition(repartition);
+      case BroadcastHint hint -> planFragment(hint.input(), preferredKeys);
+    };
+  }
+
+  private Fragment planScan(Scan scan, List<Expression> filters) {
+    Map<ColumnReference, ColumnReference> fields = new HashMap<>();
+    for (int i = 0; i < scan.columns().size(); i++) {
+      fields.put(
+          scan.columns().get(i),
+          new ColumnReference(scan.fields().get(i), scan.columns().get(i).type()));
+    }
+    List<Expression> pruning = Lists.filter(filters, filter -> !Expressions.isVolatile(filter));
+    TableScan tableScan =
+        scan.table()
+            .planScan(
+                scan.fields(),
+                pruning.isEmpty()
+                    ? null
+                    : Expressions.substitute(Expressions.combineConjuncts(pruning), fields));
+    TaskCount taskCount = TaskCount.createForScan(0);
+    taskCount.raiseEstimate(
+        sizing.countForInput(tableScan.files().stream().mapToDouble(InputFile::size).sum()));
+    return createSource(
+            new PlanNode.Scan(tableScan, Fragment.getTypes(scan.columns())), scan, taskCount)
+        .addStep("scan " + scan.name());
+  }
+
+  private Fragment planValues(Values values) {
+    return createSource(
+            new PlanNode.Values(values.rows(), Fragment.getTypes(values.columns())),
+            values,
+            TaskCount.createForScan(1))
+        .addStep("values");
+  }
+
+  private Fragment planRange(Range range) {
+    TaskCount taskCount = TaskCount.createForScan(range.taskCount());
+    taskCount.raiseEstimate(sizing.countForInput(estimator.estimate(range).getByteCount()));
+    PlanNode node =
+        new PlanNode.Range(range.start(), range.step(), range.rowCount(), List.of(DataType.BIGINT));
+    return createSource(node, range, taskCount).addStep("range");
+  }
+
+  private Fragment createSource(PlanNode node, LogicalNode plan, TaskCount taskCount) {
+    StageTraits traits =
+        StageTraits.createForInput(List.of(), estimator.estimate(plan).getByteCount());
+    return new Fragment(node, plan.getColumns(), Distribution.ARBITRARY, taskCount, traits);
+  }
+
+  /**
+   * Shuffles a shared plan once, by keys that suit its readers. Each reader fetches its own
+   * columns.
+   */
+  private Fragment planSharedRead(SharedRead read) {
+    SharedPlan shared = read.source();
+    Fragment stored = sharedStages.get(shared);
+    if (stored == null) {
+      Estimate size = estimator.estimate(shared.getPlan());
+      Fragment producer = planFragment(shared.getPlan(), List.of());
+      List<ColumnReference> keys = sharedKeys.chooseKeys(shared, createContext());
+      if (producer.root() instanceof PlanNode.ShuffleRead) {
+        stored = producer;
+      } else if (keys.isEmpty()) {
+        stored = graph.materialize(producer, size, shared.getName());
+      } else {
+        stored =
+            graph.shuffleByHash(
+                producer, keys, TaskCount.createForShuffle(0), size, shared.getName());
+      }
+      sharedStages.put(shared, stored);
+    }
+    Fragment renamed =
+        stored.addProject(
+            Plans.renameColumns(read, read.sourceColumns(), read.columns()).assignments());
+    Distribution distribution = renamed.distribution().retainColumns(read.columns());
+    StageTraits traits =
+        StageTraits.createForInput(read.columns(), estimator.estimate(read).getByteCount());
+    return new Fragment(
+        renamed.root(), renamed.columns(), distribution, renamed.taskCount(), traits);
+  }
+
+  private Fragment planUnion(Union union) {
+    List<Fragment> inputs = new ArrayList<>();
+    for (int i = 0; i < union.inputs().size(); i++) {
+      inputs.add(
+          planFragment(union.inputs().get(i), List.of())
+              .selectColumns(union.inputColumns().get(i)));
+    }
+    if (!inputs.stream().allMatch(Fragment::isSingleTask)) {
+      for (int i : Lists.findIndexes(inputs, input -> input.taskCount().getPinnedCount() > 0)) {
+        inputs.set(
+            i, graph.materialize(inputs.get(i), estimator.estimate(union.inputs().get(i)), ""));
+      }
+    }
+    TaskCount taskCount = inputs.getFirst().taskCount();
+    inputs.forEach(input -> taskCount.merge(input.taskCount()));
+    taskCount.raiseEstimate(sizing.countForInput(estimator.estimate(union).getByteCount()));
+    StageTraits traits =
+        inputs.stream().map(Fragment::traits).reduce(StageTraits::combine).orElseThrow();
+    PlanNode node =
+        new PlanNode.Union(Lists.map(inputs, Fragment::root), Fragment.getTypes(union.columns()));
+    return new Fragment(node, union.columns(), Distribution.ARBITRARY, taskCount, traits)
+        .addStep("union");
+  }
+
+  private static Fragment planExpand(Expand expand, Fragment input) {
+    List<ColumnReference> columns = Lists.concat(input.columns(), expand.columns());
+    List<List<Expression>> projections =
+        Lists.map(
+            expand.projections(),
+            row ->
+                Lists.map(
+                    Lists.concat(input.columns(), row),
+                    value -> Fragment.bindExpression(value, input.columns())));
+    return input.withRoot(
+        new PlanNode.Expand(input.root(), projections, Fragment.getTypes(columns)), columns);
+  }
+
+  private static Fragment planExplode(Explode explode, Fragment input) {
+    List<ColumnReference> columns = Lists.concat(input.columns(), explode.getDefinedColumns());
+    int arrayIndex = Fragment.getIndex(explode.array(), input.columns());
+    return input
+        .withRoot(
+            new PlanNode.Explode(
+                input.root(), arrayIndex, explode.outer(), Fragment.getTypes(columns)),
+            columns)
+        .addStep("explode");
+  }
+
+  private Fragment planRepartition(Repartition repartition) {
+    Fragment input = planFragment(repartition.input(), List.of());
+    Estimate size = estimator.estimate(repartition);
+    TaskCount taskCount = TaskCount.createForShuffle(repartition.partitionCount());
+    return repartition.keys().isEmpty() && repartition.partitionCount() != 1
+        ? graph.shuffle(
+            input.addOrderSensitivity(repartition.position(), ""),
+            Partitioning.RoundRobin::new,
+            taskCount,
+            size,
+            "")
+        : graph.shuffleByHash(input, repartition.keys(), taskCount, size, "");
+  }
+}

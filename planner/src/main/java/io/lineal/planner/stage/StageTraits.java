@@ -1,0 +1,33 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.planner.logical.Lists;
+import java.util.List;
+
+/**
+ * What planning knows about a stage beyond its operator tree.
+ *
+ * @param steps the words of its description
+ * @param inputColumns the columns that it reads from other stages
+ */
+record StageTraits(
+    List<String> steps,
+    List<OrderSensitivity> orderSensitivities,
+    List<ColumnReference> inputColumns,
+    double inputBytes) {
+  /** An operator; {@code prefix} and the text at {@code position} name it. */
+  record OrderSensitivity(SourcePosition position, String prefix) {}
+
+  static StageTraits createForInput(List<ColumnReference> inputColumns, double inputBytes) {
+    return new StageTraits(List.of(), List.of(), inputColumns, inputBytes);
+  }
+
+  StageTraits combine(StageTraits other) {
+    return new StageTraits(
+        Lists.concat(steps, other.steps),
+        Lists.concat(orderSensitivities, other.orderSensitivities),
+        Lists.concat(inputColumns, other.inputColumns),
+        inputBytes + other.inputBytes);
+  }
+}

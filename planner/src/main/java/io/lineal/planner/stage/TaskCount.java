@@ -1,0 +1,74 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Settings;
+
+/**
+ * The task count of one or more stages, decided once the whole graph is known. Stages that read the
+ * same shuffle must have equal counts, so their instances are merged.
+ */
+final class TaskCount {
+  private TaskCount representative = this;
+  private int pinnedCount;
+  private int estimatedCount = 1;
+  private boolean readsShuffle;
+
+  /**
+   * Creates the count of a stage that reads a shuffle; a {@code pinnedCount} of 0 leaves it open.
+   */
+  static TaskCount createForShuffle(int pinnedCount) {
+    TaskCount count = new TaskCount();
+    count.pinnedCount = pinnedCount;
+    count.readsShuffle = true;
+    return count;
+  }
+
+  static TaskCount createForScan(int pinnedCount) {
+    TaskCount count = new TaskCount();
+    count.pinnedCount = pinnedCount;
+
+    return count;
+  }
+
+  private TaskCount findRepresentative() {
+    while (representative.representative != representative) {
+      representative = representative.representative;
+    }
+    return representative;
+  }
+
+  int getPinnedCount() {
+    return findRepresentative().pinnedCount;
+  }
+
+  int getEstimatedCount() {
+    return findRepresentative().estimatedCount;
+  }
+
+  void raiseEstimate(int count) {
+    findRepresentative().estimatedCount = Math.max(getEstimatedCount(), count);
+  }
+
+  boolean canMerge(TaskCount other) {
+    return getPinnedCount() == other.getPinnedCount()
+        || Math.min(getPinnedCount(), other.getPinnedCount()) == 0;
+  }
+
+  void merge(TaskCount other) {
+    TaskCount first = findRepresentative();
+    TaskCount second = other.findRepresentative();
+    first.pinnedCount = Math.max(first.pinnedCount, second.pinnedCount);
+    first.estimatedCount = Math.max(first.estimatedCount, second.estimatedCount);
+    first.readsShuffle |= second.readsShuffle;
+
+    second.representative = first;
+  }
+
+  int resolveCount(Settings settings) {
+    TaskCount count = findRepresentative();
+    int configured =
+        settings.getValue(count.readsShuffle ? Settings.SHUFFLE_PARTITIONS : Settings.SCAN_TASKS);
+    return count.pinnedCount > 0
+        ? count.pinnedCount
+        : configured > 0 ? configured : count.estimatedCount;
+  }
+}

@@ -1,0 +1,36 @@
+package io.lineal.planner.stage;
+
+/**
+ * Derives task counts from estimated sizes. Small inputs get few tasks, and large ones fill the
+ * slots.
+ */
+record TaskSizing(int slotCount) {
+  private static final int MAX_TASK_COUNT = 60_000;
+  private static final int TASKS_PER_SLOT = 4;
+  private static final double MIN_BYTES_PER_TASK = 1 << 20;
+  private static final double MAX_INPUT_BYTES_PER_TASK = 16 << 20;
+
+  /** A hash table of this size stays in the CPU cache. */
+  private static final double STATE_BYTES_PER_TASK = 2 << 20;
+
+  /** Returns the task count for rows that stream through the operators. */
+  int countForInput(double byteCount) {
+    return Math.max(
+        countForParallelism(byteCount), limitCount(byteCount / MAX_INPUT_BYTES_PER_TASK));
+  }
+
+  /** Returns the task count that keeps all slots busy, if there is enough work for them. */
+  int countForParallelism(double byteCount) {
+    return limitCount(
+        Math.min((double) slotCount * TASKS_PER_SLOT, byteCount / MIN_BYTES_PER_TASK));
+  }
+
+  /** Returns the task count for rows that an operator holds in a hash table or sorts. */
+  int countForState(double byteCount) {
+    return limitCount(byteCount / STATE_BYTES_PER_TASK);
+  }
+
+  private static int limitCount(double count) {
+    return (int) Math.clamp(Math.ceil(count), 1, MAX_TASK_COUNT);
+  }
+}

@@ -1,0 +1,201 @@
+package io.lineal.planner.statistics;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Range;
+import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.Window;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Derives and caches the estimate of each plan node from the catalog's statistics. */
+public final class Estimator {
+  private static final double ARRAY_LENGTH = 4;
+  private static final double ANTI_JOIN_SELECTIVITY = 0.75;
+
+  private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
+
+  public Estimate estimate(LogicalNode node) {
+    Estimate estimate = estimates.get(node);
+    if (estimate == null) {
+      estimate = computeEstimate(node);
+      estimates.put(node, estimate);
+    }
+    return estimate;
+  }
+
+  private Estimate computeEstimate(LogicalNode plan) {
+    return switch (plan) {
+      case Scan scan -> estimateScan(scan);
+      case Values values -> withOutputs(new Estimate(values.rows().size(), Map.of()), values);
+      case Range range -> estimateRange(range);
+      case SharedRead read ->
+          estimate(read.source().getPlan()).project(read.columns(), read.sourceColumns());
+      case Filter filter ->
+          FilterEstimator.applyConjuncts(estimate(filter.input()), filter.conjuncts());
+      case Project project ->
+          estimate(project.input()).project(project.getColumns(), project.getExpressions());
+      case Join join -> withOutputs(estimateJoin(join), join);
+      case Union union -> estimateUnion(union);
+      case Expand expand -> estimateExpand(expand);
+      case Aggregate node -> resize(node, input -> input.countGroups(node.keys()));
+      case TopN node ->
+          resize(
+              node,
+              input ->
+                  Math.min(
+                      input.rowCount(), input.countGroups(node.partitionKeys()) * node.limit()));
+      case Limit node -> resize(node, input -> Math.min(input.rowCount(), (double) node.limit()));
+      case Explode node -> resize(node, input -> input.rowCount() * ARRAY_LENGTH);
+      case Window _, Sort _, Repartition _, BroadcastHint _ -> resize(plan, Estimate::rowCount);
+    };
+  }
+
+  private Estimate resize(
+      LogicalNode node, java.util.function.ToDoubleFunction<Estimate> rowCount) {
+    Estimate input = estimate(node.getInputs().getFirst());
+    return withOutputs(input.withRowCount(rowCount.applyAsDouble(input)), node);
+  }
+
+  private static Estimate withOutputs(Estimate estimate, LogicalNode node) {
+    List<ColumnReference> columns = node.getColumns();
+    return estimate.project(columns, columns);
+  }
+
+  private static Estimate estimateScan(Scan scan) {
+    double rowCount = (double) Math.max(scan.table().estimateRowCount(), 1);
+    Map<ColumnReference, ColumnEstimate> columns = new HashMap<>();
+    for (int i = 0; i < scan.columns().size(); i++) {
+      ColumnReference column = scan.columns().get(i);
+      columns.put(
+          column,
+          ColumnEstimate.create(
+              column.type(), rowCount, scan.table().estimateStatistics(scan.fields().get(i))));
+    }
+    return new Estimate(rowCount, columns);
+  }
+
+  private static Estimate estimateRange(Range range) {
+    double rowCount = (double) Math.max(range.rowCount(), 1);
+    double first = (double) range.start();
+    double last = first + (rowCount - 1) * range.step();
+    return new Estimate(
+        rowCount,
+        Map.of(
+            range.column(),
+            new ColumnEstimate(
+                rowCount,
+                true,
+                rowCount,
+                Long.BYTES,
+                Math.min(first, last),
+                Math.max(first, last))));
+  }
+
+  private Estimate estimateUnion(Union union) {
+    List<Estimate> inputs = Lists.map(union.inputs(), this::estimate);
+    double rowCount = inputs.stream().mapToDouble(Estimate::rowCount).sum();
+    Map<ColumnReference, ColumnEstimate> columns = new HashMap<>();
+    for (int column = 0; column < union.columns().size(); column++) {
+      double domainSize = 0;
+      double width = 0;
+      for (int i = 0; i < inputs.size(); i++) {
+        ColumnEstimate source = inputs.get(i).getColumn(union.inputColumns().get(i).get(column));
+        domainSize += Math.min(source.domainSize(), inputs.get(i).rowCount());
+        width = Math.max(width, source.byteWidth());
+      }
+      columns.put(
+          union.columns().get(column),
+          new ColumnEstimate(domainSize, false, rowCount, width, Double.NaN, Double.NaN));
+    }
+    return new Estimate(rowCount, columns);
+  }
+
+  private Estimate estimateExpand(Expand expand) {
+    Estimate input = estimate(expand.input());
+    int factor = expand.projections().size();
+    Estimate result = input.withRowCount(input.rowCount() * factor);
+    for (int i = 0; i < expand.columns().size(); i++) {
+      int index = i;
+      List<Expression> sources =
+          Lists.removeDuplicates(Lists.map(expand.projections(), row -> row.get(index)));
+      double domainSize =
+          sources.stream().mapToDouble(source -> input.countGroups(List.of(source))).sum();
+      double width =
+          sources.stream()
+              .mapToDouble(source -> input.getColumn(source).byteWidth())
+              .min()
+              .orElseThrow();
+      result =
+          result.withColumn(
+              expand.columns().get(i),
+              new ColumnEstimate(
+                  domainSize, false, result.rowCount(), width, Double.NaN, Double.NaN));
+    }
+    return result;
+  }
+
+  /** Assumes a foreign key: the values of both sides come from the smaller of the two domains. */
+  private Estimate estimateJoin(Join join) {
+    Estimate left = estimate(join.left());
+    Estimate right = estimate(join.right());
+    List<EquiCondition> keys = EquiCondition.findAll(join);
+    List<Expression> leftKeys = Lists.map(keys, EquiCondition::left);
+    List<Expression> rightKeys = Lists.map(keys, EquiCondition::right);
+    double domainSize =
+        Math.min(left.getJoinDomainSize(leftKeys), right.getJoinDomainSize(rightKeys));
+    double pairCount = left.rowCount() * right.rowCount() / domainSize;
+    if (keys.stream()
+        .anyMatch(
+            key ->
+                mayBeUnique(left.getColumn(key.left()))
+                    && mayBeUnique(right.getColumn(key.right())))) {
+      pairCount = Math.min(pairCount, Math.max(left.rowCount(), right.rowCount()));
+    }
+    Map<ColumnReference, ColumnEstimate> columns = new HashMap<>(left.columns());
+    columns.putAll(right.columns());
+    List<Expression> residual =
+        Lists.filter(
+            join.conditions(),
+            condition ->
+                EquiCondition.match(condition, left.columns().keySet(), right.columns().keySet())
+                    == null);
+    Estimate inner = FilterEstimator.applyConjuncts(new Estimate(pairCount, columns), residual);
+    return switch (join.kind()) {
+      case INNER -> inner;
+      case LEFT -> inner.withRowCount(Math.max(inner.rowCount(), left.rowCount()));
+      case FULL ->
+          inner.withRowCount(Math.max(inner.rowCount(), left.rowCount() + right.rowCount()));
+      case SEMI ->
+          left.withRowCount(
+              Math.min(
+                  inner.rowCount(),
+                  left.rowCount() * Math.min(1, right.countGroups(rightKeys) / domainSize)));
+      case ANTI -> left.withRowCount(left.rowCount() * ANTI_JOIN_SELECTIVITY);
+      case SINGLE, MARK -> inner.withRowCount(left.rowCount());
+    };
+  }
+
+  private static boolean mayBeUnique(ColumnEstimate column) {
+    return column.domainSize() > column.tableRowCount() / 2;
+  }
+}

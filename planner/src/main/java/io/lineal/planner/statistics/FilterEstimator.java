@@ -1,0 +1,112 @@
+package io.lineal.planner.statistics;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.planner.logical.Lists;
+import java.util.List;
+
+/** Estimates predicates. Guesses are high, because an underestimate can broadcast a large input. */
+final class FilterEstimator {
+  private static final double EQUALITY_SELECTIVITY = 0.1;
+  private static final double PATTERN_SELECTIVITY = 0.1;
+  private static final double RANGE_SELECTIVITY = 0.33;
+  private static final double FLAG_SELECTIVITY = 0.8;
+  private static final double DEFAULT_SELECTIVITY = 0.5;
+
+  private FilterEstimator() {}
+
+  static Estimate applyConjuncts(Estimate input, List<Expression> conjuncts) {
+    Estimate result = input;
+    for (Expression conjunct : conjuncts) {
+      result = applyPredicate(result, conjunct);
+    }
+    return result;
+  }
+
+  private static Estimate applyPredicate(Estimate input, Expression predicate) {
+    if (!(predicate instanceof Call call)) {
+      return scaleRows(input, FLAG_SELECTIVITY);
+    }
+    List<Expression> arguments = call.arguments();
+    return switch (call.function()) {
+      case "and" -> applyConjuncts(input, arguments);
+      case "or" ->
+          scaleRows(
+              input,
+              getSelectivity(input, arguments.getFirst())
+                  + getSelectivity(input, arguments.getLast()));
+      case "not" ->
+          scaleRows(
+              input,
+              Math.max(1 - getSelectivity(input, arguments.getFirst()), EQUALITY_SELECTIVITY));
+      case "=", "<=>", "in" -> applyEquality(input, arguments);
+      case "<", "<=", ">", ">=" -> applyRange(input, call);
+      case "<>", "is_not_null" -> scaleRows(input, 1 - EQUALITY_SELECTIVITY / 2);
+      case "is_null" -> scaleRows(input, RANGE_SELECTIVITY);
+      case "like", "ilike", "rlike", "contains", "startswith", "endswith" ->
+          scaleRows(input, PATTERN_SELECTIVITY);
+      default -> scaleRows(input, DEFAULT_SELECTIVITY);
+    };
+  }
+
+  private static double getSelectivity(Estimate input, Expression predicate) {
+    return applyPredicate(input, predicate).rowCount() / input.rowCount();
+  }
+
+  private static Estimate applyEquality(Estimate input, List<Expression> operands) {
+    Expression value =
+        operands.getFirst() instanceof Literal ? operands.getLast() : operands.getFirst();
+    int candidateCount = operands.size() - 1;
+    ColumnEstimate column = input.getColumn(value);
+    if (Lists.filter(operands, operand -> !(operand instanceof Literal)).size() > 1) {
+      return scaleRows(input, RANGE_SELECTIVITY);
+    }
+    // A bound that is close to the row count says nothing about the number of values.
+    boolean known = column.measured() || column.domainSize() < column.tableRowCount() / 2;
+    double selectivity =
+        known ? 1 / column.domainSize() : Math.max(EQUALITY_SELECTIVITY, 1 / column.domainSize());
+    Estimate result = scaleRows(input, candidateCount * selectivity);
+    return value instanceof ColumnReference reference
+        ? result.withColumn(
+            reference, column.withDomainSize(Math.min(candidateCount, column.domainSize())))
+        : result;
+  }
+
+  private static Estimate applyRange(Estimate input, Call comparison) {
+    boolean reversed = comparison.arguments().getFirst() instanceof Literal;
+    List<Expression> operands =
+        reversed ? comparison.arguments().reversed() : comparison.arguments();
+    boolean upperBound = comparison.function().startsWith("<") != reversed;
+    double bound = ColumnEstimate.toNumber(operands.getLast());
+    if (operands.getFirst() instanceof Call draw
+        && draw.function().equals("rand")
+        && !Double.isNaN(bound)) {
+      return scaleRows(input, upperBound ? bound : 1 - bound);
+    }
+    ColumnEstimate column = input.getColumn(operands.getFirst());
+    double span = column.maximum() - column.minimum();
+    if (!(operands.getFirst() instanceof ColumnReference reference)
+        || Double.isNaN(bound)
+        || !Double.isFinite(span)) {
+      return scaleRows(
+          input, operands.getLast() instanceof Literal ? RANGE_SELECTIVITY : DEFAULT_SELECTIVITY);
+    }
+    double split = Math.max(column.minimum(), Math.min(bound, column.maximum()));
+    ColumnEstimate narrowed =
+        upperBound
+            ? column.withRange(column.minimum(), split)
+            : column.withRange(split, column.maximum());
+    double fraction =
+        span <= 0
+            ? 1
+            : Math.max((narrowed.maximum() - narrowed.minimum()) / span, 1 / column.domainSize());
+    return scaleRows(input, fraction)
+        .withColumn(reference, narrowed.withDomainSize(column.domainSize() * fraction));
+  }
+
+  private static Estimate scaleRows(Estimate input, double selectivity) {
+    return input.withRowCount(input.rowCount() * Math.min(selectivity, 1));
+  }
+}
