@@ -9,6 +9,7 @@ import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.state.StageGraph;
 import io.lineal.scheduler.state.StageState;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -85,6 +86,8 @@ final class Rollbacks {
     if (failIfPublished(job, runs, cause) || (charged && failIfOverLimit(job, rootIds, cause))) {
       return;
     }
+    // Only without the protection can a published output be among them.
+    runs.removeIf(run -> run.stage.findCommit() != null);
     if (charged) {
       job.lastChargedRollbackMillis = context.getNowMillis();
     }
@@ -128,7 +131,9 @@ final class Rollbacks {
             rootId ->
                 stageIds.or(
                     transitive ? graph.getDescendants(rootId) : graph.getConsumers(rootId)));
-    return job.getRuns().stream().filter(run -> stageIds.get(run.stage.getId())).toList();
+    return job.getRuns().stream()
+        .filter(run -> stageIds.get(run.stage.getId()))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private boolean failIfPublished(JobRun job, List<StageRun> runs, String cause) {

@@ -1,0 +1,167 @@
+package io.lineal.simulator;
+
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.simulator.model.FaultRates;
+import io.lineal.simulator.model.RemovedProtection;
+import io.lineal.simulator.model.SimulatedCoordinator;
+import io.lineal.simulator.model.SimulatedWorker;
+import io.lineal.simulator.model.Simulation;
+import io.lineal.simulator.plan.RandomPlans;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Derives a cluster, its jobs and its faults from a seed, and runs them to completion. */
+public final class RandomSchedule {
+  private enum Fault {
+    KILL_WORKER,
+    CUT_POWER,
+    KILL_SEVERAL_WORKERS,
+    PAUSE_WORKER,
+    DRAIN_WORKER,
+    RESET_CONNECTION,
+    PARTITION_FROM_LEADER,
+    PARTITION_FROM_PEERS,
+    DAMAGE_SEGMENTS,
+    DAMAGE_CHECKPOINTS,
+    FILL_DISK,
+    KILL_LEADER,
+    PAUSE_LEADER,
+    TAKE_OVER,
+    CANCEL_JOB,
+    COMMIT_EXTERNALLY
+  }
+
+  private static final long MAX_FAULT_MILLIS = 30_000;
+
+  private final SplittableRandom random;
+  private final Simulation simulation;
+  private final List<Fault> enabledFaults = new ArrayList<>();
+  private Consumer<Object> observer = _ -> {};
+  private int remainingFaultCount;
+
+  public RandomSchedule(long seed, RemovedProtection removedProtection, boolean checkInvariants) {
+    random = new SplittableRandom(seed);
+    simulation =
+        new Simulation(
+            random.nextLong(),
+            random.nextInt(1, 6),
+            random.nextInt(1, 4),
+            removedProtection,
+            checkInvariants);
+  }
+
+  /** Passes each event, log record, command and injected fault to the observer. */
+  public void setObserver(Consumer<Object> observer) {
+    this.observer = observer;
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public void runSchedule() {
+    // A random subset of the faults reaches interleavings that a mix of all would crowd out.
+    enabledFaults.add(Fault.KILL_WORKER);
+    Arrays.stream(Fault.values()).filter(_ -> random.nextInt(3) == 0).forEach(enabledFaults::add);
+    remainingFaultCount = random.nextInt(1, 13);
+    simulation.setFaultRates(
+        new FaultRates(
+            drawRate(0.1), drawRate(0.2), drawRate(0.3), drawRate(0.03), drawRate(0.05)));
+    simulation.setObserver(this::observeStep);
+    int jobCount = random.nextInt(4) == 0 ? random.nextInt(2, 4) : 1;
+    for (int jobIndex = 0; jobIndex < jobCount; jobIndex++) {
+      simulation.submitJob(RandomPlans.createPlan(random));
+      simulation.getLoop().runFor(random.nextLong(300));
+    }
+    long meanGapMillis = random.nextLong(200, 3000);
+    while (remainingFaultCount > 0
+        && simulation.getLoop().getNowMillis() < MAX_FAULT_MILLIS
+        && !simulation
+            .getLoop()
+            .runUntil(simulation::haveAllJobsEnded, random.nextLong(2 * meanGapMillis))) {
+      injectFault();
+    }
+    simulation.getLoop().runUntil(simulation::haveAllJobsEnded, random.nextLong(10_000));
+    remainingFaultCount = 0;
+    simulation.runToCompletion();
+  }
+
+  private double drawRate(double maxRate) {
+    return random.nextBoolean() ? 0 : random.nextDouble(maxRate);
+  }
+
+  /** Commits and rollbacks are brief, so some faults are timed to fall just after their steps. */
+  private void observeStep(Object step) {
+    observer.accept(step);
+    boolean critical =
+        step instanceof Command.PrepareCommit
+            || step instanceof LogRecord.IntentLogged
+            || step instanceof LogRecord.IntentResolved
+            || step instanceof LogRecord.RolledBack
+            || step instanceof LogRecord.JobEnded;
+    if (critical && random.nextInt(4) == 0) {
+      simulation.getLoop().scheduleAction(random.nextLong(60), this::injectFault);
+    }
+  }
+
+  private void injectFault() {
+    List<SimulatedWorker> workers = simulation.getWorkers();
+    if (remainingFaultCount <= 0 || workers.isEmpty()) {
+      return;
+    }
+    remainingFaultCount--;
+    Fault fault = drawElement(enabledFaults);
+    SimulatedWorker worker = drawElement(workers);
+    Optional<SimulatedCoordinator> leader = Optional.ofNullable(simulation.findLeader());
+    long durationMillis = random.nextLong(100, 8000);
+    observer.accept(
+        "Fault " + fault + " with " + worker.getId() + " and " + durationMillis + " ms");
+    switch (fault) {
+      case KILL_WORKER -> worker.killProcess();
+      case CUT_POWER -> worker.cutPower();
+      case KILL_SEVERAL_WORKERS ->
+          workers
+              .subList(random.nextInt(workers.size()), workers.size())
+              .forEach(SimulatedWorker::killProcess);
+      case PAUSE_WORKER -> worker.pauseProcess(durationMillis);
+      case DRAIN_WORKER -> worker.startDrain(durationMillis);
+      case RESET_CONNECTION -> worker.resetConnection();
+      case PARTITION_FROM_LEADER ->
+          worker.partitionFromLeader(random.nextBoolean(), durationMillis);
+      case PARTITION_FROM_PEERS -> partitionFromPeers(worker, workers, 2 * durationMillis);
+      case DAMAGE_SEGMENTS -> worker.damageSegments(random.nextDouble());
+      case DAMAGE_CHECKPOINTS -> simulation.damageCheckpoints(random.nextDouble());
+      case FILL_DISK -> worker.fillDisk(durationMillis);
+      case KILL_LEADER -> leader.ifPresent(SimulatedCoordinator::killProcess);
+      case PAUSE_LEADER ->
+          leader.ifPresent(coordinator -> coordinator.pauseProcess(durationMillis));
+      case TAKE_OVER -> simulation.startCoordinator();
+      case CANCEL_JOB -> drawElement(simulation.getClients()).cancelJob();
+      case COMMIT_EXTERNALLY -> simulation.commitExternally("t" + random.nextInt(3));
+    }
+  }
+
+  private void partitionFromPeers(
+      SimulatedWorker worker, List<SimulatedWorker> workers, long durationMillis) {
+    int directions = random.nextInt(1, 4);
+    for (SimulatedWorker peer : workers) {
+      if (!peer.equals(worker) && random.nextInt(4) > 0) {
+        if (directions != 2) {
+          worker.partitionFromPeer(peer, durationMillis);
+        }
+        if (directions != 1) {
+          peer.partitionFromPeer(worker, durationMillis);
+        }
+      }
+    }
+  }
+
+  private <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,71 @@
+package io.lineal.simulator.check;
+
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The data that one execution really produced, with the data that it really read. The scheduler's
+ * bookkeeping has no part in it.
+ */
+public final class BatchOutput {
+  private final CoordinatorMessage.RunBatch assignment;
+  private final List<BatchOutput> inputs;
+  private final long[] values;
+  private final long valueSum;
+
+  /**
+   * Computes a value per task that depends on every value read, but not on how the producers' tasks
+   * were batched.
+   *
+   * @param draw the execution's random choices, or 0 for a deterministic stage
+   */
+  public BatchOutput(CoordinatorMessage.RunBatch assignment, List<BatchOutput> inputs, long draw) {
+    this.assignment = assignment;
+    this.inputs = List.copyOf(inputs);
+    long inputSum = draw;
+    for (BatchOutput input : inputs) {
+      inputSum += input.valueSum;
+    }
+    long seed = mixBits(mixBits(inputSum) + getStageId());
+    TaskRange tasks = getBatch().tasks();
+    this.values = new long[tasks.getTaskCount()];
+    Arrays.setAll(values, offset -> mixBits(seed + tasks.start() + offset));
+    this.valueSum = Arrays.stream(values).sum();
+  }
+
+  private static long mixBits(long value) {
+    return new SplittableRandom(value).nextLong();
+  }
+
+  public BatchId getBatch() {
+    return assignment.batch();
+  }
+
+  public int getStageId() {
+    return getBatch().stage().stageId();
+  }
+
+  /** Returns one row per task, with the task's value as its fingerprint. */
+  public TaskResults createResults() {
+    long[] rowCounts = new long[values.length];
+    Arrays.fill(rowCounts, 1);
+    return new TaskResults(rowCounts, values.clone());
+  }
+
+  CoordinatorMessage.RunBatch getAssignment() {
+    return assignment;
+  }
+
+  List<BatchOutput> getInputs() {
+    return inputs;
+  }
+
+  long getValue(int taskIndex) {
+    return values[taskIndex - getBatch().tasks().start()];
+  }
+}

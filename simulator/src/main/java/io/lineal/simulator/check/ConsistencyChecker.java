@@ -1,0 +1,115 @@
+package io.lineal.simulator.check;
+
+import io.lineal.core.message.SkewSplit;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.task.TaskRange;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Checks P1 and P2 for one job: everything that it publishes must be the result of one failure-free
+ * run. It follows what each batch read, back to the sources.
+ */
+public final class ConsistencyChecker {
+  private final JobPlan plan;
+  private final Set<BatchOutput> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** One output for each task that contributed, by stage id and task index. */
+  private final Map<Integer, NavigableMap<Integer, BatchOutput>> contributions = new HashMap<>();
+
+  private final Map<Integer, Long> stageAttemptIds = new HashMap<>();
+
+  public ConsistencyChecker(JobPlan plan) {
+    this.plan = plan;
+  }
+
+  /** Adds the files of one output, which must agree with all outputs added before. */
+  public void checkOutput(int stageId, List<BatchOutput> files) {
+    checkCoverage(stageId, files);
+    files.forEach(this::visitOutput);
+    contributions.forEach((id, tasks) -> checkSkewSplits(id, tasks.values()));
+  }
+
+  private void visitOutput(BatchOutput output) {
+    if (!visited.add(output)) {
+      return;
+    }
+    int stageId = output.getStageId();
+    long attemptId = output.getAssignment().stageAttemptId();
+    Violation.checkThat(
+        plan.getStage(stageId).determinism() == Determinism.DETERMINISTIC
+            || stageAttemptIds.computeIfAbsent(stageId, _ -> attemptId) == attemptId,
+        "P1: published rows carry two attempt tags of stage %d",
+        stageId);
+    NavigableMap<Integer, BatchOutput> tasks =
+        contributions.computeIfAbsent(stageId, _ -> new TreeMap<>());
+    TaskRange range = output.getBatch().tasks();
+    for (int taskIndex = range.start(); taskIndex < range.end(); taskIndex++) {
+      BatchOutput other = tasks.putIfAbsent(taskIndex, output);
+      if (other != null && other.getValue(taskIndex) != output.getValue(taskIndex)) {
+        throw new Violation(
+            "P1: published rows mix two versions of task %d: %s and %s"
+                .formatted(taskIndex, other.getBatch(), output.getBatch()));
+      }
+    }
+    output.getInputs().forEach(this::visitOutput);
+  }
+
+  /** Each task has one file, and each planned partition has a task. */
+  private void checkCoverage(int stageId, List<BatchOutput> files) {
+    BitSet tasks = new BitSet();
+    for (BatchOutput file : files) {
+      TaskRange range = file.getBatch().tasks();
+      Violation.checkThat(
+          file.getStageId() == stageId && tasks.get(range.start(), range.end()).isEmpty(),
+          "P2: the rows of %s are published twice, or in the wrong output",
+          file.getBatch());
+      tasks.set(range.start(), range.end());
+    }
+    Violation.checkThat(
+        tasks.nextClearBit(0) >= plan.getStage(stageId).taskCount(),
+        "P2: task %d of stage %d is not published",
+        tasks.nextClearBit(0),
+        stageId);
+  }
+
+  /** The parts of a split partition together read each task of their producer exactly once. */
+  private void checkSkewSplits(int stageId, Collection<BatchOutput> outputs) {
+    Map<Integer, List<SkewSplit>> partsByPartition =
+        outputs.stream()
+            .map(output -> output.getAssignment().skewSplit())
+            .filter(Objects::nonNull)
+            .collect(Collectors.groupingBy(SkewSplit::partition));
+    for (List<SkewSplit> parts : partsByPartition.values()) {
+      parts.sort(Comparator.comparingInt(part -> part.producerTasks().start()));
+      int nextTask = 0;
+      for (SkewSplit part : parts) {
+        Violation.checkThat(
+            part.producerTasks().start() == nextTask,
+            "P2: stage %d has the splits %s",
+            stageId,
+            parts);
+        nextTask = part.producerTasks().end();
+      }
+      int producerId = parts.getFirst().producerStageId();
+      int producerTaskCount = Objects.requireNonNull(contributions.get(producerId)).lastKey() + 1;
+      Violation.checkThat(
+          nextTask == producerTaskCount && nextTask >= plan.getStage(producerId).taskCount(),
+          "P2: the splits %s of stage %d omit tasks",
+          parts,
+          stageId);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.lineal.simulator.check;
+
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.LogRecord;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Checks each record and command of one leader against invariants 1, 2, 4, 6 and 7 of
+ * docs/guarantees.md. Readers check invariant 3, and the warehouse checks 5 and 6 at each commit.
+ */
+public final class InvariantChecker {
+  private final LogModel emitted = new LogModel();
+  private final LogModel durable = new LogModel();
+
+  public void replayRecord(LogRecord record) {
+    emitted.applyRecord(record);
+    durable.applyRecord(record);
+  }
+
+  public void markDurable(LogRecord record) {
+    durable.applyRecord(record);
+  }
+
+  /** Returns whether the attempt has been rolled back. */
+  public boolean isStale(StageAttempt id) {
+    LogModel.Attempt attempt = emitted.findAttempt(id);
+    return attempt != null && attempt.rolledBack;
+  }
+
+  public void checkRecord(LogRecord record) {
+    LogModel.Job job = emitted.findJob(record.jobId());
+    if (job != null) {
+      switch (record) {
+        case LogRecord.BatchAccepted accepted -> checkAcceptance(job, accepted.report().batch());
+        case LogRecord.RolledBack rollback -> checkRollback(job, rollback);
+        case LogRecord.JobEnded _ ->
+            Violation.checkThat(
+                !job.intentUnresolved,
+                "Invariant 6: %s ended with an unresolved intent",
+                record.jobId());
+        default -> {}
+      }
+    }
+    emitted.applyRecord(record);
+  }
+
+  private void checkAcceptance(LogModel.Job job, BatchId batch) {
+    LogModel.Attempt attempt = emitted.findAttempt(batch.stage());
+    if (attempt == null || attempt.rolledBack || job.ended) {
+      throw new Violation("Invariant 1: accepted " + batch + " of an attempt that is not current");
+    }
+    int stageId = batch.stage().stageId();
+    boolean deterministic =
+        Objects.requireNonNull(job.plan).getStage(stageId).determinism()
+                == Determinism.DETERMINISTIC
+            && !job.reclassifiedStageIds.contains(stageId);
+    Violation.checkThat(
+        deterministic
+            || attempt.acceptedTasks.get(batch.tasks().start(), batch.tasks().end()).isEmpty(),
+        "Invariant 4: %s replaced a segment of a nondeterministic attempt",
+        batch);
+  }
+
+  /** The rollback set is closed under started consumers, and never races with an intent. */
+  private void checkRollback(LogModel.Job job, LogRecord.RolledBack rollback) {
+    Violation.checkThat(
+        !job.intentUnresolved, "Invariant 5: %s follows an unresolved intent", rollback);
+    for (StagePlan stage : Objects.requireNonNull(job.plan).stages()) {
+      boolean started =
+          emitted.findAttempt(emitted.getCurrentAttempt(rollback.jobId(), stage.id())) != null;
+      boolean affected =
+          stage.inputs().stream().anyMatch(input -> rollback.stageIds().contains(input.stageId()));
+      Violation.checkThat(
+          !started || !affected || rollback.stageIds().contains(stage.id()),
+          "Invariant 5: %s omits consumer %d",
+          rollback,
+          stage.id());
+    }
+  }
+
+  public void checkCommand(Command command) {
+    boolean justified =
+        switch (command) {
+          case Command.SendMessage send -> isJustified(send.message());
+          case Command.Reply reply ->
+              reply.jobId() == null || durable.findJob(reply.jobId()) != null;
+          case Command.PrepareCommit prepare -> durable.findJob(prepare.job().jobId()) != null;
+          case Command.PublishCommit publish -> {
+            LogModel.Job job = durable.findJob(publish.job().jobId());
+            yield job != null && job.intents.contains(publish.intent());
+          }
+          case Command.AnnounceJobEnd announce -> hasEnded(announce.job().status().jobId());
+          case Command.CleanJob clean -> hasEnded(clean.job().status().jobId());
+          case Command.CloseConnection _ -> true;
+        };
+    Violation.checkThat(
+        justified, "Invariant 2 or 7: the durable log does not justify %s", command);
+  }
+
+  private boolean isJustified(CoordinatorMessage message) {
+    return switch (message) {
+      case CoordinatorMessage.StartJob start -> durable.findJob(start.jobId()) != null;
+      case CoordinatorMessage.RunBatch run ->
+          durable.findAttempt(run.batch().stage()) != null
+              && run.inputs().stream().allMatch(this::isSealed);
+      case CoordinatorMessage.UpdateSegments update ->
+          isSealed(update.stage()) && areAccepted(update);
+      case CoordinatorMessage.DropStageAttempt drop -> {
+        LogModel.Attempt attempt = durable.findAttempt(drop.stage());
+        yield attempt != null && attempt.rolledBack;
+      }
+      case CoordinatorMessage.EndJob end ->
+          emitted.findJob(end.jobId()) == null || hasEnded(end.jobId());
+      default -> true;
+    };
+  }
+
+  private boolean areAccepted(CoordinatorMessage.UpdateSegments update) {
+    Set<ExecutionId> acceptedIds =
+        Objects.requireNonNull(durable.findAttempt(update.stage())).executionIds;
+    for (SegmentSource source : update.sources()) {
+      for (SegmentSource.Segment segment : source.segments()) {
+        if (!acceptedIds.contains(segment.executionId())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean isSealed(StageAttempt id) {
+    LogModel.Attempt attempt = durable.findAttempt(id);
+    return attempt != null && attempt.isSealed();
+  }
+
+  private boolean hasEnded(String jobId) {
+    LogModel.Job job = durable.findJob(jobId);
+    return job != null && job.ended;
+  }
+}

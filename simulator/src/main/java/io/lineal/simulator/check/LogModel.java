@@ -1,0 +1,97 @@
+package io.lineal.simulator.check;
+
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.scheduler.api.LogRecord;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An interpretation of log records that shares no code with the scheduler's. */
+final class LogModel {
+  /** The accepted tasks of a stage attempt. */
+  static final class Attempt {
+    final BitSet acceptedTasks = new BitSet();
+    final Set<ExecutionId> executionIds = new HashSet<>();
+    int taskCount;
+    boolean rolledBack;
+
+    boolean isSealed() {
+      return acceptedTasks.nextClearBit(0) == taskCount;
+    }
+  }
+
+  /** A job; {@code plan} is null if a snapshot holds only its end. */
+  static final class Job {
+    final Map<Integer, Integer> rollbackCounts = new HashMap<>();
+    final Set<Integer> reclassifiedStageIds = new HashSet<>();
+    final Set<CommitIntent> intents = new HashSet<>();
+    @Nullable JobPlan plan;
+    boolean intentUnresolved;
+    boolean ended;
+  }
+
+  private final Map<String, Job> jobs = new HashMap<>();
+  private final Map<StageAttempt, Attempt> attempts = new HashMap<>();
+
+  void applyRecord(LogRecord record) {
+    Job job = jobs.computeIfAbsent(record.jobId(), _ -> new Job());
+    switch (record) {
+      case LogRecord.JobSubmitted submitted -> job.plan = submitted.submission().plan();
+      case LogRecord.AttemptStarted started -> {
+        Attempt attempt = new Attempt();
+        attempt.taskCount =
+            Objects.requireNonNull(job.plan).getStage(started.stageId()).taskCount()
+                + started.splits().stream()
+                    .mapToInt(split -> split.producerRanges().size() - 1)
+                    .sum();
+        attempts.put(getCurrentAttempt(record.jobId(), started.stageId()), attempt);
+      }
+      case LogRecord.BatchAccepted accepted -> {
+        BatchId batch = accepted.report().batch();
+        Attempt attempt = Objects.requireNonNull(attempts.get(batch.stage()));
+        attempt.acceptedTasks.set(batch.tasks().start(), batch.tasks().end());
+        attempt.executionIds.add(batch.executionId());
+      }
+      case LogRecord.RolledBack rollback -> {
+        for (int stageId : rollback.stageIds()) {
+          Objects.requireNonNull(attempts.get(getCurrentAttempt(record.jobId(), stageId)))
+                  .rolledBack =
+              true;
+          job.rollbackCounts.merge(stageId, 1, Integer::sum);
+        }
+        if (rollback.reclassifiedStageId() != null) {
+          job.reclassifiedStageIds.add(rollback.reclassifiedStageId());
+        }
+      }
+      case LogRecord.IntentLogged logged -> {
+        job.intents.add(logged.intent());
+        job.intentUnresolved = true;
+      }
+      case LogRecord.IntentResolved _ -> job.intentUnresolved = false;
+      case LogRecord.JobEnded _ -> job.ended = true;
+      default -> {}
+    }
+  }
+
+  StageAttempt getCurrentAttempt(String jobId, int stageId) {
+    Job job = jobs.get(jobId);
+    return new StageAttempt(
+        jobId, stageId, 1 + (job == null ? 0 : job.rollbackCounts.getOrDefault(stageId, 0)));
+  }
+
+  @Nullable Job findJob(String jobId) {
+    return jobs.get(jobId);
+  }
+
+  @Nullable Attempt findAttempt(StageAttempt id) {
+    return attempts.get(id);
+  }
+}

@@ -1,0 +1,36 @@
+package io.lineal.simulator.model;
+
+import io.lineal.scheduler.api.Protection;
+import java.util.Set;
+
+/** A mechanism that a simulation can lack, to show that the checks then fail. */
+public enum RemovedProtection {
+  NONE,
+  ROLLBACK(Protection.ROLLBACK),
+  /** The check before a commit goes too, or it would turn the wrong result into an error. */
+  TRANSITIVE_ROLLBACK(Protection.TRANSITIVE_ROLLBACK, Protection.COMMIT_VERIFICATION),
+  STALE_ATTEMPT_CHECK(Protection.STALE_ATTEMPT_CHECK),
+  /** Workers and the store then name a segment by its stage attempt and tasks alone. */
+  EXECUTION_IDS(Protection.EXECUTION_IDS),
+  FINGERPRINT_CHECK(Protection.FINGERPRINT_CHECK),
+  WRITE_AHEAD(Protection.WRITE_AHEAD),
+  PUBLISHED_CONSUMER_CHECK(Protection.PUBLISHED_CONSUMER_CHECK, Protection.COMMIT_VERIFICATION),
+  INTENT_RESOLUTION(Protection.INTENT_RESOLUTION),
+  STALE_COMMIT_CHECK(Protection.STALE_COMMIT_CHECK),
+  REPEATED_CLEANUP(Protection.REPEATED_CLEANUP),
+  /** The store ignores put-if-absent for log entries. */
+  FENCING,
+  /** An existing metadata object counts as a lost race, without reading it. */
+  COMMIT_READ_BACK;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+  private final Set<Protection> schedulerProtections;
+
+  RemovedProtection(Protection... schedulerProtections) {
+    this.schedulerProtections = Set.of(schedulerProtections);
+  }
+
+  public Set<Protection> getSchedulerProtections() {
+    return schedulerProtections;
+  }
+}

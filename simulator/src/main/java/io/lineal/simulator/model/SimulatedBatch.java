@@ -1,0 +1,232 @@
+package io.lineal.simulator.model;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.SkewSplit;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.task.TaskRange;
+import io.lineal.simulator.check.BatchOutput;
+import io.lineal.simulator.check.Violation;
+import io.lineal.simulator.plan.SimulatedPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution on a worker. It reads in several steps, writes, and only then reports, so that
+ * faults and list changes fall between the steps.
+ */
+final class SimulatedBatch {
+  private static final int MAX_STALLED_STEP_COUNT = 3;
+  private static final long STALL_MILLIS = 400;
+  private static final ErrorCode[] INJECTED_CODES = {
+    ErrorCode.STORE_UNAVAILABLE, ErrorCode.OUT_OF_MEMORY, ErrorCode.INTERNAL
+  };
+
+  private final World world;
+  private final SimulatedWorker worker;
+  private final CoordinatorMessage.RunBatch assignment;
+  private final BatchId id;
+  private final SimulatedClient client;
+  private final Map<StageAttempt, BitSet> consumedTasks = new HashMap<>();
+  private final List<BatchOutput> inputs = new ArrayList<>();
+  private boolean started;
+  private boolean cancelled;
+  private long startTimeMillis;
+  private int stalledStepCount;
+  private int checkpointReadCount;
+
+  SimulatedBatch(World world, SimulatedWorker worker, CoordinatorMessage.RunBatch assignment) {
+    this.world = world;
+    this.worker = worker;
+    this.assignment = assignment;
+    this.id = assignment.batch();
+    this.client = world.getClient(id.stage().jobId());
+  }
+
+  boolean isImmediate() {
+    return assignment.immediate();
+  }
+
+  void cancelBatch() {
+    cancelled = true;
+  }
+
+  void startBatch() {
+    if (!started) {
+      started = true;
+      startTimeMillis = world.loop.getNowMillis();
+      scheduleStep(drawStepMillis(), () -> readInputs(true));
+    }
+  }
+
+  private long drawStepMillis() {
+    return world.drawChance(world.faultRates.straggler())
+        ? world.random.nextLong(1000, 6000)
+        : world.random.nextLong(5, 60);
+  }
+
+  private void scheduleStep(long delayMillis, Runnable step) {
+    worker.process.scheduleAction(
+        delayMillis,
+        () -> (cancelled ? (Runnable) () -> failBatch(ErrorCode.CANCELLED) : step).run());
+  }
+
+  /** Reads the segments not yet consumed; the first step reads only some of them. */
+  private void readInputs(boolean firstStep) {
+    boolean complete = true;
+    for (StageAttempt input : assignment.inputs()) {
+      SegmentList list = worker.segmentLists.get(input);
+      if (list == null) {
+        failBatch(ErrorCode.SEGMENT_UNAVAILABLE);
+        return;
+      }
+      SkewSplit split = assignment.skewSplit();
+      TaskRange range =
+          split != null && split.producerStageId() == input.stageId()
+              ? split.producerTasks()
+              : list.getAllTasks();
+      BitSet consumed = consumedTasks.computeIfAbsent(input, _ -> new BitSet());
+      for (SegmentList.Entry entry : list.getEntries(range)) {
+        if (isConsumed(consumed, entry.id())) {
+          continue;
+        }
+        if ((firstStep && world.random.nextBoolean()) || isStalled(entry)) {
+          complete = false;
+        } else if (!tryReadSegment(entry, consumed)) {
+          failBatch(ErrorCode.SEGMENT_UNAVAILABLE);
+          return;
+        }
+      }
+    }
+    if (complete) {
+      // A write that has begun completes even if the batch is cancelled meanwhile.
+      worker.process.scheduleAction(drawStepMillis(), this::writeOutput);
+    } else {
+      stalledStepCount += firstStep ? 0 : 1;
+      scheduleStep(firstStep ? drawStepMillis() : STALL_MILLIS, () -> readInputs(false));
+    }
+  }
+
+  private static boolean isConsumed(BitSet consumed, BatchId segment) {
+    TaskRange tasks = segment.tasks();
+    if (consumed.nextClearBit(tasks.start()) >= tasks.end()) {
+      return true;
+    }
+    int firstConsumed = consumed.nextSetBit(tasks.start());
+    Violation.checkThat(
+        firstConsumed < 0 || firstConsumed >= tasks.end(),
+        "Invariant 3: %s merges ranges",
+        segment);
+    return false;
+  }
+
+  /** A source that is paused or cut off neither answers nor refuses, until the fetch timeout. */
+  private boolean isStalled(SegmentList.Entry entry) {
+    SimulatedWorker source =
+        entry.worker() == null ? null : world.findWorker(entry.worker().workerId());
+    return source != null && !worker.canReach(source) && stalledStepCount < MAX_STALLED_STEP_COUNT;
+  }
+
+  private boolean tryReadSegment(SegmentList.Entry entry, BitSet consumed) {
+    BatchOutput output =
+        entry.worker() == null ? null : fetchSegment(entry.id(), entry.worker().workerId());
+    if (output == null && entry.checkpointed()) {
+      output = world.warehouse.findCheckpoint(entry.id());
+      if (output == null) {
+        worker.sendMessage(
+            new WorkerMessage.FetchFailed(
+                id, entry.id(), null, WorkerMessage.FetchError.CHECKPOINT_DAMAGED));
+      } else {
+        checkpointReadCount++;
+        world.countEvent(Counter.CHECKPOINT_READ);
+      }
+    }
+    if (output != null) {
+      inputs.add(output);
+      consumed.set(entry.id().tasks().start(), entry.id().tasks().end());
+    }
+    return output != null;
+  }
+
+  private @Nullable BatchOutput fetchSegment(BatchId segment, String sourceId) {
+    SimulatedWorker source = world.findWorker(sourceId);
+    boolean reachable = source != null && worker.canReach(source);
+    BatchOutput output = source != null && reachable ? source.findSegment(segment) : null;
+    if (output == null) {
+      worker.sendMessage(
+          new WorkerMessage.FetchFailed(
+              id,
+              segment,
+              sourceId,
+              reachable
+                  ? WorkerMessage.FetchError.SEGMENT_DAMAGED
+                  : WorkerMessage.FetchError.WORKER_UNREACHABLE));
+    }
+    return output;
+  }
+
+  private void writeOutput() {
+    SimulatedPlan plan = client.getPlan();
+    int stageId = id.stage().stageId();
+    BatchOutput output =
+        new BatchOutput(assignment, inputs, plan.isRandom(stageId) ? world.random.nextLong() : 0);
+    List<DataFile> files = new ArrayList<>();
+    if (assignment.outputDirectory() != null) {
+      String uri = assignment.outputDirectory() + "/" + id.executionId();
+      files.add(new DataFile(uri, 1, id.tasks().getTaskCount(), 0, List.of(), List.of()));
+      world.warehouse.writeObject(uri, output);
+    }
+    scheduleStep(world.random.nextLong(10), () -> reportOutput(output, files));
+  }
+
+  private void reportOutput(BatchOutput output, List<DataFile> files) {
+    if (world.drawChance(world.faultRates.batchFailure())) {
+      client.countInjectedFailure();
+      failBatch(INJECTED_CODES[world.random.nextInt(INJECTED_CODES.length)]);
+    } else if (files.isEmpty() && worker.isDiskFull()) {
+      failBatch(ErrorCode.DISK_FULL);
+    } else {
+      if (files.isEmpty()) {
+        worker.addSegment(output);
+      }
+      worker.finishBatch(
+          id,
+          new WorkerMessage.BatchSucceeded(
+              id, output.createResults(), files, createSizes(), createMetrics()));
+    }
+  }
+
+  private PartitionSizes createSizes() {
+    int stageId = id.stage().stageId();
+    if (!(client.getPlan().plan().getStage(stageId).output()
+        instanceof StageOutput.Shuffle shuffle)) {
+      return PartitionSizes.NONE;
+    }
+    long[] partitionBytes = new long[shuffle.partitioning().partitionCount()];
+    Arrays.fill(partitionBytes, 100L * id.tasks().getTaskCount());
+    if (client.getPlan().skewedStageIds().contains(stageId)) {
+      partitionBytes[0] *= 200;
+    }
+    return PartitionSizes.summarize(partitionBytes);
+  }
+
+  private BatchMetrics createMetrics() {
+    long nanos = (world.loop.getNowMillis() - startTimeMillis) * 1_000_000;
+    return new BatchMetrics(nanos, nanos, nanos, 0, 0, inputs.size(), 0, 0, checkpointReadCount);
+  }
+
+  private void failBatch(ErrorCode code) {
+    worker.finishBatch(id, new WorkerMessage.BatchFailed(id, code, "simulated", createMetrics()));
+  }
+}

@@ -1,0 +1,175 @@
+package io.lineal.simulator.model;
+
+import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.scheduler.api.EndedJob;
+import io.lineal.scheduler.api.Event;
+import io.lineal.simulator.check.BatchOutput;
+import io.lineal.simulator.check.ConsistencyChecker;
+import io.lineal.simulator.check.Violation;
+import io.lineal.simulator.plan.SimulatedPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Submits one job until it is acknowledged, and checks every answer against what was published. */
+public final class SimulatedClient {
+  private static final long RETRY_INTERVAL_MILLIS = 1000;
+
+  private final World world;
+  private final SimulatedPlan plan;
+  private final String submissionKey;
+  private final ConsistencyChecker consistency;
+  private final Map<Integer, Long> publishedSnapshotIds = new TreeMap<>();
+  private @Nullable String jobId;
+  private @Nullable JobStatus finalStatus;
+  private boolean cancelRequested;
+  private int injectedFailureCount;
+
+  SimulatedClient(World world, SimulatedPlan plan) {
+    this.world = world;
+    this.plan = plan;
+    this.submissionKey = "key-" + world.allocateId();
+    this.consistency = new ConsistencyChecker(plan.plan());
+  }
+
+  /** Each attempt has a new job id, so only the submission key prevents a second job. */
+  void submitJob() {
+    if (jobId != null) {
+      return;
+    }
+    String candidateId = "job-" + world.allocateId();
+    world.clientsByJobId.put(candidateId, this);
+    sendRequest(
+        requestId ->
+            new Event.SubmitJob(
+                requestId,
+                plan.createSubmission(candidateId, submissionKey, world.loop.getNowMillis())));
+    world.loop.scheduleAction(RETRY_INTERVAL_MILLIS, this::submitJob);
+  }
+
+  /** Sends one request, which may be lost. */
+  public void cancelJob() {
+    String knownId = jobId;
+    if (knownId != null) {
+      cancelRequested = true;
+      sendRequest(requestId -> new Event.CancelJob(requestId, knownId));
+    }
+  }
+
+  /** The request may reach a leader that has been fenced and does not know it. */
+  private void sendRequest(LongFunction<Event> createRequest) {
+    if (!world.coordinators.isEmpty()) {
+      world
+          .coordinators
+          .get(world.random.nextInt(world.coordinators.size()))
+          .receiveRequest(this, createRequest);
+    }
+  }
+
+  void receiveJobId(String repliedId) {
+    Violation.checkThat(
+        jobId == null || jobId.equals(repliedId),
+        "Key %s has the jobs %s and %s",
+        submissionKey,
+        jobId,
+        repliedId);
+    jobId = repliedId;
+  }
+
+  void checkPublication(int stageId, long snapshotId, List<BatchOutput> files) {
+    Violation.checkThat(
+        finalStatus == null, "P4: %s published stage %d after its end", jobId, stageId);
+    Violation.checkThat(
+        publishedSnapshotIds.put(stageId, snapshotId) == null,
+        "P2: %s published stage %d twice",
+        jobId,
+        stageId);
+    consistency.checkOutput(stageId, files);
+  }
+
+  void receiveEnd(EndedJob job) {
+    JobStatus status = job.status();
+    receiveJobId(status.jobId());
+    if (finalStatus != null) {
+      Violation.checkThat(
+          finalStatus.state() == status.state(),
+          "P4: %s was %s and is %s",
+          jobId,
+          finalStatus.state(),
+          status.state());
+      return;
+    }
+    finalStatus = status;
+    List<Long> reportedIds = status.outputs().stream().map(JobStatus.Output::snapshotId).toList();
+    Violation.checkThat(
+        reportedIds.equals(List.copyOf(publishedSnapshotIds.values())),
+        "P4: %s reports the snapshots %s, but published %s",
+        jobId,
+        reportedIds,
+        publishedSnapshotIds);
+    if (status.errorCode() == null) {
+      checkSuccess(job);
+    } else {
+      checkFailure(status, status.errorCode());
+    }
+  }
+
+  private void checkSuccess(EndedJob job) {
+    world.countEvent(Counter.SUCCEEDED_JOB);
+    for (StagePlan stage : plan.plan().stages()) {
+      if (stage.output() instanceof StageOutput.Result) {
+        consistency.checkOutput(
+            stage.id(), world.warehouse.readFiles(job.status().jobId(), job.resultFiles()));
+      } else if (stage.output() instanceof StageOutput.TableWrite) {
+        Violation.checkThat(
+            publishedSnapshotIds.containsKey(stage.id()),
+            "P4: %s succeeded without stage %d",
+            jobId,
+            stage.id());
+      }
+    }
+  }
+
+  /** A job may fail only for a cause that the schedule really contains. */
+  private void checkFailure(JobStatus status, ErrorCode code) {
+    boolean explained =
+        switch (code) {
+          case CANCELLED -> cancelRequested;
+          case CONSUMER_ALREADY_COMMITTED -> !publishedSnapshotIds.isEmpty();
+          case ROLLBACK_LIMIT_EXCEEDED ->
+              status.rollbackCount() >= plan.plan().settings().getValue(Settings.ROLLBACK_LIMIT);
+          case TASK_RETRY_LIMIT_EXCEEDED -> injectedFailureCount >= 4;
+          default -> false;
+        };
+    Violation.checkThat(
+        explained, "%s failed without a cause: %s: %s", jobId, code, status.errorMessage());
+    world.countEvent(
+        code == ErrorCode.CANCELLED ? Counter.CANCELLED_JOB : Counter.valueOf(code.name()));
+  }
+
+  void countInjectedFailure() {
+    injectedFailureCount++;
+  }
+
+  SimulatedPlan getPlan() {
+    return plan;
+  }
+
+  boolean hasEnded() {
+    return finalStatus != null;
+  }
+
+  /** Returns the final status, or else the leader's current view, or null if there is none. */
+  public @Nullable JobStatus findStatus() {
+    SimulatedCoordinator leader = world.findLeader();
+    return finalStatus != null || jobId == null || leader == null
+        ? finalStatus
+        : leader.findJobStatus(jobId);
+  }
+}

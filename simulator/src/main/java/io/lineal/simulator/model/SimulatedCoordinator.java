@@ -1,0 +1,320 @@
+package io.lineal.simulator.model;
+
+import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.simulator.check.InvariantChecker;
+import io.lineal.simulator.engine.PausableExecutor;
+import io.lineal.storage.log.FencedException;
+import io.lineal.storage.log.FencedLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One term of a coordinator: the production scheduler and log, with simulated I/O around them. */
+public final class SimulatedCoordinator {
+  private static final long TICK_INTERVAL_MILLIS = 200;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final double SNAPSHOT_PROBABILITY = 0.03;
+
+  final PausableExecutor process;
+
+  private final World world;
+  private final FencedLog log;
+  private final Map<Long, Connection> connections = new LinkedHashMap<>();
+  private final Map<Long, SimulatedClient> requests = new HashMap<>();
+  private final List<LogRecord> unwrittenRecords = new ArrayList<>();
+  private Scheduler scheduler;
+  private InvariantChecker checker = new InvariantChecker();
+
+  /** This machine's clock error, which safety must not depend on. */
+  private final long clockOffsetMillis;
+
+  private long epoch;
+  private long durableRecordCount;
+  private boolean appending;
+
+  SimulatedCoordinator(World world) {
+    this.world = world;
+    this.process = new PausableExecutor(world.loop);
+    this.log =
+        new FencedLog(world.store, FaultyStore.LOG_DIRECTORY, "coordinator-" + world.allocateId());
+    this.scheduler = new Scheduler(world.config);
+    this.clockOffsetMillis = world.coordinators.isEmpty() ? 0 : world.random.nextLong(-1000, 1000);
+  }
+
+  /** Replays the log, and some time later tries to append the takeover entry. */
+  void startTakeover() {
+    runWithRetry(
+        () -> {
+          replayUpdate(log.readUpdate());
+          process.scheduleAction(world.drawLatencyMillis(), this::finishTakeover);
+        },
+        this::startTakeover);
+  }
+
+  private void replayUpdate(FencedLog.Update update) {
+    if (update.snapshot() != null) {
+      scheduler = new Scheduler(world.config);
+      checker = new InvariantChecker();
+      replayPayload(update.snapshot());
+    }
+    update.entries().forEach(this::replayPayload);
+  }
+
+  private void replayPayload(byte[] payload) {
+    for (LogRecord record : world.logPayloads.get(ByteBuffer.wrap(payload).getInt())) {
+      scheduler.replayRecord(record);
+      if (world.checkInvariants) {
+        checker.replayRecord(record);
+      }
+    }
+  }
+
+  private void finishTakeover() {
+    runWithRetry(
+        () -> {
+          if (log.takeOver(new byte[0])) {
+            becomeLeader();
+          } else {
+            startTakeover();
+          }
+        },
+        this::startTakeover);
+  }
+
+  private void becomeLeader() {
+    if (world.findLeader() != null) {
+      world.countEvent(Counter.TWO_LEADERS);
+    }
+    epoch = log.getEpoch();
+    scheduler.becomeLeader(epoch, getClockMillis());
+    process.repeatAction(TICK_INTERVAL_MILLIS, () -> handleEvent(new Event.Tick()));
+    process.repeatAction(2000, () -> runWithRetry(log::checkLeadership, () -> {}));
+    applyEffects();
+  }
+
+  /** Runs a store operation. A fenced leader exits. */
+  private void runWithRetry(Runnable operation, Runnable retry) {
+    try {
+      operation.run();
+    } catch (FencedException e) {
+      killProcess();
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      process.scheduleAction(RETRY_DELAY_MILLIS, retry);
+    }
+  }
+
+  public void killProcess() {
+    process.stopForever();
+    world.coordinators.remove(this);
+    connections.values().forEach(connection -> connection.closeConnection(false));
+  }
+
+  public void pauseProcess(long durationMillis) {
+    process.pauseFor(durationMillis);
+  }
+
+  /** Returns 0 for a standby. */
+  long getEpoch() {
+    return epoch;
+  }
+
+  private long getClockMillis() {
+    return world.loop.getNowMillis() + clockOffsetMillis;
+  }
+
+  @Nullable JobStatus findJobStatus(String jobId) {
+    return scheduler.findJobStatus(jobId, getClockMillis());
+  }
+
+  Connection acceptConnection(SimulatedWorker worker) {
+    Connection connection = new Connection(world, worker, this);
+    connections.put(connection.id, connection);
+    return connection;
+  }
+
+  void receiveMessage(Connection connection, WorkerMessage message) {
+    process.runAction(
+        () -> {
+          if (message instanceof WorkerMessage.BatchSucceeded success
+              && checker.isStale(success.batch().stage())) {
+            world.countEvent(Counter.STALE_REPORT);
+          }
+          if (connections.containsKey(connection.id)) {
+            handleEvent(new Event.MessageReceived(connection.id, message));
+          }
+        });
+  }
+
+  void handleClosedConnection(Connection connection) {
+    connections.remove(connection.id);
+    handleEvent(new Event.ConnectionClosed(connection.id));
+  }
+
+  void receiveRequest(SimulatedClient client, LongFunction<Event> createRequest) {
+    process.scheduleAction(
+        world.drawLatencyMillis(),
+        () -> {
+          if (epoch > 0) {
+            long requestId = world.allocateId();
+            requests.put(requestId, client);
+            handleEvent(createRequest.apply(requestId));
+          }
+        });
+  }
+
+  private void handleEvent(Event event) {
+    world.countEvent(Counter.EVENT);
+    world.observer.accept(event);
+    scheduler.handleEvent(event, getClockMillis());
+    applyEffects();
+  }
+
+  private void applyEffects() {
+    for (LogRecord record : scheduler.takeLogRecords()) {
+      world.observer.accept(record);
+      RecordCounters.countRecord(world, record, epoch);
+      if (world.checkInvariants) {
+        checker.checkRecord(record);
+      }
+      unwrittenRecords.add(record);
+    }
+    for (Command command : scheduler.takeCommands()) {
+      world.observer.accept(command);
+      if (world.checkInvariants) {
+        checker.checkCommand(command);
+      }
+      executeCommand(command);
+    }
+    if (!appending && !unwrittenRecords.isEmpty()) {
+      appending = true;
+      List<LogRecord> records = List.copyOf(unwrittenRecords);
+      unwrittenRecords.clear();
+      byte[] payload = encodeRecords(records);
+      byte[] snapshot =
+          world.drawChance(SNAPSHOT_PROBABILITY) ? encodeRecords(scheduler.createSnapshot()) : null;
+      process.scheduleAction(
+          world.drawLatencyMillis(), () -> appendRecords(records, payload, snapshot));
+    }
+  }
+
+  private byte[] encodeRecords(List<LogRecord> records) {
+    world.logPayloads.add(records);
+    return ByteBuffer.allocate(Integer.BYTES).putInt(world.logPayloads.size() - 1).array();
+  }
+
+  private void appendRecords(List<LogRecord> records, byte[] payload, byte @Nullable [] snapshot) {
+    runWithRetry(
+        () -> {
+          log.appendEntry(payload);
+          if (snapshot != null) {
+            runWithRetry(() -> log.writeSnapshot(snapshot), () -> {});
+          }
+          process.scheduleAction(world.drawLatencyMillis(), () -> confirmRecords(records));
+        },
+        () -> appendRecords(records, payload, snapshot));
+  }
+
+  private void confirmRecords(List<LogRecord> records) {
+    if (world.checkInvariants) {
+      records.forEach(checker::markDurable);
+    }
+    appending = false;
+    durableRecordCount += records.size();
+    handleEvent(new Event.LogDurable(durableRecordCount));
+  }
+
+  private void executeCommand(Command command) {
+    switch (command) {
+      case Command.SendMessage send -> {
+        for (long connectionId : send.connectionIds()) {
+          Connection connection = connections.get(connectionId);
+          if (connection != null) {
+            connection.sendToWorker(send.message());
+          }
+        }
+      }
+      case Command.CloseConnection close -> {
+        Connection connection = connections.remove(close.connectionId());
+        if (connection != null) {
+          connection.closeConnection(false);
+        }
+      }
+      case Command.Reply reply -> {
+        if (reply.jobId() != null) {
+          Objects.requireNonNull(requests.get(reply.requestId())).receiveJobId(reply.jobId());
+        }
+      }
+      case Command.AnnounceJobEnd announce ->
+          world.getClient(announce.job().status().jobId()).receiveEnd(announce.job());
+      case Command.PrepareCommit prepare -> prepareCommit(prepare);
+      case Command.PublishCommit publish -> publishCommit(publish);
+      case Command.CleanJob clean -> {
+        String jobId = clean.job().status().jobId();
+        runInBackground(
+            () -> {
+              world.warehouse.cleanJob(clean);
+              return new Event.CleanupFinished(jobId, true);
+            },
+            () -> new Event.CleanupFinished(jobId, false));
+      }
+    }
+  }
+
+  private void prepareCommit(Command.PrepareCommit command) {
+    String jobId = command.job().jobId();
+    runInBackground(
+        () ->
+            new Event.CommitPrepared(
+                jobId, command.requestId(), world.warehouse.prepareCommit(command)),
+        () ->
+            new Event.PrepareFailed(
+                jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
+  }
+
+  private void publishCommit(Command.PublishCommit command) {
+    String jobId = command.job().jobId();
+    runInBackground(
+        () ->
+            new Event.CommitResolved(
+                jobId, command.requestId(), world.warehouse.publishCommit(command.intent())),
+        () -> {
+          world.countEvent(Counter.UNKNOWN_COMMIT_OUTCOME);
+          return new Event.CommitOutcomeUnknown(jobId, command.requestId(), "injected");
+        });
+  }
+
+  /** Runs a store operation after one delay, and reports its outcome after another. */
+  private void runInBackground(Supplier<Event> operation, Supplier<Event> failure) {
+    process.scheduleAction(
+        world.drawOperationMillis(),
+        () -> {
+          Event outcome = tryOperation(operation, failure);
+          process.scheduleAction(world.drawLatencyMillis(), () -> handleEvent(outcome));
+        });
+  }
+
+  private static Event tryOperation(Supplier<Event> operation, Supplier<Event> failure) {
+    try {
+      return operation.get();
+    } catch (LinealException e) {
+      return failure.get();
+    }
+  }
+}

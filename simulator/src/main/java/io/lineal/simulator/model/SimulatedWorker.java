@@ -1,0 +1,268 @@
+package io.lineal.simulator.model;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.simulator.check.BatchOutput;
+import io.lineal.simulator.check.Violation;
+import io.lineal.simulator.engine.PausableExecutor;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker process that follows the contracts of {@link CoordinatorMessage} and {@link
+ * WorkerMessage}.
+ */
+public final class SimulatedWorker {
+  final PausableExecutor process;
+
+  /** The segment list of each stage attempt, by first task. */
+  final Map<StageAttempt, SegmentList> segmentLists = new HashMap<>();
+
+  private final World world;
+  private final WorkerAddress address;
+  private final int slotCount;
+  private final Set<String> jobIds = new LinkedHashSet<>();
+  private final Map<Object, BatchOutput> segments = new LinkedHashMap<>();
+  private final Map<BatchId, SimulatedBatch> batches = new LinkedHashMap<>();
+  private final Map<SimulatedWorker, Long> partitionEndMillis = new HashMap<>();
+  private @Nullable Connection connection;
+  private long highestEpoch;
+  private long diskFullUntilMillis;
+  private boolean draining;
+
+  SimulatedWorker(World world, int slotCount) {
+    this.world = world;
+    this.process = new PausableExecutor(world.loop);
+    this.address = new WorkerAddress("worker-" + world.allocateId(), "simulated", 0);
+    this.slotCount = slotCount;
+    process.scheduleAction(0, this::followLeader);
+    process.repeatAction(world.config.heartbeatIntervalMillis(), this::sendHeartbeat);
+  }
+
+  public String getId() {
+    return address.workerId();
+  }
+
+  private void sendHeartbeat() {
+    followLeader();
+    sendMessage(
+        new WorkerMessage.Heartbeat(1000L * segments.size(), isDiskFull() ? 0 : Long.MAX_VALUE, 0));
+  }
+
+  /** Moves to the leader of the highest epoch, and never to an older one. */
+  private void followLeader() {
+    SimulatedCoordinator leader = world.findLeader();
+    if (leader == null
+        || leader.getEpoch() < highestEpoch
+        || (connection != null && connection.leader.getEpoch() >= leader.getEpoch())) {
+      return;
+    }
+    resetConnection();
+    connection = leader.acceptConnection(this);
+    highestEpoch = leader.getEpoch();
+    sendMessage(
+        new WorkerMessage.Register(
+            address,
+            0,
+            slotCount,
+            0,
+            highestEpoch,
+            draining,
+            List.copyOf(jobIds),
+            segments.values().stream().map(BatchOutput::getBatch).toList(),
+            List.copyOf(batches.keySet())));
+  }
+
+  void handleClosedConnection(Connection closed) {
+    if (closed.equals(connection)) {
+      connection = null;
+      followLeader();
+    }
+  }
+
+  void sendMessage(WorkerMessage message) {
+    if (connection != null) {
+      connection.sendToLeader(message);
+    }
+  }
+
+  void receiveMessage(Connection source, CoordinatorMessage message) {
+    process.runAction(
+        () -> {
+          if (source.equals(connection)) {
+            applyMessage(message);
+          }
+        });
+  }
+
+  private void applyMessage(CoordinatorMessage message) {
+    switch (message) {
+      case CoordinatorMessage.Registered _, CoordinatorMessage.ReleaseStageAttempt _ -> {}
+      case CoordinatorMessage.StartJob start -> jobIds.add(start.jobId());
+      case CoordinatorMessage.UpdateSegments update -> {
+        checkJobStarted(update.stage());
+        segmentLists.computeIfAbsent(update.stage(), _ -> new SegmentList()).applyUpdate(update);
+      }
+      case CoordinatorMessage.RunBatch run -> {
+        checkJobStarted(run.batch().stage());
+        Violation.checkThat(
+            segmentLists.keySet().containsAll(run.inputs()),
+            "%s precedes the segment lists of its inputs",
+            run);
+        batches.put(run.batch(), new SimulatedBatch(world, this, run));
+        startBatches();
+      }
+      case CoordinatorMessage.CancelBatch cancel -> dropBatches(cancel.batch()::equals);
+      case CoordinatorMessage.CheckpointSegments request ->
+          request.segments().forEach(this::startCheckpoint);
+      case CoordinatorMessage.FreeSegments free ->
+          free.segments().forEach(id -> segments.remove(world.getSegmentKey(id)));
+      case CoordinatorMessage.DropStageAttempt drop -> {
+        dropBatches(id -> id.stage().equals(drop.stage()));
+        segmentLists.remove(drop.stage());
+      }
+      case CoordinatorMessage.EndJob end -> {
+        jobIds.remove(end.jobId());
+        dropBatches(id -> id.stage().jobId().equals(end.jobId()));
+        segmentLists.keySet().removeIf(attempt -> attempt.jobId().equals(end.jobId()));
+      }
+      case CoordinatorMessage.Shutdown _ -> {
+        world.countEvent(Counter.DRAINED_WORKER);
+        killProcess();
+      }
+    }
+  }
+
+  private void checkJobStarted(StageAttempt attempt) {
+    Violation.checkThat(
+        jobIds.contains(attempt.jobId()), "A message about %s precedes its StartJob", attempt);
+  }
+
+  private void dropBatches(Predicate<BatchId> filter) {
+    segments.values().removeIf(output -> filter.test(output.getBatch()));
+    batches.forEach(
+        (id, batch) -> {
+          if (filter.test(id)) {
+            batch.cancelBatch();
+          }
+        });
+  }
+
+  private void startBatches() {
+    int usedSlotCount = 0;
+    for (SimulatedBatch batch : batches.values()) {
+      if (batch.isImmediate() || usedSlotCount++ < slotCount) {
+        batch.startBatch();
+      }
+    }
+  }
+
+  /** Ends a batch with its one terminal report. */
+  void finishBatch(BatchId id, WorkerMessage report) {
+    batches.remove(id);
+    sendMessage(report);
+    startBatches();
+  }
+
+  void addSegment(BatchOutput output) {
+    segments.put(world.getSegmentKey(output.getBatch()), output);
+  }
+
+  @Nullable BatchOutput findSegment(BatchId id) {
+    return segments.get(world.getSegmentKey(id));
+  }
+
+  /** An upload that has read its segment completes even if the job ends meanwhile. */
+  private void startCheckpoint(BatchId id) {
+    BatchOutput output = findSegment(id);
+    process.scheduleAction(
+        world.drawOperationMillis(),
+        () -> {
+          if (output == null || world.drawChance(world.faultRates.batchFailure())) {
+            ErrorCode code =
+                output == null ? ErrorCode.SEGMENT_UNAVAILABLE : ErrorCode.STORE_UNAVAILABLE;
+            sendMessage(new WorkerMessage.CheckpointFailed(id, code, "injected"));
+          } else {
+            world.warehouse.writeObject(world.getSegmentKey(id), output);
+            sendMessage(new WorkerMessage.CheckpointSucceeded(id));
+          }
+        });
+  }
+
+  boolean isDiskFull() {
+    return world.loop.getNowMillis() < diskFullUntilMillis;
+  }
+
+  boolean canReach(SimulatedWorker source) {
+    return source.process.isRunning()
+        && world.loop.getNowMillis() >= partitionEndMillis.getOrDefault(source, Long.MIN_VALUE);
+  }
+
+  /** Returns whether it holds nothing of any job. */
+  boolean isEmpty() {
+    return jobIds.isEmpty() && segments.isEmpty() && batches.isEmpty();
+  }
+
+  /** Like SIGKILL: its connections are reset and its disk is lost. */
+  public void killProcess() {
+    resetConnection();
+    cutPower();
+  }
+
+  /** The machine vanishes, and nobody is told. */
+  public void cutPower() {
+    process.stopForever();
+    world.workers.remove(this);
+    if (connection != null) {
+      connection.closeConnection(false);
+    }
+  }
+
+  public void pauseProcess(long durationMillis) {
+    process.pauseFor(durationMillis);
+  }
+
+  public void resetConnection() {
+    if (connection != null) {
+      connection.closeConnection(true);
+    }
+  }
+
+  /** Like SIGTERM, with a kill at the end of the notice. */
+  public void startDrain(long noticeMillis) {
+    draining = true;
+    process.runAction(() -> sendMessage(new WorkerMessage.Draining()));
+    world.loop.scheduleAction(noticeMillis, this::killProcess);
+  }
+
+  /** Stalls one direction of the control connection. */
+  public void partitionFromLeader(boolean towardLeader, long durationMillis) {
+    if (connection != null) {
+      (towardLeader ? connection.linkToLeader : connection.linkToWorker).pauseFor(durationMillis);
+    }
+  }
+
+  /** Makes this worker's fetches from a peer fail; the peer's fetches from it still work. */
+  public void partitionFromPeer(SimulatedWorker source, long durationMillis) {
+    partitionEndMillis.put(source, world.loop.getNowMillis() + durationMillis);
+  }
+
+  public void fillDisk(long durationMillis) {
+    diskFullUntilMillis = world.loop.getNowMillis() + durationMillis;
+  }
+
+  /** Deletes each local segment with a probability. */
+  public void damageSegments(double probability) {
+    segments.values().removeIf(_ -> world.drawChance(probability));
+  }
+}

@@ -1,0 +1,170 @@
+package io.lineal.simulator.plan;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.Origin;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.TableTarget;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Builds stage graphs without operators. Every shuffle has the same partition count. */
+public final class PlanBuilder {
+  private static final PlanNode NO_OPERATOR = new PlanNode.Values(List.of(), List.of());
+
+  /** A stage under construction. */
+  public final class Stage {
+    private final int id = stages.size() + 1;
+    private final Determinism determinism;
+    private final List<StageInput> inputs = new ArrayList<>();
+    private StageOutput output =
+        new StageOutput.Shuffle(new Partitioning.Hash(List.of(), partitionCount));
+    private int taskCount = partitionCount;
+    private int commitGroup = Integer.MAX_VALUE;
+    private long estimatedBytes = 1000L * partitionCount;
+
+    private Stage(Determinism determinism) {
+      this.determinism = determinism;
+    }
+
+    public Stage addInput(StageInput input) {
+      inputs.add(input);
+      return this;
+    }
+
+    /** Applies only to a stage whose inputs are all broadcast. */
+    public Stage setTaskCount(int count) {
+      taskCount = count;
+      return this;
+    }
+
+    public Stage setEstimatedBytes(long bytes) {
+      estimatedBytes = bytes;
+      return this;
+    }
+
+    public Stage writeTable(String name, int group) {
+      commitGroup = group;
+      output =
+          new StageOutput.TableWrite(
+              new TableTarget(
+                  name,
+                  "file:///tables/" + name,
+                  TableTarget.WriteMode.APPEND,
+                  List.of(),
+                  Map.of(),
+                  List.of(),
+                  null,
+                  false));
+      return this;
+    }
+
+    public Stage writeResult(int group) {
+      commitGroup = group;
+      output = new StageOutput.Result(List.of());
+      return this;
+    }
+
+    public Stage markMislabelled() {
+      mislabelledStageIds.add(id);
+      return this;
+    }
+
+    public Stage markSkewed() {
+      skewedStageIds.add(id);
+      return this;
+    }
+
+    private StagePlan buildStage() {
+      List<Origin> origins =
+          determinism == Determinism.DETERMINISTIC
+              ? List.of()
+              : List.of(
+                  new Origin(
+                      "RAND()", new SourcePosition(id, 1, id, 6), determinism, id, List.of()));
+      return new StagePlan(
+          id,
+          "stage " + id,
+          NO_OPERATOR,
+          taskCount,
+          List.copyOf(inputs),
+          output,
+          commitGroup,
+          determinism,
+          determinism,
+          origins,
+          List.of(),
+          estimatedBytes);
+    }
+  }
+
+  private final int partitionCount;
+  private final List<Stage> stages = new ArrayList<>();
+  private final Map<String, String> settings = new HashMap<>();
+  private final Set<Integer> mislabelledStageIds = new HashSet<>();
+  private final Set<Integer> skewedStageIds = new HashSet<>();
+
+  public PlanBuilder(int partitionCount) {
+    this.partitionCount = partitionCount;
+  }
+
+  /** Returns the six stages of the attribution job, of which stage 2 draws the salts. */
+  public static PlanBuilder createAttributionJob(int partitionCount) {
+    PlanBuilder builder = new PlanBuilder(partitionCount);
+    builder.addStage(Determinism.DETERMINISTIC);
+    builder.addStage(Determinism.RANDOM, 1);
+    builder.addStage(Determinism.DETERMINISTIC);
+    builder.addStage(Determinism.DETERMINISTIC, 2, 3);
+    builder.addStage(Determinism.DETERMINISTIC, 4);
+    builder.addStage(Determinism.DETERMINISTIC, 2, 5).writeTable("attributed_clicks", 0);
+    return builder;
+  }
+
+  /** Adds a stage, with the next id, that reads its own partition of each producer. */
+  public Stage addStage(Determinism determinism, int... producerIds) {
+    Stage stage = new Stage(determinism);
+    for (int producerId : producerIds) {
+      stage.addInput(new StageInput(producerId, false, false));
+    }
+    stages.add(stage);
+    return stage;
+  }
+
+  public Stage getStage(int stageId) {
+    return stages.get(stageId - 1);
+  }
+
+  public PlanBuilder setSetting(String name, String value) {
+    settings.put(name, value);
+    return this;
+  }
+
+  /** Gives each shuffle the commit group of its first consumer, as the planner does. */
+  public SimulatedPlan buildPlan() {
+    for (Stage stage : stages.reversed()) {
+      for (StageInput input : stage.inputs) {
+        Stage producer = getStage(input.stageId());
+        producer.commitGroup = Math.min(producer.commitGroup, stage.commitGroup);
+      }
+    }
+    return new SimulatedPlan(
+        new JobPlan(
+            "",
+            stages.stream().map(Stage::buildStage).toList(),
+            Settings.parse(settings),
+            0,
+            List.of()),
+        Set.copyOf(mislabelledStageIds),
+        Set.copyOf(skewedStageIds));
+  }
+}

@@ -1,0 +1,79 @@
+package io.lineal.simulator.plan;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.StageInput;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+
+/** Draws chains, diamonds and forests of all three classes, with one to three outputs. */
+public final class RandomPlans {
+  private static final int[] PARTITION_COUNTS = {1, 2, 3, 4, 5, 6, 8, 12, 24, 40};
+  private static final String[] CHECKPOINT_MODES = {"never", "never", "auto", "auto", "always"};
+  private static final String[] ROLLBACK_LIMITS = {"1", "3", "3", "100"};
+
+  private RandomPlans() {}
+
+  public static SimulatedPlan createPlan(SplittableRandom random) {
+    PlanBuilder builder =
+        new PlanBuilder(PARTITION_COUNTS[random.nextInt(PARTITION_COUNTS.length)]);
+    builder.setSetting("checkpoint", CHECKPOINT_MODES[random.nextInt(CHECKPOINT_MODES.length)]);
+    builder.setSetting("rollback.limit", ROLLBACK_LIMITS[random.nextInt(ROLLBACK_LIMITS.length)]);
+    int shuffleCount = random.nextInt(1, 6);
+    BitSet unreadIds = new BitSet();
+    for (int stageId = 1; stageId <= shuffleCount; stageId++) {
+      PlanBuilder.Stage stage =
+          addStage(builder, random, drawProducers(random, stageId - 1), unreadIds);
+      if (random.nextInt(4) == 0) {
+        stage.markSkewed();
+      }
+      unreadIds.set(stageId);
+    }
+    int outputCount = random.nextInt(3) == 0 ? random.nextInt(2, 4) : 1;
+    int commitGroup = 0;
+    for (int outputIndex = 1; outputIndex <= outputCount; outputIndex++) {
+      BitSet producerIds = drawProducers(random, shuffleCount);
+      boolean last = outputIndex == outputCount;
+      if (last) {
+        producerIds.or(unreadIds);
+      }
+      PlanBuilder.Stage stage = addStage(builder, random, producerIds, unreadIds);
+      if (last && random.nextInt(6) == 0) {
+        stage.writeResult(commitGroup);
+      } else {
+        stage.writeTable("t" + random.nextInt(3), commitGroup);
+      }
+      commitGroup += random.nextInt(2);
+    }
+    return builder.buildPlan();
+  }
+
+  /** Favours the latest stage, which makes long chains. */
+  private static BitSet drawProducers(SplittableRandom random, int candidateCount) {
+    BitSet producerIds = new BitSet();
+    for (int stageId = 1; stageId <= candidateCount; stageId++) {
+      producerIds.set(stageId, random.nextInt(100) < (stageId == candidateCount ? 75 : 25));
+    }
+    return producerIds;
+  }
+
+  private static PlanBuilder.Stage addStage(
+      PlanBuilder builder, SplittableRandom random, BitSet producerIds, BitSet unreadIds) {
+    int draw = random.nextInt(20);
+    PlanBuilder.Stage stage =
+        builder.addStage(
+            draw < 5
+                ? Determinism.RANDOM
+                : draw < 7 ? Determinism.ORDER_SENSITIVE : Determinism.DETERMINISTIC);
+    if (draw == 7) {
+      stage.markMislabelled();
+    }
+    boolean partitioned = false;
+    for (int producerId : producerIds.stream().toArray()) {
+      boolean broadcast = random.nextInt(5) == 0;
+      stage.addInput(new StageInput(producerId, broadcast, !broadcast && random.nextBoolean()));
+      partitioned |= !broadcast;
+    }
+    unreadIds.andNot(producerIds);
+    return partitioned ? stage : stage.setTaskCount(random.nextInt(1, 13));
+  }
+}

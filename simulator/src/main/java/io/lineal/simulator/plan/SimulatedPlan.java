@@ -1,0 +1,27 @@
+package io.lineal.simulator.plan;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.scheduler.api.JobSubmission;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan, and the facts about its data that the scheduler does not know.
+ *
+ * @param mislabelledStageIds stages that are labelled deterministic and are in fact random
+ * @param skewedStageIds stages that send most of their bytes to partition 0
+ */
+public record SimulatedPlan(
+    JobPlan plan, Set<Integer> mislabelledStageIds, Set<Integer> skewedStageIds) {
+  /** Returns whether two executions of one task of the stage give different rows. */
+  public boolean isRandom(int stageId) {
+    return plan.getStage(stageId).determinism() != Determinism.DETERMINISTIC
+        || mislabelledStageIds.contains(stageId);
+  }
+
+  public JobSubmission createSubmission(
+      String jobId, @Nullable String submissionKey, long nowMillis) {
+    return new JobSubmission(jobId, submissionKey, plan, "file:///cluster", nowMillis, "");
+  }
+}

@@ -1,0 +1,204 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobState;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import io.lineal.simulator.plan.SimulatedPlan;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Submission, cancellation, commit, cleanup and the division of work. */
+class JobLifecycleTest {
+  private final ManualCluster cluster = new ManualCluster(4);
+
+  private static PlanBuilder createWrite(int taskCount, long estimatedBytes) {
+    PlanBuilder plan = new PlanBuilder(taskCount);
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(estimatedBytes).writeTable("output", 0);
+    return plan;
+  }
+
+  @Test
+  void aRepeatedKeyAttachesToTheFirstJobAlsoAfterFailover() {
+    SimulatedPlan plan = createWrite(1, 1).buildPlan();
+    cluster.handleEvent(new Event.SubmitJob(1, plan.createSubmission("first", "nightly", 0)));
+    cluster.replaceLeader();
+
+    cluster.handleEvent(new Event.SubmitJob(2, plan.createSubmission("second", "nightly", 0)));
+
+    assertThat(cluster.getCommands(Command.Reply.class))
+        .containsExactly(new Command.Reply(1, "first"), new Command.Reply(2, "first"));
+    assertThat(cluster.getScheduler().getJobIds()).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, SUCCEEDED", "false, CANCELLED"})
+  void cancellationWaitsForTheIntentAcrossAFailoverF30(boolean committed, JobState expectedState) {
+    cluster.submitJob(createWrite(4, 1));
+    cluster.completeBatches(_ -> true);
+    Command.PublishCommit first = cluster.completePrepare();
+    cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
+    cluster.handleEvent(
+        new Event.CommitOutcomeUnknown(ManualCluster.JOB_ID, first.requestId(), "timeout"));
+    cluster.replaceLeader();
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.COMMITTING);
+    assertThat(cluster.getCommands(Command.CleanJob.class)).isEmpty();
+
+    Command.PublishCommit repeated = cluster.getCommands(Command.PublishCommit.class).getLast();
+    cluster.handleEvent(
+        new Event.CommitResolved(ManualCluster.JOB_ID, repeated.requestId(), committed));
+
+    assertThat(repeated)
+        .isNotSameAs(first)
+        .extracting(Command.PublishCommit::intent)
+        .isEqualTo(first.intent());
+    assertThat(cluster.getStatus().state()).isEqualTo(expectedState);
+    assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().commits())
+        .hasSize(committed ? 1 : 0);
+  }
+
+  @Test
+  void theEndIsInvisibleUntilItIsDurable() {
+    cluster.submitJob(createWrite(4, 1));
+    Scheduler scheduler = cluster.getScheduler();
+
+    scheduler.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID), 0);
+
+    assertThat(scheduler.takeCommands()).isEmpty();
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.RUNNING);
+    cluster.handleEvent(new Event.Tick());
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void aNewLeaderContinuesTheCleanupUntilTheJobIsForgotten() {
+    cluster.submitJob(createWrite(4, 1));
+    cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
+    cluster.commands.clear();
+
+    cluster.replaceLeader();
+    for (int minute = 1; minute <= 61; minute++) {
+      assertThat(cluster.getCommands(Command.CleanJob.class)).hasSize(minute);
+      cluster.handleEvent(new Event.CleanupFinished(ManualCluster.JOB_ID, true));
+      cluster.pauseLeader(60_000);
+    }
+
+    assertThat(cluster.getRecords(LogRecord.JobCleaned.class)).hasSize(1);
+    cluster.pauseLeader(24 * 3_600_000);
+    assertThat(cluster.getScheduler().createSnapshot()).isEmpty();
+  }
+
+  @Test
+  void aJobWithoutWorkersFailsWithThatCause() {
+    ManualCluster empty = new ManualCluster(0);
+    empty.submitJob(createWrite(4, 1).setSetting("progress.timeout_seconds", "5"));
+
+    empty.advanceTime(5000);
+
+    assertThat(empty.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+    assertThat(empty.getStatus().errorMessage()).contains("no worker is registered");
+  }
+
+  @Test
+  void aMalformedPlanFailsOnlyItsJob() {
+    PlanBuilder plan = new PlanBuilder(4);
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).setTaskCount(5).writeTable("output", 0);
+    cluster.submitJob(plan);
+
+    cluster.completeBatches(_ -> true);
+    cluster.replaceLeader();
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.INTERNAL);
+  }
+
+  @Test
+  void batchesShrinkAndOneWaitsOnEachWorker() {
+    cluster.submitJob(createWrite(6000, 3L << 30));
+    assertThat(cluster.assignments).hasSize(4 * (2 + 1));
+
+    cluster.completeBatches(_ -> true);
+
+    List<Integer> sizes =
+        cluster.getMessages(CoordinatorMessage.RunBatch.class).stream()
+            .map(run -> run.batch().tasks().getTaskCount())
+            .toList();
+    assertThat(sizes).hasSizeBetween(40, 100).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(sizes.getFirst()).isEqualTo(6000 / 16);
+    assertThat(sizes.getLast()).isLessThan(20);
+  }
+
+  @Test
+  void anOversizedPartitionIsSplitAndRunsFirst() {
+    PlanBuilder plan = new PlanBuilder(100);
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC).addInput(new StageInput(1, false, true)).writeTable("output", 0);
+    cluster.submitJob(plan);
+    long[] partitionBytes = new long[100];
+    Arrays.fill(partitionBytes, 100_000);
+    partitionBytes[42] = 5_000_000;
+    while (cluster.assignments.getFirst().getStageId() == 1) {
+      Assignment assignment = cluster.assignments.getFirst();
+      int taskCount = assignment.getBatch().tasks().getTaskCount();
+      cluster.reportSuccess(
+          assignment,
+          new TaskResults(new long[taskCount], new long[taskCount]),
+          PartitionSizes.summarize(partitionBytes));
+    }
+
+    assertThat(cluster.getStage(2).skewSplitCount()).isGreaterThanOrEqualTo(7);
+    assertThat(cluster.assignments.subList(0, 8))
+        .allMatch(assignment -> assignment.run().getPartitions().equals(new TaskRange(42, 43)));
+  }
+
+  @Test
+  void aSmallJobStartsAtOnceBesideALargeOne() {
+    cluster.submitJob("large", createWrite(6000, 30L << 30));
+
+    cluster.submitJob(createWrite(2, 1000));
+
+    assertThat(
+            cluster.assignments.stream()
+                .filter(
+                    assignment ->
+                        assignment.getBatch().stage().jobId().equals(ManualCluster.JOB_ID)))
+        .hasSize(2)
+        .allMatch(assignment -> assignment.run().immediate());
+  }
+
+  @Test
+  void twoLargeJobsConvergeToEqualShares() {
+    cluster.submitJob("first", createWrite(6000, 30L << 30));
+    cluster.submitJob("second", createWrite(6000, 30L << 30));
+
+    for (int index = 0; index < 12; index++) {
+      cluster.reportSuccess(cluster.assignments.getFirst());
+    }
+
+    assertThat(
+            cluster.assignments.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        assignment -> assignment.getBatch().stage().jobId(),
+                        Collectors.counting())))
+        .isEqualTo(Map.of("first", 6L, "second", 6L));
+  }
+}

@@ -1,0 +1,308 @@
+package io.lineal.simulator;
+
+import io.lineal.client.ClusterStatus;
+import io.lineal.client.JobStatus;
+import io.lineal.client.StageStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.task.TaskResults;
+import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.Protection;
+import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Drives a scheduler event by event, for tests of exact orderings. The log is durable at once. */
+final class ManualCluster {
+  static final String JOB_ID = "job";
+
+  record Assignment(long workerId, CoordinatorMessage.RunBatch run) {
+    BatchId getBatch() {
+      return run.batch();
+    }
+
+    int getStageId() {
+      return run.batch().stage().stageId();
+    }
+  }
+
+  /** The assignments that the test has not answered, oldest first. */
+  final List<Assignment> assignments = new ArrayList<>();
+
+  final List<LogRecord> log = new ArrayList<>();
+  final List<Command> commands = new ArrayList<>();
+
+  private final SchedulerConfig config;
+  private final Set<Long> responsiveWorkerIds = new LinkedHashSet<>();
+  private final Map<Long, List<BatchId>> segments = new HashMap<>();
+  private Scheduler scheduler;
+  private long epoch = 1;
+  private long nowMillis;
+  private long nextWorkerId = 1;
+  private long durableRecordCount;
+
+  ManualCluster(int workerCount, Protection... disabledProtections) {
+    config = SchedulerConfig.DEFAULT.disableProtections(Set.of(disabledProtections));
+    scheduler = new Scheduler(config);
+    scheduler.becomeLeader(epoch, nowMillis);
+    for (int index = 0; index < workerCount; index++) {
+      addWorker();
+    }
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Adds a worker with two slots. Its number, from 1, is also its connection id. */
+  long addWorker() {
+    long workerId = nextWorkerId++;
+    segments.put(workerId, new ArrayList<>());
+    registerWorker(workerId);
+    return workerId;
+  }
+
+  void registerWorker(long workerId) {
+    responsiveWorkerIds.add(workerId);
+    List<BatchId> running =
+        assignments.stream()
+            .filter(assignment -> assignment.workerId() == workerId)
+            .map(Assignment::getBatch)
+            .toList();
+    List<BatchId> held = List.copyOf(Objects.requireNonNull(segments.get(workerId)));
+    sendMessage(
+        workerId,
+        new WorkerMessage.Register(
+            new WorkerAddress("w" + workerId, "test", 0),
+            0,
+            2,
+            0,
+            0,
+            false,
+            held.isEmpty() && running.isEmpty() ? List.of() : List.of(JOB_ID),
+            held,
+            running));
+  }
+
+  /** Replaces the leader by one that has replayed the log. No worker is registered with it. */
+  void replaceLeader() {
+    scheduler = new Scheduler(config);
+    log.forEach(scheduler::replayRecord);
+    scheduler.becomeLeader(++epoch, nowMillis);
+    durableRecordCount = 0;
+    responsiveWorkerIds.clear();
+    handleEvent(new Event.Tick());
+  }
+
+  void submitJob(PlanBuilder plan) {
+    submitJob(JOB_ID, plan);
+  }
+
+  void submitJob(String jobId, PlanBuilder plan) {
+    handleEvent(new Event.SubmitJob(0, plan.buildPlan().createSubmission(jobId, null, nowMillis)));
+  }
+
+  void sendMessage(long workerId, WorkerMessage message) {
+    handleEvent(new Event.MessageReceived(workerId, message));
+  }
+
+  void handleEvent(Event event) {
+    scheduler.handleEvent(event, nowMillis);
+    List<LogRecord> records = scheduler.takeLogRecords();
+    log.addAll(records);
+    for (Command command : scheduler.takeCommands()) {
+      commands.add(command);
+      if (command instanceof Command.SendMessage send
+          && send.message() instanceof CoordinatorMessage.RunBatch run) {
+        assignments.add(new Assignment(send.connectionIds().getFirst(), run));
+      }
+    }
+    if (!records.isEmpty()) {
+      durableRecordCount += records.size();
+      handleEvent(new Event.LogDurable(durableRecordCount));
+    }
+  }
+
+  /** Lets time pass, with ticks and with heartbeats of the responsive workers. */
+  void advanceTime(long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 250) {
+      nowMillis += 250;
+      responsiveWorkerIds.forEach(
+          workerId -> sendMessage(workerId, new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0)));
+      handleEvent(new Event.Tick());
+    }
+  }
+
+  void pauseLeader(long durationMillis) {
+    nowMillis += durationMillis;
+    handleEvent(new Event.Tick());
+  }
+
+  void pauseWorker(long workerId) {
+    responsiveWorkerIds.remove(workerId);
+  }
+
+  void resumeWorker(long workerId) {
+    responsiveWorkerIds.add(workerId);
+  }
+
+  void disconnectWorker(long workerId) {
+    pauseWorker(workerId);
+    assignments.removeIf(assignment -> assignment.workerId() == workerId);
+    handleEvent(new Event.ConnectionClosed(workerId));
+  }
+
+  /** Disconnects a worker, and waits until the leader has declared it lost. */
+  void killWorker(long workerId) {
+    disconnectWorker(workerId);
+    advanceTime(config.reconnectTimeoutMillis());
+  }
+
+  void reportSuccess(Assignment assignment) {
+    int taskCount = assignment.getBatch().tasks().getTaskCount();
+    reportSuccess(
+        assignment, new TaskResults(new long[taskCount], new long[taskCount]), PartitionSizes.NONE);
+  }
+
+  void reportSuccess(Assignment assignment, TaskResults results, PartitionSizes sizes) {
+    assignments.remove(assignment);
+    BatchId batch = assignment.getBatch();
+    List<DataFile> files = List.of();
+    if (assignment.run().outputDirectory() == null) {
+      Objects.requireNonNull(segments.get(assignment.workerId())).add(batch);
+    } else {
+      files =
+          List.of(
+              new DataFile(
+                  batch.toString(), 1, batch.tasks().getTaskCount(), 0, List.of(), List.of()));
+    }
+    BatchMetrics metrics =
+        new BatchMetrics(1_000_000, 0, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);
+    sendMessage(
+        assignment.workerId(),
+        new WorkerMessage.BatchSucceeded(batch, results, files, sizes, metrics));
+  }
+
+  void reportFailure(Assignment assignment, ErrorCode code) {
+    assignments.remove(assignment);
+    sendMessage(
+        assignment.workerId(),
+        new WorkerMessage.BatchFailed(
+            assignment.getBatch(), code, "test cause", BatchMetrics.ZERO));
+  }
+
+  void reportUnreachableSource(Assignment reader, long sourceId) {
+    sendMessage(
+        reader.workerId(),
+        new WorkerMessage.FetchFailed(
+            reader.getBatch(),
+            reader.getBatch(),
+            "w" + sourceId,
+            WorkerMessage.FetchError.WORKER_UNREACHABLE));
+    reportFailure(reader, ErrorCode.SEGMENT_UNAVAILABLE);
+  }
+
+  /** Completes the matching batches, and those that are assigned meanwhile, until none is left. */
+  void completeBatches(Predicate<Assignment> filter) {
+    for (Optional<Assignment> next = findAssignment(filter);
+        next.isPresent();
+        next = findAssignment(filter)) {
+      reportSuccess(next.get());
+    }
+  }
+
+  void completeStagesBelow(int stageId) {
+    completeBatches(assignment -> assignment.getStageId() < stageId);
+  }
+
+  Optional<Assignment> findAssignment(Predicate<Assignment> filter) {
+    return assignments.stream().filter(filter).findFirst();
+  }
+
+  Assignment getAssignmentOn(long workerId) {
+    return findAssignment(assignment -> assignment.workerId() == workerId).orElseThrow();
+  }
+
+  /** Answers every checkpoint request that has been sent. */
+  void completeCheckpoints() {
+    for (Command.SendMessage send : getCommands(Command.SendMessage.class)) {
+      if (send.message() instanceof CoordinatorMessage.CheckpointSegments request) {
+        request
+            .segments()
+            .forEach(
+                segment ->
+                    sendMessage(
+                        send.connectionIds().getFirst(),
+                        new WorkerMessage.CheckpointSucceeded(segment)));
+      }
+    }
+  }
+
+  /** Answers the latest prepare request, and returns the publish command that follows. */
+  Command.PublishCommit completePrepare() {
+    answerPrepare(getCommands(Command.PrepareCommit.class).getLast());
+    return getCommands(Command.PublishCommit.class).getLast();
+  }
+
+  void answerPrepare(Command.PrepareCommit prepare) {
+    TableCommit commit = new TableCommit(prepare.target().name(), 70 + prepare.stageId(), 0, "");
+    handleEvent(
+        new Event.CommitPrepared(
+            JOB_ID, prepare.requestId(), new CommitIntent(commit, "key", new byte[0])));
+  }
+
+  void completeCommit() {
+    handleEvent(new Event.CommitResolved(JOB_ID, completePrepare().requestId(), true));
+  }
+
+  <T extends Command> List<T> getCommands(Class<T> type) {
+    return commands.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  <T extends CoordinatorMessage> List<T> getMessages(Class<T> type) {
+    return getCommands(Command.SendMessage.class).stream()
+        .map(Command.SendMessage::message)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  <T extends LogRecord> List<T> getRecords(Class<T> type) {
+    return log.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  JobStatus getStatus() {
+    return Objects.requireNonNull(scheduler.findJobStatus(JOB_ID, nowMillis));
+  }
+
+  StageStatus getStage(int stageId) {
+    return getStatus().stages().get(stageId - 1);
+  }
+
+  List<Integer> getAttemptCounts() {
+    return getStatus().stages().stream().map(StageStatus::attemptCount).toList();
+  }
+
+  List<String> getWorkerStates() {
+    return scheduler.getWorkerStatuses().stream().map(ClusterStatus.WorkerStatus::state).toList();
+  }
+}

@@ -1,0 +1,91 @@
+package io.lineal.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.core.Serialization;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.simulator.model.Counter;
+import io.lineal.simulator.model.RemovedProtection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The fixed quick subset of the random schedules. */
+class RandomScheduleTest {
+  private static final int THREAD_COUNT = 2;
+
+  @Test
+  void allSchedulesPassAndExerciseEveryMechanism() {
+    ScheduleSummary summary =
+        ScheduleSummary.runSchedules(0, 5000, THREAD_COUNT, RemovedProtection.NONE, true);
+
+    assertThat(summary.getFailures()).isEmpty();
+    assertThat(EnumSet.complementOf(EnumSet.of(Counter.TASK_RETRY_LIMIT_EXCEEDED)))
+        .allMatch(counter -> summary.getScheduleCount(counter) >= 20);
+  }
+
+  /** RollbackTest covers STALE_COMMIT_CHECK, whose failure needs too rare an ordering. */
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "STALE_COMMIT_CHECK"})
+  void eachRemovedProtectionIsDetected(RemovedProtection protection) {
+    boolean detected =
+        LongStream.range(0, 50)
+            .anyMatch(
+                block ->
+                    !ScheduleSummary.runSchedules(100 * block, 100, THREAD_COUNT, protection, true)
+                        .getFailures()
+                        .isEmpty());
+
+    assertThat(detected).isTrue();
+  }
+
+  private static List<Object> recordTrace(long seed) {
+    List<Object> trace = new ArrayList<>();
+    RandomSchedule schedule = new RandomSchedule(seed, RemovedProtection.NONE, true);
+    schedule.setObserver(trace::add);
+    schedule.runSchedule();
+    return trace;
+  }
+
+  @Test
+  void aSeedReplaysExactly() throws IOException {
+    for (long seed = 0; seed < 100; seed++) {
+      assertThat(Serialization.BINARY.writeValueAsBytes(recordTrace(seed)))
+          .isEqualTo(Serialization.BINARY.writeValueAsBytes(recordTrace(seed)));
+    }
+  }
+
+  @Test
+  void recordsAndMessagesSurviveSerialization() throws IOException {
+    for (long seed = 0; seed < 100; seed++) {
+      for (Object step : recordTrace(seed)) {
+        switch (step) {
+          case LogRecord record -> checkRoundTrip(record, LogRecord.class);
+          case Event.MessageReceived received ->
+              checkRoundTrip(received.message(), WorkerMessage.class);
+          case Command.SendMessage send -> checkRoundTrip(send.message(), CoordinatorMessage.class);
+          default -> {}
+        }
+      }
+    }
+  }
+
+  private static <T> void checkRoundTrip(T value, Class<T> type) throws IOException {
+    ObjectMapper mapper = Serialization.BINARY;
+    byte[] bytes = mapper.writerFor(type).writeValueAsBytes(value);
+    assertThat(mapper.writerFor(type).writeValueAsBytes(mapper.readValue(bytes, type)))
+        .isEqualTo(bytes);
+  }
+}

@@ -1,0 +1,323 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.RANDOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobState;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Failure detection, repairs, checkpoints, speculation, draining and failover. */
+class RecoveryTest {
+  private final ManualCluster cluster = new ManualCluster(4);
+
+  private void submitTwoStages(Determinism producerClass, String checkpointMode) {
+    PlanBuilder plan = new PlanBuilder(320).setSetting("checkpoint", checkpointMode);
+    plan.addStage(producerClass);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+  }
+
+  private int countAcceptedTasks(String workerId) {
+    return cluster.getRecords(LogRecord.BatchAccepted.class).stream()
+        .filter(record -> record.workerId().equals(workerId))
+        .mapToInt(record -> record.report().batch().tasks().getTaskCount())
+        .sum();
+  }
+
+  @Test
+  void recomputesOnlyTheLostTasksWithoutWaitingForSlots() {
+    submitTwoStages(DETERMINISTIC, "never");
+    cluster.completeStagesBelow(2);
+    int lostTaskCount = countAcceptedTasks("w1");
+
+    cluster.disconnectWorker(1);
+
+    assertThat(cluster.assignments.stream().filter(assignment -> assignment.getStageId() == 1))
+        .allMatch(repair -> repair.run().immediate())
+        .extracting(Assignment::workerId)
+        .containsExactlyInAnyOrder(2L, 3L, 4L);
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getStage(1).recomputedTaskCount()).isEqualTo(lostTaskCount);
+    assertThat(cluster.getAttemptCounts()).containsExactly(1, 1);
+  }
+
+  @Test
+  void acceptsARandomBatchOnlyAfterItsCheckpoint() {
+    submitTwoStages(RANDOM, "always");
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getStage(1).completedTaskCount()).isZero();
+
+    cluster.completeCheckpoints();
+    cluster.killWorker(1);
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
+    assertThat(cluster.getStage(1).recomputedTaskCount()).isZero();
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
+  void checkpointsAShortJobOnlyAfterARollback() {
+    submitTwoStages(RANDOM, "auto");
+    cluster.completeStagesBelow(2);
+    assertThat(cluster.getMessages(CoordinatorMessage.CheckpointSegments.class)).isEmpty();
+
+    cluster.killWorker(1);
+    cluster.completeBatches(_ -> true);
+    cluster.completeCheckpoints();
+    cluster.killWorker(2);
+
+    assertThat(cluster.getStatus().rollbackCount()).isEqualTo(1);
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
+  }
+
+  @Test
+  void checkpointsALongJobFromItsStart() {
+    PlanBuilder plan = PlanBuilder.createAttributionJob(320);
+    plan.getStage(1).setEstimatedBytes(30L << 40);
+
+    cluster.submitJob(plan);
+
+    assertThat(cluster.getRecords(LogRecord.CheckpointingEnabled.class)).hasSize(1);
+  }
+
+  @Test
+  void aPauseBelowTheLossTimeoutCausesNoRollback() {
+    submitTwoStages(RANDOM, "never");
+    cluster.completeStagesBelow(2);
+    cluster.pauseWorker(1);
+    cluster.advanceTime(9000);
+    assertThat(cluster.getWorkerStates())
+        .containsExactly("SUSPECTED", "ACTIVE", "ACTIVE", "ACTIVE");
+
+    cluster.resumeWorker(1);
+    cluster.advanceTime(250);
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
+  void aPauseOfTheLeaderLosesNoWorker() {
+    cluster.pauseLeader(60_000);
+
+    assertThat(cluster.getWorkerStates()).hasSize(4).containsOnly("ACTIVE");
+  }
+
+  @Test
+  void oneIsolatedReaderGetsNoPeerSuspected() {
+    submitTwoStages(RANDOM, "never");
+    cluster.completeStagesBelow(2);
+    for (int round = 0; round < 30; round++) {
+      long sourceId = 2 + round % 3;
+      cluster
+          .findAssignment(assignment -> assignment.workerId() == 1)
+          .ifPresent(reader -> cluster.reportUnreachableSource(reader, sourceId));
+      cluster.advanceTime(250);
+      assertThat(cluster.getWorkerStates()).containsOnly("ACTIVE");
+    }
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
+  void severalReadersGetAConnectedSourceSuspectedAndCopied() {
+    submitTwoStages(RANDOM, "auto");
+    cluster.completeStagesBelow(2);
+
+    cluster.reportUnreachableSource(cluster.getAssignmentOn(2), 1);
+    cluster.reportUnreachableSource(cluster.getAssignmentOn(3), 1);
+
+    assertThat(cluster.getWorkerStates())
+        .containsExactly("SUSPECTED", "ACTIVE", "ACTIVE", "ACTIVE");
+    cluster.completeCheckpoints();
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
+  void readersSeeOnlyTheAcceptedDuplicateF18() {
+    submitTwoStages(RANDOM, "never");
+    Assignment straggler = cluster.assignments.getFirst();
+    cluster.completeBatches(assignment -> !assignment.equals(straggler));
+    cluster.advanceTime(4000);
+    Assignment duplicate = cluster.assignments.getLast();
+    assertThat(duplicate.getBatch().tasks()).isEqualTo(straggler.getBatch().tasks());
+    assertThat(duplicate.workerId()).isNotEqualTo(straggler.workerId());
+
+    cluster.reportSuccess(duplicate);
+    cluster.reportSuccess(straggler);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CancelBatch.class))
+        .containsExactly(new CoordinatorMessage.CancelBatch(straggler.getBatch()));
+    assertThat(
+            cluster.getMessages(CoordinatorMessage.UpdateSegments.class).stream()
+                .flatMap(update -> update.sources().stream())
+                .flatMap(source -> source.segments().stream())
+                .map(SegmentSource.Segment::executionId))
+        .contains(duplicate.getBatch().executionId())
+        .doesNotContain(straggler.getBatch().executionId());
+  }
+
+  @Test
+  void identitiesDifferAcrossAttemptsAndLeadersF19() {
+    submitTwoStages(RANDOM, "never");
+    cluster.completeStagesBelow(2);
+    cluster.killWorker(1);
+    cluster.assignments.clear();
+    cluster.replaceLeader();
+    cluster.registerWorker(2);
+    cluster.advanceTime(500);
+    cluster.completeBatches(_ -> true);
+
+    List<CoordinatorMessage.RunBatch> runs = cluster.getMessages(CoordinatorMessage.RunBatch.class);
+    assertThat(runs).extracting(run -> run.batch().executionId()).doesNotHaveDuplicates();
+    Map<Long, Set<StageAttempt>> attemptsByTag =
+        runs.stream()
+            .collect(
+                Collectors.groupingBy(
+                    CoordinatorMessage.RunBatch::stageAttemptId,
+                    Collectors.mapping(run -> run.batch().stage(), Collectors.toSet())));
+    assertThat(attemptsByTag.values()).hasSize(4).allMatch(attempts -> attempts.size() == 1);
+  }
+
+  @Test
+  void aRepeatedReportChangesNothingF23() {
+    submitTwoStages(RANDOM, "never");
+    Assignment assignment = cluster.assignments.getFirst();
+    cluster.reportSuccess(assignment);
+    int recordCount = cluster.log.size();
+    int commandCount = cluster.commands.size();
+
+    cluster.reportSuccess(assignment);
+
+    assertThat(cluster.log).hasSize(recordCount);
+    assertThat(cluster.commands).hasSize(commandCount);
+  }
+
+  @Test
+  void aNewLeaderAdoptsSegmentsAndRunningBatchesF14() {
+    submitTwoStages(RANDOM, "never");
+    cluster.completeStagesBelow(2);
+    cluster.reportSuccess(cluster.assignments.getFirst());
+
+    cluster.replaceLeader();
+    LongStream.rangeClosed(1, 3).forEach(cluster::registerWorker);
+    cluster.advanceTime(2500);
+    cluster.registerWorker(4);
+    cluster.advanceTime(1000);
+    cluster.completeBatches(_ -> true);
+    cluster.completeCommit();
+
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(
+            cluster.getMessages(CoordinatorMessage.RunBatch.class).stream()
+                .mapToInt(run -> run.batch().tasks().getTaskCount())
+                .sum())
+        .isEqualTo(2 * 320);
+  }
+
+  @Test
+  void aNewLeaderRollsBackAfterTheRegistrationTimeoutF14() {
+    submitTwoStages(RANDOM, "never");
+    cluster.completeStagesBelow(2);
+    cluster.reportSuccess(cluster.assignments.getFirst());
+
+    cluster.replaceLeader();
+    LongStream.rangeClosed(1, 3).forEach(cluster::registerWorker);
+    cluster.advanceTime(3000);
+
+    assertThat(cluster.getAttemptCounts()).containsExactly(2, 2);
+    assertThat(cluster.getStage(2).completedTaskCount()).isZero();
+  }
+
+  @Test
+  void aDrainingWorkerExitsOnceItsSegmentsAreCopied() {
+    submitTwoStages(RANDOM, "auto");
+    cluster.completeStagesBelow(2);
+    cluster.sendMessage(1, new WorkerMessage.Draining());
+    cluster.completeBatches(assignment -> assignment.workerId() == 1);
+    cluster.advanceTime(1000);
+    assertThat(cluster.getMessages(CoordinatorMessage.Shutdown.class)).isEmpty();
+
+    cluster.completeCheckpoints();
+    cluster.advanceTime(1000);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.Shutdown.class)).hasSize(1);
+    cluster.killWorker(1);
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getAttemptCounts()).containsExactly(1, 1);
+  }
+
+  @Test
+  void aTaskThatKillsItsWorkersFailsTheJob() {
+    submitTwoStages(DETERMINISTIC, "never");
+    Predicate<Assignment> isPoison =
+        assignment -> assignment.getBatch().tasks().overlaps(new TaskRange(77, 78));
+    for (int round = 0; round < 10; round++) {
+      cluster.completeBatches(isPoison.negate());
+      cluster.addWorker();
+      cluster.killWorker(cluster.findAssignment(isPoison).orElseThrow().workerId());
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.TASK_RETRY_LIMIT_EXCEEDED);
+    assertThat(cluster.getStatus().errorMessage())
+        .contains("10 workers", "tasks 77 to 77 of stage 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OUT_OF_MEMORY, TASK_RETRY_LIMIT_EXCEEDED",
+    "DIVIDE_BY_ZERO, DIVIDE_BY_ZERO",
+    "STORE_UNAVAILABLE,",
+    "DISK_FULL,"
+  })
+  void theErrorCodeDecidesWhetherRetriesAreCounted(
+      ErrorCode code, @Nullable ErrorCode expectedJobCode) {
+    submitTwoStages(DETERMINISTIC, "never");
+    for (int round = 0; round < 8; round++) {
+      cluster.completeBatches(assignment -> assignment.getBatch().tasks().start() > 0);
+      cluster
+          .findAssignment(_ -> true)
+          .ifPresent(assignment -> cluster.reportFailure(assignment, code));
+      cluster.advanceTime(1000);
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(expectedJobCode);
+  }
+
+  @Test
+  void diskPressureEvictsOnlyWhatIsCopiedOrRecomputable() {
+    cluster.submitJob(PlanBuilder.createAttributionJob(32).setSetting("checkpoint", "never"));
+    cluster.completeStagesBelow(5);
+
+    cluster.sendMessage(1, new WorkerMessage.Heartbeat(1 << 30, 0, 0));
+
+    assertThat(
+            cluster.getMessages(CoordinatorMessage.FreeSegments.class).stream()
+                .flatMap(free -> free.segments().stream()))
+        .extracting(segment -> segment.stage().stageId())
+        .containsOnly(1, 3);
+  }
+}
