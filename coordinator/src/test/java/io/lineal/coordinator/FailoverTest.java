@@ -1,0 +1,183 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.TestCluster.TIMEOUT;
+import static io.lineal.coordinator.TestCluster.WRITE_SQL;
+import static io.lineal.coordinator.TestCluster.assertTableComplete;
+import static io.lineal.coordinator.TestCluster.createRequest;
+import static io.lineal.coordinator.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.client.JobSummary;
+import io.lineal.client.LinealClient;
+import io.lineal.coordinator.common.StoredJson;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.log.FencedLog;
+import io.lineal.table.JobCleaner;
+import io.lineal.worker.Worker;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class FailoverTest {
+  private TestCluster cluster;
+  private FaultyStore leaderStore;
+  private Coordinator leader;
+
+  @BeforeEach
+  void startLeader(@TempDir Path directory) throws InterruptedException {
+    cluster = new TestCluster(directory);
+    leaderStore = cluster.createStore();
+    leader = cluster.startLeader(leaderStore);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void standbyAdoptsTheSegmentsOfACrashedLeader() throws InterruptedException {
+    Coordinator standby = cluster.startCoordinator(cluster.createStore(), false);
+    FaultyStore workerStore = cluster.createStore();
+    workerStore.blockWritesTo("/warehouse/");
+    cluster.startWorker(workerStore, leader, standby);
+    LinealClient client = cluster.createClient(leader, standby);
+    String jobId = client.submitJob(createRequest(WRITE_SQL)).jobId();
+    workerStore.awaitBlockedWrite();
+
+    crashLeader();
+    waitUntil("the standby leads", standby::isLeader);
+    workerStore.releaseWrites();
+
+    JobStatus status = client.waitForJob(jobId, TIMEOUT);
+    assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(status.stages())
+        .allMatch(stage -> stage.attemptCount() == 1 && stage.recomputedTaskCount() == 0);
+    assertThat(client.getClusterStatus().epoch()).isEqualTo(2);
+    assertTableComplete(client);
+  }
+
+  @Test
+  void nextLeaderResolvesACommitWhoseOutcomeWasNotLogged() throws InterruptedException {
+    leaderStore.crashAfterWriteTo("v1.metadata.json");
+    cluster.startWorker(cluster.createStore(), leader);
+    String jobId = leader.getJobService().submitJob(createRequest(WRITE_SQL)).jobId();
+    waitUntil("the leader crashes", leaderStore::hasCrashed);
+    leader.close();
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    successor.getJobService().cancelJob(jobId);
+
+    assertThat(successor.getJobService().waitForJob(jobId, TIMEOUT).state())
+        .isEqualTo(JobState.SUCCEEDED);
+    assertThat(cluster.listFiles("warehouse/t/metadata"))
+        .filteredOn(uri -> uri.endsWith(".metadata.json"))
+        .hasSize(1);
+    cluster.startWorker(cluster.createStore(), successor);
+    assertTableComplete(successor.getJobService());
+  }
+
+  @Test
+  void fencedLeaderAcknowledgesNothingAndStepsDown() throws Exception {
+    leaderStore.blockWritesTo("/log/");
+    CompletableFuture<JobStatus> submit =
+        CompletableFuture.supplyAsync(
+            () -> leader.getJobService().submitJob(createRequest(WRITE_SQL)),
+            Thread::startVirtualThread);
+    leaderStore.awaitBlockedWrite();
+    FencedLog otherWriter =
+        new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "other");
+    otherWriter.readUpdate();
+    assertThat(otherWriter.takeOver(new byte[0])).isTrue();
+    assertThat(submit).isNotDone();
+
+    leaderStore.releaseWrites();
+
+    assertThatThrownBy(submit::get)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER);
+    LinealClient client = cluster.createClient(leader);
+    assertThat(client.getClusterStatus().epoch()).isEqualTo(3);
+    assertThat(client.listJobs(10, null)).isEmpty();
+  }
+
+  @Test
+  void jobsAndKeysSurviveLogTruncationAndARestartOfEveryProcess() throws InterruptedException {
+    JobService service = leader.getJobService();
+    JobRequest request = createRequest(WRITE_SQL).withSubmissionKey("nightly");
+    String jobId = service.submitJob(request).jobId();
+    int cancelledCount = 0;
+    while (cluster.listFiles("state/log/snapshots").isEmpty()) {
+      service.cancelJob(service.submitJob(createRequest("SELECT 1")).jobId());
+      cancelledCount++;
+    }
+    waitUntil("the log is truncated", () -> cluster.listFiles("state/log/entries").size() < 100);
+    leader.close();
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), successor);
+    LinealClient client = cluster.createClient(successor);
+
+    assertThat(client.submitJob(request).jobId()).isEqualTo(jobId);
+    assertThat(client.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(client.listJobs(1000, null)).hasSize(cancelledCount + 1);
+    assertTableComplete(client);
+  }
+
+  @Test
+  void historyAnswersForJobsThatTheLogNoLongerHas() throws InterruptedException {
+    Worker worker = cluster.startWorker(cluster.createStore(), leader);
+    JobRequest request = createRequest(WRITE_SQL).withSubmissionKey("nightly");
+    JobStatus status =
+        leader
+            .getJobService()
+            .waitForJob(leader.getJobService().submitJob(request).jobId(), TIMEOUT);
+    waitUntil(
+        "history is written",
+        () -> cluster.listFiles("state/history-v1").stream().anyMatch(StoredJson::isJsonObject));
+    worker.close();
+    leader.close();
+    new JobCleaner(cluster.createStore().asStore()).deleteDirectory(cluster.getUri("state/log"));
+
+    LinealClient client = cluster.createClient(cluster.startLeader(cluster.createStore()));
+
+    assertThat(client.submitJob(request)).isEqualTo(status);
+    assertThat(client.listJobs(10, null))
+        .extracting(JobSummary::jobId)
+        .containsExactly(status.jobId());
+  }
+
+  @Test
+  void fileThatAPausedWorkerWritesAfterCancellationIsDeleted() throws InterruptedException {
+    FaultyStore workerStore = cluster.createStore();
+    workerStore.blockWritesTo("/warehouse/");
+    workerStore.crashAfterWriteTo("/warehouse/");
+    cluster.startWorker(workerStore, leader);
+    JobService service = leader.getJobService();
+    String jobId = service.submitJob(createRequest(WRITE_SQL)).jobId();
+    workerStore.awaitBlockedWrite();
+    service.cancelJob(jobId);
+    assertThat(service.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.CANCELLED);
+    waitUntil("the first cleanup has run", () -> !cluster.listFiles("state/history-v1").isEmpty());
+
+    workerStore.releaseWrites();
+
+    waitUntil("the late file is written", workerStore::hasCrashed);
+    waitUntil("the late file is deleted", () -> cluster.listFiles("warehouse").isEmpty());
+  }
+
+  private void crashLeader() {
+    leaderStore.crashNow();
+    leader.close();
+  }
+}

@@ -1,0 +1,89 @@
+package io.lineal.coordinator;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/** A file store that a test can crash or block at a chosen write. */
+final class FaultyStore {
+  private static final Set<String> WRITE_METHODS =
+      Set.of("putObject", "putIfAbsent", "deleteObjects");
+
+  private final Store delegate = Stores.create();
+  private final AtomicInteger writesUntilCrash = new AtomicInteger(Integer.MAX_VALUE);
+  private final CountDownLatch blocked = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+  private volatile Predicate<String> blockedUris = _ -> false;
+  private volatile Predicate<String> crashUris = _ -> false;
+  private volatile boolean crashed;
+
+  Store asStore() {
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Store.class},
+            (_, method, arguments) -> {
+              boolean write = WRITE_METHODS.contains(method.getName());
+              if (write && blockedUris.test(arguments[0].toString())) {
+                blocked.countDown();
+                released.join();
+              }
+              checkAlive();
+              try {
+                Object result = method.invoke(delegate, arguments);
+                if (write
+                    && (writesUntilCrash.decrementAndGet() == 0
+                        || crashUris.test(arguments[0].toString()))) {
+                  crashed = true;
+                }
+                checkAlive();
+                return result;
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  /** Fails every later call, as if the process had died. */
+  void crashNow() {
+    crashed = true;
+  }
+
+  /** The write takes effect, and its caller sees the crash. */
+  void crashAfterWrites(int writeCount) {
+    writesUntilCrash.set(writeCount);
+  }
+
+  void crashAfterWriteTo(String uriPart) {
+    crashUris = uri -> uri.contains(uriPart);
+  }
+
+  boolean hasCrashed() {
+    return crashed;
+  }
+
+  /** Blocked writes ignore interrupts, like those of a paused process. */
+  void blockWritesTo(String uriPart) {
+    blockedUris = uri -> uri.contains(uriPart);
+  }
+
+  void awaitBlockedWrite() throws InterruptedException {
+    blocked.await();
+  }
+
+  void releaseWrites() {
+    released.complete(true);
+  }
+
+  private void checkAlive() {
+    if (crashed) {
+      throw new IllegalStateException("Simulated crash");
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.TestCluster.TIMEOUT;
+import static io.lineal.coordinator.TestCluster.createRequest;
+import static io.lineal.coordinator.TestCluster.queryRows;
+import static io.lineal.coordinator.TestCluster.runJob;
+import static io.lineal.coordinator.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.client.JobSummary;
+import io.lineal.client.LinealClient;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.table.JobCleaner;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class HttpApiTest {
+  private static TestCluster cluster;
+  private static Coordinator leader;
+  private static LinealClient client;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws InterruptedException {
+    cluster = new TestCluster(directory);
+    leader = cluster.startLeader(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), leader);
+    client = cluster.createClient(leader);
+  }
+
+  @AfterAll
+  static void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void readsAnOrderedResultFromAnyOffset() {
+    String jobId = runJob(client, "SELECT id FROM range(20000) ORDER BY id").jobId();
+    for (long offset : new long[] {0, 1, 4096, 12_345, 19_999, 20_000, 30_000}) {
+      List<Object> values = new ArrayList<>();
+      client.readResult(jobId, offset, values::addAll);
+      assertThat(values).isEqualTo(LongStream.range(offset, 20_000).boxed().toList());
+    }
+    assertThat(queryRows(client, "SELECT id FROM range(10) WHERE id > 99")).isEmpty();
+  }
+
+  @Test
+  void expiredResultIsAnErrorAndNotAnEmptyResult() {
+    String jobId = runJob(client, "SELECT 1").jobId();
+    new JobCleaner(cluster.createStore().asStore())
+        .deleteDirectory(cluster.getUri("state/results/" + jobId));
+    assertThatThrownBy(() -> client.readResult(jobId, 0, _ -> {}))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_UNAVAILABLE);
+  }
+
+  @Test
+  void concurrentSubmitsWithOneKeyCreateOneJob() {
+    JobRequest request = createRequest("SELECT 42").withSubmissionKey("../dag/task ü");
+    List<String> jobIds =
+        IntStream.range(0, 16)
+            .boxed()
+            .gather(
+                java.util.stream.Gatherers.mapConcurrent(
+                    16, _ -> client.submitJob(request).jobId()))
+            .toList();
+    assertThat(jobIds).containsOnly(jobIds.getFirst());
+    assertThatThrownBy(() -> client.submitJob(request.withSettings(Map.of())))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT)
+        .hasMessageContaining(jobIds.getFirst());
+  }
+
+  @Test
+  void failuresKeepTheirErrorCodes() {
+    assertThatThrownBy(() -> client.submitJob(createRequest("SELEC 1")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SQL_SYNTAX);
+    assertThatThrownBy(() -> client.getJobStatus("../log"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.JOB_NOT_FOUND);
+    assertThatThrownBy(() -> client.cancelJob("20270107-000000000-0123456789"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.JOB_NOT_FOUND);
+    JobStatus failed = runJob(client, "SELECT 1 / (id - 3) FROM range(10)");
+    assertThat(failed.errorCode()).isEqualTo(ErrorCode.DIVIDE_BY_ZERO);
+    assertThat(client.cancelJob(failed.jobId()).state()).isEqualTo(JobState.FAILED);
+    assertThatThrownBy(() -> client.readResult(failed.jobId(), 0, _ -> {}))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_UNAVAILABLE);
+  }
+
+  @Test
+  void listsJobsNewestFirstInPages() {
+    List<String> jobIds =
+        IntStream.range(0, 3)
+            .mapToObj(index -> runJob(client, "-- comment\nSELECT " + index).jobId())
+            .toList();
+    assertThat(client.listJobs(2, null))
+        .extracting(JobSummary::description)
+        .containsExactly("SELECT 2", "SELECT 1");
+    assertThat(client.listJobs(1, jobIds.get(1)))
+        .extracting(JobSummary::jobId)
+        .containsExactly(jobIds.getFirst());
+  }
+
+  @Test
+  void explainsAndAnalyzesAJob() throws IOException {
+    String sql = "SELECT id, RAND() FROM range(1234)";
+    assertThat(
+            Serialization.JSON
+                .readTree(client.explainJob(createRequest(sql), ExplainFormat.JSON))
+                .at("/stages/0/determinism")
+                .asText())
+        .isEqualTo("RANDOM");
+    assertThat(client.getAnalyzedPlan(runJob(client, sql).jobId()))
+        .contains("SUCCEEDED", "RANDOM", "output 1,234 rows");
+  }
+
+  @Test
+  void exposesMetrics() throws Exception {
+    runJob(client, "SELECT 1");
+    String metrics = sendRequest(leader, "GET", "/metrics", "").body();
+    assertThat(metrics)
+        .contains("lineal_workers{state=\"ACTIVE\"} 1\n")
+        .containsPattern("lineal_tasks_accepted_total [1-9]");
+    assertThat(metrics.lines())
+        .allMatch(
+            line ->
+                line.matches(
+                    "# (HELP|TYPE) lineal_\\w+ .+|lineal_\\w+(\\{\\w+=\"\\w+\"})? [\\d.E-]+"));
+  }
+
+  @Test
+  void standbyIsHealthyButNotReadyAndRedirectsToTheLeader() throws Exception {
+    try (Coordinator standby = cluster.startCoordinator(cluster.createStore(), false)) {
+      waitUntil(
+          "the leader lists the standby",
+          () -> client.getClusterStatus().coordinators().size() == 2);
+      assertThat(cluster.createClient(standby).getClusterStatus().epoch()).isEqualTo(1);
+      assertThat(sendRequest(standby, "GET", "/health", "").statusCode()).isEqualTo(200);
+      assertThat(sendRequest(standby, "GET", "/ready", "").statusCode()).isEqualTo(503);
+      HttpResponse<String> response = sendRequest(standby, "GET", "/api/v1/jobs?limit=1", "");
+      assertThat(response.statusCode()).isEqualTo(307);
+      assertThat(response.headers().firstValue("Location"))
+          .contains(leader.getUrl() + "/api/v1/jobs?limit=1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      POST   | /api/v1/jobs             | {                                  | 400 | not a valid JobRequest
+      POST   | /api/v1/jobs             | null                               | 400 | it is null
+      POST   | /api/v1/jobs             | {}                                 | 400 | sql is required
+      POST   | /api/v1/jobs             | {"sql":"SELECT 1","setings":{}}    | 400 | setings
+      POST   | /api/v1/jobs             | {"sql":"a","sql":"b"}              | 400 | Duplicate field
+      POST   | /api/v1/jobs             | {"sql":"a","tables":{"t":null}}    | 400 | not a valid JobRequest
+      POST   | /api/v1/jobs             | {"sql":"a","settings":{"x":"1"}}   | 400 | Unknown setting
+      POST   | /api/v1/jobs             | {"sql":"a","jars":["/no/such.jar"]}| 400 | does not exist
+      POST   | /api/v1/jobs             | {"sql":"a","submission_key":""}    | 400 | expected 1 to
+      POST   | /api/v1/explain?format=x | {"sql":"SELECT 1"}                 | 400 | expected text or json
+      GET    | /api/v1/jobs?limit=-1    | ``                                 | 400 | expected an integer
+      GET    | /api/v2/jobs             | ``                                 | 404 | Unknown path
+      GET    | /ui/..%2FApiServer.class | ``                                 | 404 | no file
+      DELETE | /api/v1/jobs             | ``                                 | 405 | accepts only
+      """)
+  void refusesAMalformedRequest(
+      String method, String path, String body, int expectedStatus, String expectedText)
+      throws Exception {
+    HttpResponse<String> response = sendRequest(leader, method, path, body);
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.body()).contains("INVALID_ARGUMENT", expectedText);
+  }
+
+  @Test
+  void refusesAnOversizedRequest() throws Exception {
+    assertThat(
+            sendRequest(leader, "POST", "/api/v1/jobs", " ".repeat(JobRequest.MAX_BYTES + 1))
+                .statusCode())
+        .isEqualTo(413);
+    assertThatThrownBy(() -> client.submitJob(createRequest("SELECT 1 -- " + "x".repeat(20 << 20))))
+        .hasMessageContaining("exceeds 8388608 bytes");
+  }
+
+  private static HttpResponse<String> sendRequest(
+      Coordinator target, String method, String path, String body) throws Exception {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(
+          HttpRequest.newBuilder(URI.create(target.getUrl() + path))
+              .timeout(TIMEOUT)
+              .header("Authorization", "Bearer " + cluster.clientSecurity.secret().revealText())
+              .method(method, HttpRequest.BodyPublishers.ofString(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.TestCluster.TIMEOUT;
+import static io.lineal.coordinator.TestCluster.WRITE_SQL;
+import static io.lineal.coordinator.TestCluster.assertTableComplete;
+import static io.lineal.coordinator.TestCluster.createRequest;
+import static io.lineal.coordinator.TestCluster.runJob;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.Uris;
+import io.lineal.worker.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class StandaloneTest {
+  @TempDir private Path directory;
+
+  @Test
+  void normalRunLeavesOnlyTheTable() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      Coordinator coordinator = cluster.startStandalone(cluster.createStore());
+      cluster.startWorker(cluster.createStore(), coordinator);
+      JobStatus status = runJob(coordinator.getJobService(), WRITE_SQL);
+      assertThat(status.outputs()).extracting(JobStatus.Output::rowCount).containsExactly(50L);
+      assertThat(status.cpuSeconds()).isPositive();
+      assertTableComplete(coordinator.getJobService());
+    }
+    try (Stream<Path> children = Files.list(directory.resolve("warehouse"))) {
+      assertThat(children).containsExactly(directory.resolve("warehouse/t"));
+    }
+  }
+
+  /** Covers every write from the first heartbeat to the deletion of the run's own directory. */
+  @Test
+  void nextRunCleansUpAfterACrashAtEveryWrite() {
+    Set<Boolean> commitOutcomes = new HashSet<>();
+    for (int writeCount = 1; ; writeCount++) {
+      try (TestCluster cluster = new TestCluster(directory.resolve("crash-" + writeCount))) {
+        FaultyStore store = cluster.createStore();
+        store.crashAfterWrites(writeCount);
+        boolean acknowledged = runUntilCrash(cluster, store);
+        if (!store.hasCrashed()) {
+          break;
+        }
+        commitOutcomes.add(recoverAndCheck(cluster, acknowledged));
+      }
+    }
+    assertThat(commitOutcomes).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void liveRunIsNotDisturbedByAnotherRun() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      Coordinator first = cluster.startStandalone(cluster.createStore());
+      String jobId = first.getJobService().submitJob(createRequest(WRITE_SQL)).jobId();
+
+      cluster.startStandalone(cluster.createStore()).close();
+
+      cluster.startWorker(cluster.createStore(), first);
+      assertThat(first.getJobService().waitForJob(jobId, TIMEOUT).state())
+          .isEqualTo(JobState.SUCCEEDED);
+    }
+  }
+
+  @Test
+  void runOfAnotherMachineIsFencedOnlyOnceItsHeartbeatHasExpired() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      JobService remote = cluster.startStandalone(cluster.createStore()).getJobService();
+      String jobId = remote.submitJob(createRequest(WRITE_SQL)).jobId();
+      Files.delete(findFile(cluster, ".lock"));
+      cluster.startStandalone(cluster.createStore()).close();
+      remote.submitJob(createRequest("SELECT 1"));
+
+      Files.setLastModifiedTime(findFile(cluster, "/heartbeat"), FileTime.fromMillis(0));
+      cluster.startStandalone(cluster.createStore()).close();
+      cluster.startStandalone(cluster.createStore()).close();
+
+      assertThatThrownBy(() -> remote.waitForJob(jobId, TIMEOUT))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
+          .hasMessageContaining("fenced");
+    }
+  }
+
+  private static Path findFile(TestCluster cluster, String suffix) {
+    return Uris.convertToPath(
+        cluster.listFiles("warehouse").stream()
+            .filter(uri -> uri.endsWith(suffix))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private static boolean runUntilCrash(TestCluster cluster, FaultyStore store) {
+    try (Coordinator coordinator = cluster.startStandalone(store);
+        Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
+      return runJob(coordinator.getJobService(), WRITE_SQL).state() == JobState.SUCCEEDED;
+    } catch (RuntimeException e) {
+      assertThat(store.hasCrashed()).as("Failure without a crash: " + e).isTrue();
+      return false;
+    }
+  }
+
+  /** Returns whether the table was committed. */
+  private static boolean recoverAndCheck(TestCluster cluster, boolean acknowledged) {
+    boolean committed;
+    try (Coordinator coordinator = cluster.startStandalone(cluster.createStore());
+        Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
+      committed = Files.exists(cluster.directory.resolve("warehouse/t/metadata/v1.metadata.json"));
+      if (committed || acknowledged) {
+        assertTableComplete(coordinator.getJobService());
+      }
+    }
+    assertThat(cluster.listFiles(committed ? "warehouse/_lineal" : "warehouse")).isEmpty();
+    return committed;
+  }
+}

@@ -1,0 +1,158 @@
+package io.lineal.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.client.LinealClient;
+import io.lineal.protocol.Secret;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.worker.Worker;
+import io.lineal.worker.WorkerConfig;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Coordinators and workers in this process, connected by real sockets. */
+final class TestCluster implements AutoCloseable {
+  static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Writes 50 rows whose column {@code n} sums to 5,000, through a shuffle. */
+  static final String WRITE_SQL =
+      "INSERT OVERWRITE t SELECT id % 50 AS k, COUNT(*) AS n FROM range(5000) GROUP BY id % 50";
+
+  final Path directory;
+  final TransportSecurity workerSecurity;
+  final TransportSecurity clientSecurity;
+  private final List<Coordinator> coordinators = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<FaultyStore> stores = new ArrayList<>();
+
+  TestCluster(Path directory) {
+    this(directory, null);
+  }
+
+  TestCluster(Path directory, javax.net.ssl.SSLContext tls) {
+    this.directory = directory;
+    this.workerSecurity = new TransportSecurity(Secret.generateRandom(), tls);
+    this.clientSecurity = new TransportSecurity(Secret.generateRandom(), tls);
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - startNanos)
+          .as("Timeout until " + description)
+          .isLessThan(TIMEOUT.toNanos());
+      Thread.sleep(10);
+    }
+  }
+
+  static JobRequest createRequest(String sql) {
+    return new JobRequest(sql, Map.of(), null)
+        .withSettings(Map.of("shuffle.partitions", "4", "scan.tasks", "4"));
+  }
+
+  static JobStatus runJob(JobService service, String sql) {
+    return service.waitForJob(service.submitJob(createRequest(sql)).jobId(), TIMEOUT);
+  }
+
+  static List<List<Object>> queryRows(JobService service, String sql) {
+    JobStatus status = runJob(service, sql);
+    assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
+    List<List<Object>> rows = new ArrayList<>();
+    service.readResult(status.jobId(), 0, rows::add);
+    return rows;
+  }
+
+  static void assertTableComplete(JobService service) {
+    assertThat(queryRows(service, "SELECT COUNT(*), SUM(n) FROM t"))
+        .containsExactly(List.of(50L, 5000L));
+  }
+
+  FaultyStore createStore() {
+    stores.add(new FaultyStore());
+    return stores.getLast();
+  }
+
+  String getUri(String name) {
+    return Uris.convertToUri(directory.resolve(name));
+  }
+
+  List<String> listFiles(String name) {
+    try (Stores store = Stores.create()) {
+      return store.listObjects(getUri(name)).stream().map(Store.ObjectInfo::uri).toList();
+    }
+  }
+
+  Coordinator startCoordinator(FaultyStore store, boolean anonymousReads) {
+    return startCoordinator(
+        store,
+        new CoordinatorConfig(
+            getUri("state"),
+            null,
+            ANY_PORT,
+            workerSecurity,
+            new CoordinatorConfig.Http(ANY_PORT, "127.0.0.1", clientSecurity, anonymousReads),
+            getUri("warehouse"),
+            2,
+            Duration.ofDays(1),
+            false));
+  }
+
+  Coordinator startLeader(FaultyStore store) throws InterruptedException {
+    Coordinator coordinator = startCoordinator(store, false);
+    waitUntil("the coordinator leads", coordinator::isLeader);
+    return coordinator;
+  }
+
+  Coordinator startStandalone(FaultyStore store) {
+    return startCoordinator(
+        store, CoordinatorConfig.createStandalone(getUri("warehouse"), workerSecurity, 2));
+  }
+
+  Worker startWorker(FaultyStore store, Coordinator... targets) {
+    List<InetSocketAddress> addresses =
+        Stream.of(targets).map(Coordinator::getControlAddress).toList();
+    workers.add(
+        Worker.startWorker(
+            WorkerConfig.createLocal(
+                addresses, directory.resolve("workers"), 2, 256 << 20, workerSecurity),
+            store.asStore()));
+    return workers.getLast();
+  }
+
+  LinealClient createClient(Coordinator... targets) {
+    return new LinealClient(
+        Stream.of(targets).map(Coordinator::getUrl).toList(),
+        clientSecurity.secret().revealText(),
+        clientSecurity.tls(),
+        TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    stores.forEach(FaultyStore::releaseWrites);
+    workers.forEach(Worker::close);
+    coordinators.reversed().forEach(Coordinator::close);
+  }
+
+  private Coordinator startCoordinator(FaultyStore store, CoordinatorConfig config) {
+    coordinators.add(new Coordinator(config, store.asStore(), new StoreMetrics()));
+    return coordinators.getLast();
+  }
+}
