@@ -24,7 +24,8 @@ import io.lineal.execution.streaming.RangeOperator;
 import io.lineal.execution.streaming.ValuesOperator;
 import io.lineal.execution.topn.TopNOperator;
 import io.lineal.execution.topn.TopNTable;
-import io.lineal.execution.window.WindowOperator;
+import io.lineal.execution.window.EncodedWindowOperator;
+import io.lineal.execution.window.WindowEvaluator;
 import io.lineal.functions.PageProjector;
 import java.util.List;
 
@@ -75,7 +76,7 @@ final class OperatorFactory {
               createOperator(node.build()),
               node,
               broadcastTables);
-      case PlanNode.Window node -> new WindowOperator(resources, createInput(node), node);
+      case PlanNode.Window node -> createWindow(node);
       case PlanNode.TopN node when node.limit() == 0 -> _ -> PageSource.EMPTY;
       case PlanNode.TopN node -> new TopNOperator(resources, createInput(node), node);
       case PlanNode.Sort node -> createSort(node);
@@ -115,6 +116,21 @@ final class OperatorFactory {
   private Operator createProject(Operator input, List<Expression> expressions) {
     PageProjector projection = resources.compileProjection(expressions);
     return taskIndex -> input.openTask(taskIndex).transformPages(projection::projectPage);
+  }
+
+  private Operator createWindow(PlanNode.Window node) {
+    Operator input = createInput(node);
+    if (EncodedWindowOperator.canEncode(node)) {
+      return new EncodedWindowOperator(resources, input, node);
+    }
+    WindowEvaluator evaluator =
+        new WindowEvaluator(
+            resources,
+            node.input().outputTypes(),
+            node.partitionColumns(),
+            node.orderKeys(),
+            node.calls());
+    return taskIndex -> evaluator.evaluatePages(input.openTask(taskIndex));
   }
 
   private Operator createSort(PlanNode.Sort node) {

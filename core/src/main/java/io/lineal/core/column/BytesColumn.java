@@ -19,18 +19,9 @@ public record BytesColumn(int rowCount, byte[] bytes, int[] offsets, boolean @Nu
   @Override
   public BytesColumn gatherRows(int[] rows, int offset, int count) {
     int[] resultOffsets = new int[count + 1];
-    for (int i = 0; i < count; i++) {
-      resultOffsets[i + 1] = Math.addExact(resultOffsets[i], getLength(rows[offset + i]));
-    }
+    BytesGather.computeOffsets(this, rows, offset, count, resultOffsets, 0);
     byte[] result = new byte[resultOffsets[count]];
-    for (int i = 0; i < count; i++) {
-      System.arraycopy(
-          bytes,
-          offsets[rows[offset + i]],
-          result,
-          resultOffsets[i],
-          resultOffsets[i + 1] - resultOffsets[i]);
-    }
+    BytesGather.copyValues(this, rows, offset, count, result, resultOffsets, 0);
     return new BytesColumn(
         count, result, resultOffsets, NullFlags.gatherFlags(nulls, rows, offset, count));
   }

@@ -60,19 +60,8 @@ public final class BytesColumnBuilder extends ColumnBuilder {
   @Override
   void writeRows(FlatColumn source, int[] rows, int offset, int count) {
     BytesColumn column = (BytesColumn) source;
-    int[] target = offsets;
-    int start = rowCount;
-    for (int i = 0; i < count; i++) {
-      target[start + i + 1] = Math.addExact(target[start + i], column.getLength(rows[offset + i]));
-    }
-    reserveBytes(target[start + count] - target[start]);
-    for (int i = 0; i < count; i++) {
-      System.arraycopy(
-          column.bytes(),
-          column.offsets()[rows[offset + i]],
-          bytes,
-          target[start + i],
-          target[start + i + 1] - target[start + i]);
-    }
+    BytesGather.computeOffsets(column, rows, offset, count, offsets, rowCount);
+    reserveBytes(offsets[rowCount + count] - offsets[rowCount]);
+    BytesGather.copyValues(column, rows, offset, count, bytes, offsets, rowCount);
   }
 }

@@ -16,6 +16,13 @@ public final class PageBuilder {
     return rowCount;
   }
 
+  /** Makes room for {@code count} more rows. */
+  public void reserveRows(int count) {
+    for (ColumnBuilder builder : builders) {
+      builder.reserveRows(count);
+    }
+  }
+
   public void appendPage(Page page) {
     appendRange(page, 0, page.rowCount());
   }

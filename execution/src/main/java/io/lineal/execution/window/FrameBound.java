@@ -3,15 +3,15 @@ package io.lineal.execution.window;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.execution.sort.RowComparator;
+import java.util.List;
 import java.util.Objects;
 
 /** Computes one end of each row's frame: its first row, or the row after its last. */
 final class FrameBound {
-  private final PlanNode.Window node;
+  private final List<SortKey> orderKeys;
   private final RowStore rows;
   private final WindowCall.Bound bound;
   private final boolean isRange;
@@ -22,8 +22,8 @@ final class FrameBound {
   private Page cursorPage = new Page(0, new Column[0]);
   private int cursorPageStart;
 
-  FrameBound(PlanNode.Window node, RowStore rows, WindowCall.Frame frame, boolean isEnd) {
-    this.node = node;
+  FrameBound(List<SortKey> orderKeys, RowStore rows, WindowCall.Frame frame, boolean isEnd) {
+    this.orderKeys = orderKeys;
     this.rows = rows;
     this.isEnd = isEnd;
     bound = isEnd ? frame.end() : frame.start();
@@ -85,11 +85,11 @@ final class FrameBound {
       cursorPage = rows.getPage(pageIndex);
       cursorPageStart = rows.getPageStart(pageIndex);
     }
-    SortKey key = node.orderKeys().getFirst();
+    SortKey key = orderKeys.getFirst();
     int order =
         RowComparator.compareValues(
             key,
-            node.outputTypes().get(key.column()),
+            rows.getType(key.column()),
             (FlatColumn) cursorPage.getColumn(key.column()),
             row - cursorPageStart,
             values,

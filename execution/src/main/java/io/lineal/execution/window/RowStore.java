@@ -53,6 +53,10 @@ final class RowStore {
     file.appendPage(page);
   }
 
+  DataType getType(int column) {
+    return types.get(column);
+  }
+
   int getRowCount() {
     return pageStarts[pageCount];
   }
@@ -91,6 +95,7 @@ final class RowStore {
    */
   Page gatherRows(List<Integer> columns, int[] rows, int count) {
     PageBuilder builder = new PageBuilder(Columns.selectTypes(types, columns));
+    builder.reserveRows(count);
     int runStart = 0;
     while (runStart < count) {
       int pageIndex = findPage(rows[runStart]);

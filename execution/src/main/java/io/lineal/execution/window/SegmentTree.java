@@ -14,12 +14,16 @@ import java.util.List;
 final class SegmentTree {
   private static final int FAN_OUT = 4;
 
-  /** Ranges that cover this few nodes in total are not worth another level. */
-  private static final int MAX_DIRECT_NODE_COUNT = 8 * Page.TARGET_ROW_COUNT;
+  /**
+   * Ranges that cover this few nodes in total, beyond FAN_OUT each, are not worth another level.
+   */
+  private static final int MAX_DIRECT_NODE_COUNT = Page.TARGET_ROW_COUNT * 3 / 2;
 
   private final WindowAggregate aggregate;
   private final WindowMemory memory;
   private final List<RowStore> levels = new ArrayList<>();
+
+  private record Target(Accumulator accumulator, int groupCount) {}
 
   SegmentTree(WindowAggregate aggregate, RowStore rows, WindowMemory memory) {
     this.aggregate = aggregate;
@@ -27,62 +31,62 @@ final class SegmentTree {
     levels.add(rows);
   }
 
-  /** Adds the rows {@code starts[g] .. ends[g])} to group {@code g}, in row order. */
-  void addRanges(Accumulator target, int[] starts, int[] ends, int groupCount) {
-    addRanges(target, 0, starts, ends, groupCount);
+  /** Adds the rows of range {@code g} to group {@code g}, in row order. */
+  void addRanges(Accumulator accumulator, int groupCount, RowRanges ranges) {
+    addRanges(new Target(accumulator, groupCount), 0, ranges.starts(), ranges.ends());
   }
 
-  private void addRanges(Accumulator target, int level, int[] starts, int[] ends, int groupCount) {
+  private void addRanges(Target target, int level, int[] starts, int[] ends) {
     long nodeCount = 0;
-    for (int i = 0; i < groupCount; i++) {
+    for (int i = 0; i < starts.length; i++) {
       nodeCount += Math.max(0, ends[i] - starts[i]);
     }
-    if (nodeCount <= MAX_DIRECT_NODE_COUNT) {
-      addNodes(target, level, starts, ends, groupCount);
+    if (nodeCount <= MAX_DIRECT_NODE_COUNT + (long) FAN_OUT * starts.length) {
+      addNodes(target, level, starts, ends);
       return;
     }
-    RowRanges parents = RowRanges.allocate(groupCount);
-    RowRanges covered = RowRanges.allocate(groupCount);
-    for (int i = 0; i < groupCount; i++) {
+    RowRanges parents = RowRanges.allocate(starts.length);
+    RowRanges covered = RowRanges.allocate(starts.length);
+    for (int i = 0; i < starts.length; i++) {
       parents.starts()[i] = Math.ceilDiv(starts[i], FAN_OUT);
       parents.ends()[i] = ends[i] / FAN_OUT;
       boolean hasParent = parents.starts()[i] < parents.ends()[i];
       covered.starts()[i] = hasParent ? parents.starts()[i] * FAN_OUT : ends[i];
       covered.ends()[i] = hasParent ? parents.ends()[i] * FAN_OUT : ends[i];
     }
-    addNodes(target, level, starts, covered.starts(), groupCount);
+    addNodes(target, level, starts, covered.starts());
     if (levels.size() == level + 1) {
       levels.add(buildParentLevel(level));
     }
-    addRanges(target, level + 1, parents.starts(), parents.ends(), groupCount);
-    addNodes(target, level, covered.ends(), ends, groupCount);
+    addRanges(target, level + 1, parents.starts(), parents.ends());
+    addNodes(target, level, covered.ends(), ends);
   }
 
-  private void addNodes(Accumulator target, int level, int[] starts, int[] ends, int groupCount) {
+  private void addNodes(Target target, int level, int[] starts, int[] ends) {
     int[] nodes = aggregate.getNodeBuffer();
     int[] groupIds = aggregate.getGroupBuffer();
     int count = 0;
-    for (int group = 0; group < groupCount; group++) {
+    for (int group = 0; group < starts.length; group++) {
       for (int node = starts[group]; node < ends[group]; node++) {
         nodes[count] = node;
         groupIds[count++] = group;
         if (count == nodes.length) {
-          flushNodes(target, level, count, groupCount);
+          flushNodes(target, level, count);
           count = 0;
         }
       }
     }
-    flushNodes(target, level, count, groupCount);
+    flushNodes(target, level, count);
   }
 
-  private void flushNodes(Accumulator target, int level, int count, int groupCount) {
+  private void flushNodes(Target target, int level, int count) {
     List<Integer> columns =
         level == 0 ? aggregate.getArgumentColumns() : aggregate.getStateColumns();
     Page values = levels.get(level).gatherRows(columns, aggregate.getNodeBuffer(), count);
     if (level == 0) {
-      target.addInput(groupCount, aggregate.getGroupBuffer(), values);
+      target.accumulator().addInput(target.groupCount(), aggregate.getGroupBuffer(), values);
     } else {
-      target.addStates(groupCount, aggregate.getGroupBuffer(), values);
+      target.accumulator().addStates(target.groupCount(), aggregate.getGroupBuffer(), values);
     }
   }
 
@@ -98,7 +102,7 @@ final class SegmentTree {
         children.ends()[i] = (first + i + 1) * FAN_OUT;
       }
       accumulator.clear();
-      addNodes(accumulator, level, children.starts(), children.ends(), count);
+      addNodes(new Target(accumulator, count), level, children.starts(), children.ends());
       parents.appendPage(accumulator.getStates(0, count).flatten());
     }
     return parents;

@@ -1,6 +1,7 @@
 package io.lineal.execution.window;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.core.type.DataType;
@@ -28,25 +29,17 @@ final class WindowAggregate {
     nodeAccumulator = resources.createAccumulator(call.function(), argumentTypes);
   }
 
-  /** Aggregates each run of equal frames, such as a whole partition, only once. */
   Column aggregateFrames(SegmentTree tree, RowRanges frames) {
-    int rowCount = frames.starts().length;
-    RowRanges distinct = RowRanges.allocate(rowCount);
-    int[] frameIds = new int[rowCount];
-    int frameCount = 0;
-    for (int i = 0; i < rowCount; i++) {
-      if (i == 0
-          || frames.starts()[i] != frames.starts()[i - 1]
-          || frames.ends()[i] != frames.ends()[i - 1]) {
-        distinct.starts()[frameCount] = frames.starts()[i];
-        distinct.ends()[frameCount++] = frames.ends()[i];
-      }
-      frameIds[i] = frameCount - 1;
-    }
+    FrameChains chains = new FrameChains(frames);
+    ColumnBuilder results = ColumnBuilder.create(call.type());
     frameAccumulator.clear();
-    tree.addRanges(frameAccumulator, distinct.starts(), distinct.ends(), frameCount);
-    Column results = frameAccumulator.getResults(0, frameCount);
-    return frameCount == rowCount ? results : Columns.createView(results, frameIds, rowCount);
+    for (int step = 0; chains.getChainCount(step) > 0; step++) {
+      tree.addRanges(frameAccumulator, chains.getChainCount(0), chains.getAddedRows(step));
+      int count = chains.getChainCount(step);
+      results.appendRange(frameAccumulator.getResults(0, count), 0, count);
+    }
+    int[] positions = chains.getResultPositions();
+    return Columns.createView(results.build(), positions, positions.length);
   }
 
   List<Integer> getArgumentColumns() {

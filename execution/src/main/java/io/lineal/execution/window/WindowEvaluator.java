@@ -2,11 +2,10 @@ package io.lineal.execution.window;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.BatchResources;
-import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.sort.ChangeDetector;
 import io.lineal.execution.sort.ExternalSorter;
@@ -18,36 +17,39 @@ import java.util.function.Function;
  * Sorts a task's rows into a {@link RowStore}, then evaluates the calls a page at a time. No step
  * needs a whole partition in memory, other than as two bits per row.
  */
-public final class WindowOperator implements Operator {
+public final class WindowEvaluator {
   private final BatchResources resources;
-  private final Operator input;
-  private final PlanNode.Window node;
+  private final List<Integer> partitionColumns;
+  private final List<SortKey> orderKeys;
   private final List<DataType> inputTypes;
   private final ExternalSorter sorter;
   private final WindowMemory memory;
   private final List<Function<RowStore, WindowFunction>> functionFactories;
 
-  public WindowOperator(BatchResources resources, Operator input, PlanNode.Window node) {
+  public WindowEvaluator(
+      BatchResources resources,
+      List<DataType> inputTypes,
+      List<Integer> partitionColumns,
+      List<SortKey> orderKeys,
+      List<WindowCall> calls) {
     this.resources = resources;
-    this.input = input;
-    this.node = node;
-    inputTypes = node.input().outputTypes();
+    this.inputTypes = inputTypes;
+    this.partitionColumns = partitionColumns;
+    this.orderKeys = orderKeys;
     sorter =
         new ExternalSorter(
-            resources,
-            inputTypes,
-            SortKeys.prependPartitionColumns(node.partitionColumns(), node.orderKeys()));
+            resources, inputTypes, SortKeys.prependPartitionColumns(partitionColumns, orderKeys));
     memory = new WindowMemory(resources);
-    functionFactories = node.calls().stream().map(this::createFactory).toList();
+    functionFactories = calls.stream().map(this::createFactory).toList();
   }
 
-  @Override
-  public PageSource openTask(int taskIndex) {
+  /** Returns the rows of one task, followed by one column per call. */
+  public PageSource evaluatePages(PageSource input) {
     memory.release();
     RowStore rows = new RowStore(memory, inputTypes);
     Boundaries partitions = new Boundaries();
     Boundaries peers = new Boundaries();
-    loadRows(sorter.sortPages(input.openTask(taskIndex)), rows, partitions, peers);
+    loadRows(sorter.sortPages(input), rows, partitions, peers);
     List<WindowFunction> functions =
         functionFactories.stream().map(factory -> factory.apply(rows)).toList();
     PageSource.Slicer evaluatePage =
@@ -70,9 +72,8 @@ public final class WindowOperator implements Operator {
   }
 
   private void loadRows(PageSource sorted, RowStore rows, Boundaries partitions, Boundaries peers) {
-    ChangeDetector partitionChanges = new ChangeDetector(inputTypes, node.partitionColumns());
-    ChangeDetector orderChanges =
-        new ChangeDetector(inputTypes, SortKeys.getColumns(node.orderKeys()));
+    ChangeDetector partitionChanges = new ChangeDetector(inputTypes, partitionColumns);
+    ChangeDetector orderChanges = new ChangeDetector(inputTypes, SortKeys.getColumns(orderKeys));
     for (Page page = sorted.nextPage(); page != null; page = sorted.nextPage()) {
       rows.appendPage(page);
       boolean[] isFirstRow = new boolean[page.rowCount()];
@@ -100,7 +101,7 @@ public final class WindowOperator implements Operator {
 
   private WindowFunction createValueFunction(WindowCall call, RowStore rows) {
     ValueFunctions values = new ValueFunctions(call, rows, memory);
-    FrameCursor frames = new FrameCursor(node, rows, call.frame());
+    FrameCursor frames = new FrameCursor(orderKeys, rows, call.frame());
     return switch (call.function()) {
       case "lag" -> page -> values.computeOffsetValues(page, -1);
       case "lead" -> page -> values.computeOffsetValues(page, 1);
@@ -113,7 +114,7 @@ public final class WindowOperator implements Operator {
     WindowAggregate aggregate = new WindowAggregate(resources, inputTypes, call);
     return rows -> {
       SegmentTree tree = new SegmentTree(aggregate, rows, memory);
-      FrameCursor frames = new FrameCursor(node, rows, call.frame());
+      FrameCursor frames = new FrameCursor(orderKeys, rows, call.frame());
       return page -> aggregate.aggregateFrames(tree, frames.computeFrames(page));
     };
   }
