@@ -125,6 +125,15 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
+  void uploadThatBlocksInWriteTimesOutAndIsRetried() {
+    proxy.addFaults("PUT", Fault.STALL);
+    proxiedStore.putObject(root + "/key", List.of(ByteBuffer.allocate(8 << 20)));
+
+    assertThat(store.findObject(root + "/key").size()).isEqualTo(8 << 20);
+    assertThat(metrics.getRetryCount()).isPositive();
+  }
+
+  @Test
   void errorsHaveTheirCodes() {
     proxy.addFaults("GET", Fault.REPLY_503);
     try (S3Store noRetryStore =

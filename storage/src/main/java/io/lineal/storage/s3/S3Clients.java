@@ -13,14 +13,12 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** One SDK client per endpoint, on a shared connection pool and without the SDK's own retries. */
 final class S3Clients implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT = 2048;
 
   private final Map<URI, S3Client> clients = new ConcurrentHashMap<>();
   private final AwsCredentialsProvider credentials;
@@ -33,13 +31,7 @@ final class S3Clients implements AutoCloseable {
         Region.of(
             environment.getOrDefault(
                 "AWS_REGION", environment.getOrDefault("AWS_DEFAULT_REGION", "us-east-1")));
-    httpClient =
-        Apache5HttpClient.builder()
-            .maxConnections(MAX_CONNECTION_COUNT)
-            .connectionTimeout(socketTimeout.dividedBy(3))
-            .socketTimeout(socketTimeout)
-            .expectContinueEnabled(false)
-            .build();
+    httpClient = new PooledHttpClient(socketTimeout);
   }
 
   S3Client getClient(URI endpoint) {
@@ -60,6 +52,7 @@ final class S3Clients implements AutoCloseable {
             .credentialsProvider(credentials)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .putAuthScheme(new UnsignedPayloadScheme())
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
             .overrideConfiguration(
                 configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));

@@ -52,20 +52,17 @@ public final class S3Store implements Store, AutoCloseable {
 
   private static final int MAX_DELETE_COUNT = 1000;
   private static final int CONCURRENT_REQUEST_COUNT = 32;
-  private static final long MIN_UPLOAD_BYTES_PER_MILLISECOND = 256;
 
   private final S3Endpoints endpoints;
   private final S3Clients clients;
   private final S3Retrier retrier;
   private final StoreMetrics metrics;
-  private final Timeouts timeouts;
 
   public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
     this.endpoints = new S3Endpoints(environment);
     this.clients = new S3Clients(environment, timeouts.socketTimeout());
     this.retrier = new S3Retrier(metrics, timeouts.retryTimeout());
     this.metrics = metrics;
-    this.timeouts = timeouts;
   }
 
   @Override
@@ -202,15 +199,13 @@ public final class S3Store implements Store, AutoCloseable {
   private boolean uploadObject(
       S3Location location, List<ByteBuffer> content, boolean onlyIfAbsent) {
     long size = content.stream().mapToLong(ByteBuffer::remaining).sum();
-    // A socket timeout does not end a write that a partition blocks.
-    Duration timeout = timeouts.socketTimeout().plusMillis(size / MIN_UPLOAD_BYTES_PER_MILLISECOND);
+
     PutObjectRequest request =
         PutObjectRequest.builder()
             .bucket(location.bucket())
             .key(location.key())
             .ifNoneMatch(onlyIfAbsent ? "*" : null)
             .checksumCRC32C(computeChecksum(content))
-            .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(timeout))
             .build();
     RequestBody body =
         RequestBody.fromContentProvider(

@@ -26,11 +26,15 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one snapshot in the job's own metadata directory. */
 public final class SnapshotWriter {
+  private static final int MAX_INLINE_FILE_COUNT = 5000;
+  private static final int MAX_INLINE_MANIFEST_COUNT = 4;
+
   private final Store store;
   private final CommitRequest request;
   private final TableTarget target;
@@ -52,7 +56,7 @@ public final class SnapshotWriter {
       ConditionalWrites.verifyPutIfAbsent(store, metadataDirectory);
     }
     TableMetadata table = TableChanges.applyDefinition(base, target);
-    Snapshot snapshot = createUpdate(table).apply();
+    Snapshot snapshot = applyUpdate(table);
 
     ConsistencyRecord record =
         ConsistencyRecord.create(request, snapshotId, listOwnMetadataUris(table, snapshot));
@@ -66,8 +70,23 @@ public final class SnapshotWriter {
         proposal.content());
   }
 
+  private Snapshot applyUpdate(TableMetadata table) {
+    SnapshotUpdate<?> update = createUpdate(table);
+    int manifestCount =
+        new Manifests(store, table).listLiveManifests(table.currentSnapshot()).size();
+    // Iceberg polls its thread pool every 10 ms, which would dominate a small commit.
+    if (request.files().size() <= MAX_INLINE_FILE_COUNT
+        && (target.mode() == WriteMode.APPEND || manifestCount <= MAX_INLINE_MANIFEST_COUNT)) {
+      update.scanManifestsWith(new InlineExecutor());
+      update.writeManifestsWith(new InlineExecutor(), 1);
+    }
+    return update.apply();
+  }
+
   private SnapshotUpdate<?> createUpdate(TableMetadata metadata) {
-    Table table = StagingOperations.createTable(store, metadata, metadataDirectory, snapshotId);
+    Table table =
+        StagingOperations.createTable(
+            store, addWriterDefaults(metadata), metadataDirectory, snapshotId);
     Stream<org.apache.iceberg.DataFile> files =
         request.files().stream().map(new DataFileConverter(target.name(), metadata)::convertFile);
     boolean replacesPartitions = target.mode() == WriteMode.OVERWRITE_PARTITIONS;
@@ -87,6 +106,19 @@ public final class SnapshotWriter {
     AppendFiles append = table.newAppend();
     files.forEach(append::appendFile);
     return append;
+  }
+
+  /** Returns metadata that configures Iceberg's manifest writers and is never published. */
+  private TableMetadata addWriterDefaults(TableMetadata table) {
+    Map<String, String> properties = new HashMap<>();
+    // The default of gzip level 9 takes most of a commit's time; see journal/commit-protocol.md.
+    properties.put(TableProperties.MANIFEST_COMPRESSION_LEVEL, "1");
+    // Merging would rewrite the manifests that an overwrite has just written.
+    properties.put(
+        TableProperties.MANIFEST_MERGE_ENABLED,
+        Boolean.toString(target.mode() != WriteMode.OVERWRITE));
+    properties.putAll(table.properties());
+    return TableChanges.startChange(table).setProperties(properties).build();
   }
 
   private List<String> listOwnMetadataUris(TableMetadata table, Snapshot snapshot) {
