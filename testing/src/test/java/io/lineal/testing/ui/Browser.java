@@ -1,0 +1,158 @@
+package io.lineal.testing.ui;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.core.Serialization;
+import io.lineal.testing.process.LinealCommand;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Headless Chromium, driven through chromedriver's W3C WebDriver endpoints. */
+final class Browser implements AutoCloseable {
+  private static final Pattern STARTED = Pattern.compile("started successfully on port (\\d+)");
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int WIDTH = 1440;
+
+  /** No host name resolves, so the page can use no external asset. */
+  private static final List<String> ARGUMENTS =
+      List.of(
+          "--headless=new",
+          "--no-sandbox",
+          "--disable-gpu",
+          "--disable-dev-shm-usage",
+          "--hide-scrollbars",
+          "--disable-background-networking",
+          "--disable-component-update",
+          "--no-proxy-server",
+          "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Process driver;
+  private String baseUrl;
+
+  Browser() throws IOException, InterruptedException {
+    driver =
+        new ProcessBuilder("chromedriver", "--port=0")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String port =
+        driver
+            .inputReader()
+            .lines()
+            .map(STARTED::matcher)
+            .filter(Matcher::find)
+            .findFirst()
+            .orElseThrow()
+            .group(1);
+    baseUrl = "http://127.0.0.1:" + port + "/session";
+    Map<String, Object> capabilities =
+        Map.of(
+            "goog:chromeOptions",
+            Map.of("args", ARGUMENTS),
+            "goog:loggingPrefs",
+            Map.of("browser", "SEVERE"));
+    baseUrl +=
+        "/"
+            + sendCommand("", Map.of("capabilities", Map.of("alwaysMatch", capabilities)))
+                .get("sessionId")
+                .asText();
+    resizeWindow(900);
+  }
+
+  static boolean isInstalled() {
+    return Stream.of(System.getenv("PATH").split(":"))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "chromedriver")));
+  }
+
+  void openUrl(String url) throws IOException, InterruptedException {
+    sendCommand("/url", Map.of("url", url));
+  }
+
+  JsonNode executeScript(String script, Object... arguments)
+      throws IOException, InterruptedException {
+    return sendCommand("/execute/sync", Map.of("script", script, "args", List.of(arguments)));
+  }
+
+  /** Returns the text of each element that matches a CSS selector. */
+  List<String> readTexts(String selector) throws IOException, InterruptedException {
+    return executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map(node => node.textContent)",
+            selector)
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  void waitForText(String selector, String expectedText) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (readTexts(selector).stream().noneMatch(text -> text.contains(expectedText))) {
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new AssertionError(
+            "No '%s' contains '%s' in %s".formatted(selector, expectedText, readTexts("body")));
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  /** Returns the script errors, policy violations and failed requests since the last call. */
+  List<String> takeErrors() throws IOException, InterruptedException {
+    return sendCommand("/se/log", Map.of("type", "browser"))
+        .valueStream()
+        .map(entry -> entry.get("message").asText())
+        .toList();
+  }
+
+  /** Saves the whole page as {@code testing/target/screenshots/NAME.png}. */
+  void saveScreenshot(String name) throws IOException, InterruptedException {
+    resizeWindow(
+        executeScript("return document.body.scrollHeight + outerHeight - innerHeight").asInt());
+    Path directory =
+        Files.createDirectories(LinealCommand.HOME.resolve("testing/target/screenshots"));
+    Files.write(
+        directory.resolve(name + ".png"), sendRequest("GET", "/screenshot", "").binaryValue());
+  }
+
+  @Override
+  public void close() throws IOException, InterruptedException {
+    try (http) {
+      sendRequest("DELETE", "", "");
+    } finally {
+      driver.destroy();
+    }
+  }
+
+  private void resizeWindow(int height) throws IOException, InterruptedException {
+    sendCommand("/window/rect", Map.of("width", WIDTH, "height", height));
+  }
+
+  private JsonNode sendCommand(String path, Object parameters)
+      throws IOException, InterruptedException {
+    return sendRequest("POST", path, Serialization.JSON.writeValueAsString(parameters));
+  }
+
+  private JsonNode sendRequest(String method, String path, String body)
+      throws IOException, InterruptedException {
+    HttpResponse<String> response =
+        http.send(
+            HttpRequest.newBuilder(URI.create(baseUrl + path))
+                .timeout(TIMEOUT)
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return Serialization.JSON.readTree(response.body()).get("value");
+  }
+}
