@@ -92,6 +92,9 @@ public sealed interface WorkerMessage {
   record CheckpointFailed(BatchId segment, ErrorCode code, String message)
       implements WorkerMessage {}
 
+  /** Answers {@link CoordinatorMessage.CopySegment}. After a failure the leader uses the store. */
+  record CopyFinished(BatchId segment, boolean succeeded) implements WorkerMessage {}
+
   /**
    * The worker received SIGTERM. It keeps working and serving while the leader has its segments
    * copied, until {@link CoordinatorMessage.Shutdown} or its own drain timeout.

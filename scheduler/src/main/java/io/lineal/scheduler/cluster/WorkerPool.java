@@ -1,5 +1,6 @@
 package io.lineal.scheduler.cluster;
 
+import java.util.List;
 import io.lineal.core.message.WorkerMessage;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ public final class WorkerPool {
   }
 
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
-  private final Map<Long, Worker> workersByConnection = new HashMap<>();
+  private final NavigableMap<Long, Worker> workersByConnection = new TreeMap<>();
   private final Map<Worker, Rank> ranks = new HashMap<>();
   private final NavigableMap<Rank, Worker> eligibleWorkers = new TreeMap<>();
   private final Set<Worker> immediateWorkers = new LinkedHashSet<>();
@@ -118,6 +119,22 @@ public final class WorkerPool {
 
   public @Nullable Worker findImmediateWorker() {
     return immediateWorkers.isEmpty() ? null : immediateWorkers.iterator().next();
+  }
+
+  /**
+   * Returns the next healthy worker in a ring, or null. Fixed neighbours lose data to far fewer
+   * simultaneous failures than random ones.
+   */
+  public @Nullable Worker findNeighbour(Worker worker) {
+    long connectionId = worker.getConnectionId();
+    for (Map<Long, Worker> arc : List.of(workersByConnection.tailMap(connectionId, false), workersByConnection.headMap(connectionId, false))) {
+      for (Worker candidate : arc.values()) {
+        if (ranks.containsKey(candidate)) {
+          return candidate;
+        }
+      }
+    }
+    return null;
   }
 
   public @Nullable Worker findWorker(String workerId) {

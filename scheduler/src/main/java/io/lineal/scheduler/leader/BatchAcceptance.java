@@ -1,5 +1,8 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.core.message.CoordinatorMessage;
+import java.util.function.Consumer;
+import java.util.List;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -44,9 +47,9 @@ final class BatchAcceptance {
               .formatted(execution.getWorker().getId(), batch));
     } else if (checkpoints.isRequiredBeforeAcceptance(run)) {
       context.workers.holdReport(execution, report);
-      Checkpoints.sendRequest(run, batch, execution.getWorker());
+      checkpoints.copyBeforeAcceptance(run, execution);
     } else {
-      acceptBatch(run, execution, report, false);
+      acceptBatch(run, execution, report, _ -> {});
     }
   }
 
@@ -58,14 +61,36 @@ final class BatchAcceptance {
 
   /** Accepts the batch that waited for this checkpoint. */
   void handleCheckpoint(Execution execution, WorkerMessage.BatchSucceeded report) {
-    acceptBatch(context.getHeldRun(execution.getBatch()), execution, report, true);
+    acceptBatch(context.getHeldRun(execution.getBatch()), execution, report, segment -> checkpoints.handleSuccess(execution.getWorker(), segment.id()));
   }
+
+  /** Records a peer as a holder, after accepting the batch if it waited for that copy. */
+  void handlePeerCopy(PeerCopies.Copy copy) {
+    StageRun run = context.findCurrentRun(copy.segment().stage());
+    if (run == null) {
+      return;
+    }
+    Consumer<Segment> addPeer = segment -> run.locations.addHolder(segment, copy.target());
+    Execution execution = copy.source().getExecutions().get(copy.segment().executionId());
+    WorkerMessage.BatchSucceeded report = execution == null ? null : execution.findReport();
+    Segment accepted = run.locations.findAcceptedSegment(copy.segment());
+    if (execution != null && report != null) {
+      acceptBatch(run, execution, report, addPeer);
+    } else if (accepted != null) {
+      addPeer.accept(accepted);
+      checkpoints.copyIfRequired(run, accepted);
+    } else {
+      run.job.channel.sendMessage(copy.target(), new CoordinatorMessage.FreeSegments(List.of(copy.segment())));
+    }
+  }
+
+  /** {@code addCopy} records the copy that the batch waited for, once its segment exists. */
 
   private void acceptBatch(
       StageRun run,
       Execution execution,
       WorkerMessage.BatchSucceeded report,
-      boolean checkpointed) {
+      Consumer<Segment> addCopy) {
     JobRun job = run.job;
     Worker worker = execution.getWorker();
     TaskRange tasks = execution.getBatch().tasks();
@@ -91,11 +116,8 @@ final class BatchAcceptance {
     if (run.stage.isShuffle()) {
       Segment segment = Objects.requireNonNull(run.attempt.findSegment(tasks.start()));
       run.locations.addHolder(segment, worker);
-      if (checkpointed) {
-        checkpoints.handleSuccess(worker, segment.id());
-      } else {
-        checkpoints.copyIfRequired(run, segment);
-      }
+      addCopy.accept(segment);
+checkpoints.copyIfRequired(run, Objects.requireNonNull(run.attempt.findSegment(tasks.start())));
     }
     if (replaced == null && run.attempt.isSealed()) {
       sealAttempt(run);

@@ -38,11 +38,11 @@ final class BatchFailures {
     BatchAcceptance.discardExecution(context, execution, metrics);
     BatchId batch = execution.getBatch();
     StageRun run = context.findCurrentRun(batch.stage());
-    // A failure that the repair of an input explains is nobody's fault.
+    
     if (run == null
         || execution.isCancelled()
         || code == ErrorCode.CANCELLED
-        || (code == ErrorCode.SEGMENT_UNAVAILABLE && !run.areInputsReadable())) {
+        || (code == ErrorCode.SEGMENT_UNAVAILABLE && isExplainedByLoss(run, execution))) {
       return;
     }
     if (code.getCategory() != ErrorCode.Category.TRANSIENT) {
@@ -70,6 +70,13 @@ final class BatchFailures {
       case STORE_UNAVAILABLE -> {}
       default -> countFailure(run, batch.tasks(), code, description);
     }
+  }
+
+  /** A failed read from a worker that the leader has given up on is not the reader's fault. */
+  private boolean isExplainedByLoss(StageRun run, Execution execution) {
+    String sourceId = execution.findUnreachableWorkerId();
+    Worker source = sourceId == null ? null : context.workers.findWorker(sourceId);
+    return !run.areInputsReadable() || (sourceId != null && (source == null || !source.isServing()));
   }
 
   private void countFailure(StageRun run, TaskRange tasks, ErrorCode code, String description) {
@@ -113,13 +120,13 @@ final class BatchFailures {
     if (run == null || segment == null) {
       return;
     }
-    Worker holder = run.locations.findHolder(segment);
+    Worker source = sourceId == null ? null : context.workers.findWorker(sourceId);
     if (failure.error() == WorkerMessage.FetchError.CHECKPOINT_DAMAGED && segment.checkpointed()) {
       reportDamage(run, segment, "in the store");
       checkpoints.dropCheckpoint(run, segment);
-    } else if (holder != null && holder.getId().equals(sourceId)) {
+    } else if (source != null && source.getSegments().contains(segment.id())) {
       reportDamage(run, segment, "on worker " + sourceId);
-      run.locations.freeSegments(List.of(segment));
+      run.locations.freeSegments(List.of(segment), source::equals);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
@@ -28,6 +29,14 @@ final class CheckpointPolicy {
                       && (config.checkpointScope() == SchedulerConfig.CheckpointScope.ALL_STAGES
                           || !run.stage.isDeterministic()));
         };
+  }
+
+  /** A rollback shows that peers were not enough, and after a commit none would be possible. */
+  static boolean usesPeers(StageRun run) {
+    DurableJob job = run.job.state;
+    return run.job.checkpointTarget == Settings.CheckpointTarget.PEER
+        && job.getRollbackCount() == 0
+        && !job.getGraph().isSharedAcrossCommits(run.stage.getId());
   }
 
   /** Returns why {@code checkpoint=auto} should begin to copy the job's segments, or null. */

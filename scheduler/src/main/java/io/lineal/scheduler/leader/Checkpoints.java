@@ -1,5 +1,6 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.scheduler.cluster.Execution;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -13,13 +14,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
-/** Has accepted segments copied to the store, and records which copies are readable. */
+/** Has segments copied to the store or to a peer, and records which checkpoints are readable. */
 final class Checkpoints {
   private static final long RETRY_DELAY_MILLIS = 1000;
 
   private final LeaderContext context;
+ private final PeerCopies peerCopies;
 
-  Checkpoints(LeaderContext context) {
+  Checkpoints(LeaderContext context, PeerCopies peerCopies) {
+ this.peerCopies = peerCopies;
     this.context = context;
   }
 
@@ -62,10 +65,43 @@ final class Checkpoints {
   /** Requests a copy if the policy asks for one, or if the holder is about to exit. */
   void copyIfRequired(StageRun run, Segment segment) {
     Worker holder = run.locations.findHolder(segment);
-    if (holder != null
-        && (holder.hasCondition(Worker.Condition.DRAINING)
-            || CheckpointPolicy.isCheckpointed(context.config, run))) {
+    if (holder == null || segment.checkpointed() || holder.getPendingCopies().contains(segment.id())) {
+      return;
+    }
+    if (holder.hasCondition(Worker.Condition.DRAINING)
+        || (CheckpointPolicy.isCheckpointed(context.config, run)
+            && run.locations.getHolders(segment).size() == 1
+            && !peerCopies.tryStartCopy(run, segment.id(), holder))) {
       requestCopy(run, segment, holder);
+    }
+  }
+
+  /** Copies the segment of a batch that is not accepted before. */
+  void copyBeforeAcceptance(StageRun run, Execution execution) {
+    if (!peerCopies.tryStartCopy(run, execution.getBatch(), execution.getWorker())) {
+      sendRequest(run, execution.getBatch(), execution.getWorker());
+    }
+  }
+
+  /** Copies again those of a lost worker's segments that survive on one peer. */
+  void restoreCopies(List<BatchId> ids) {
+    for (BatchId id : ids) {
+      StageRun run = context.getHeldRun(id);
+      copyIfRequired(run, Objects.requireNonNull(run.locations.findAcceptedSegment(id)));
+    }
+  }
+
+  /** Uses the store for a segment whose copy to a peer failed, if its source still has it. */
+  void copyToStoreInstead(PeerCopies.Copy copy) {
+    StageRun run = context.findCurrentRun(copy.segment().stage());
+    if (run == null) {
+      return;
+    }
+    Segment segment = run.locations.findAcceptedSegment(copy.segment());
+    if (segment == null && copy.source().getExecutions().containsKey(copy.segment().executionId())) {
+      sendRequest(run, copy.segment(), copy.source());
+    } else if (segment != null && copy.source().getSegments().contains(segment.id())) {
+      requestCopy(run, segment, copy.source());
     }
   }
 
@@ -87,7 +123,7 @@ final class Checkpoints {
     }
   }
 
-  static void sendRequest(StageRun run, BatchId segment, Worker holder) {
+  private static void sendRequest(StageRun run, BatchId segment, Worker holder) {
     run.job.lateWritesPossible = true;
     run.job.channel.sendMessage(
         holder,
@@ -116,8 +152,8 @@ final class Checkpoints {
         "a checkpoint on worker " + worker.getId() + " failed: " + failure.message();
     if (failure.code() == ErrorCode.SEGMENT_UNAVAILABLE) {
       run.locations.freeSegments(
-          List.of(Objects.requireNonNull(run.locations.findAcceptedSegment(id))));
-      return;
+          List.of(Objects.requireNonNull(run.locations.findAcceptedSegment(id))), worker::equals);
+ return;
     }
     // An unavailable store is retried, and is never a loss.
     context.timers.scheduleAction(

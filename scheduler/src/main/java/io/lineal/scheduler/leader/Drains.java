@@ -45,7 +45,7 @@ final class Drains {
           && worker.getSegments().stream().allMatch(this::isCheckpointed)) {
         drainingWorkers.remove(worker);
         context.workers.setCondition(worker, Worker.Condition.DRAINED, true);
-        membership.forEachSegment(worker, SegmentLocations::removeHolder);
+        membership.removeHolder(worker);
         context.timers.scheduleAction(
             SHUTDOWN_DELAY_MILLIS,
             () ->

@@ -25,6 +25,7 @@ final class JobRun {
   final DurableJob state;
   final Outbox.Channel channel;
   final Settings.CheckpointMode checkpointMode;
+final Settings.CheckpointTarget checkpointTarget;
 
   /** The workers that know the job. */
   final Set<Worker> workers = new LinkedHashSet<>();
@@ -62,7 +63,8 @@ final class JobRun {
     this.state = state;
     this.channel = context.outbox.createChannel();
     this.checkpointMode = state.getSetting(Settings.CHECKPOINT);
-    this.lastProgressMillis = context.getNowMillis();
+    this.checkpointTarget = state.getSetting(Settings.CHECKPOINT_TARGET);
+this.lastProgressMillis = context.getNowMillis();
     JobSubmission submission = state.getSubmission();
     this.startMessage =
         new CoordinatorMessage.StartJob(

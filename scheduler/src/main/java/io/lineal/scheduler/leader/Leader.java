@@ -23,7 +23,8 @@ public final class Leader {
   private static final int DISK_RESERVE_DIVISOR = 8;
 
   private final LeaderContext context;
-  private final Checkpoints checkpoints;
+  private final PeerCopies peerCopies;
+private final Checkpoints checkpoints;
   private final Cleanup cleanup;
   private final JobLifecycle lifecycle;
   private final Commits commits;
@@ -41,7 +42,8 @@ public final class Leader {
   /** Resumes the jobs and cleanups of {@code jobTable}, which the leader changes from here on. */
   public Leader(SchedulerConfig config, JobTable jobTable, long epoch, long nowMillis) {
     context = new LeaderContext(config, jobTable, epoch, nowMillis);
-    checkpoints = new Checkpoints(context);
+    peerCopies = new PeerCopies(context);
+checkpoints = new Checkpoints(context, peerCopies);
     cleanup = new Cleanup(context);
     lifecycle = new JobLifecycle(context, checkpoints, cleanup);
     Rollbacks rollbacks = new Rollbacks(context, lifecycle, checkpoints);
@@ -102,6 +104,7 @@ public final class Leader {
       reviewTimeMillis = context.getNowMillis();
       context.lossRate.addInterval(intervalMillis, context.workers.getConnectedWorkerCount());
       health.removeExpiredEntries();
+peerCopies.takeStalledCopies().forEach(checkpoints::copyToStoreInstead);
       cleanup.forgetExpiredJobs();
       for (JobRun job : List.copyOf(context.jobs.values())) {
         speculator.duplicateSlowBatches(job);
@@ -144,7 +147,8 @@ public final class Leader {
       case WorkerMessage.CheckpointSucceeded success ->
           handleCheckpointSuccess(worker, success.segment());
       case WorkerMessage.CheckpointFailed failure -> handleCheckpointFailure(worker, failure);
-      case WorkerMessage.Draining _ -> drains.startDrain(worker);
+      case WorkerMessage.CopyFinished finished -> peerCopies.takeCopy(worker, finished.segment()).ifPresent(finished.succeeded() ? acceptance::handlePeerCopy : checkpoints::copyToStoreInstead);
+case WorkerMessage.Draining _ -> drains.startDrain(worker);
     }
   }
 

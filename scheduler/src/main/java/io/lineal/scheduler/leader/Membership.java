@@ -107,6 +107,10 @@ final class Membership {
     }
   }
 
+  void removeHolder(Worker worker) {
+    forEachSegment(worker, (locations, segment) -> locations.removeHolder(segment, worker));
+  }
+
   /** Reassigns the worker's batches at once. Its segments are suspected until it is lost. */
   void handleClosedConnection(Worker worker) {
     List<BatchId> interruptedBatches = new ArrayList<>();
@@ -141,7 +145,7 @@ final class Membership {
     if (!disconnections.containsKey(worker)) {
       closeConnection(worker);
     }
-    forEachSegment(worker, SegmentLocations::removeHolder);
+    removeHolder(worker);
     context.workers.removeWorker(worker);
     return Objects.requireNonNull(disconnections.remove(worker)).interruptedBatches();
   }
@@ -149,7 +153,9 @@ final class Membership {
   private void declareLoss(Worker worker, String reason) {
     Map<String, Integer> segmentCounts = new HashMap<>();
     worker.getSegments().forEach(id -> segmentCounts.merge(id.stage().jobId(), 1, Integer::sum));
+    List<BatchId> segmentIds = List.copyOf(worker.getSegments());
     List<BatchId> interruptedBatches = removeWorker(worker);
+    checkpoints.restoreCopies(segmentIds);
     if (worker.hasCondition(Worker.Condition.DRAINED)) {
       return;
     }

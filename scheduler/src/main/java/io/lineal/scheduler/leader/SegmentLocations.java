@@ -17,10 +17,11 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks which worker holds each accepted segment of a shuffle attempt. A segment without a
+ * Tracks which workers hold each accepted segment of a shuffle attempt. A segment without a
  * checkpoint is <em>unreadable</em> while its holder is suspected, and <em>lost</em> once it has no
  * holder. Unreadable is enough to recompute; only lost is enough to roll back.
  */
@@ -31,7 +32,7 @@ final class SegmentLocations {
   private final TaskClaims claims;
   private final SegmentPublisher publisher;
   private final boolean recomputable;
-  private final Map<BatchId, Worker> holders = new LinkedHashMap<>();
+  private final Map<BatchId, List<Worker>> holders = new LinkedHashMap<>();
 
   // Both sets hold the first task of each such segment.
   private final Set<Integer> unreadableSegments = new HashSet<>();
@@ -64,29 +65,42 @@ final class SegmentLocations {
         : null;
   }
 
+  /** Returns the writer of the segment and the peers that have copied it, while they hold it. */
+  List<Worker> getHolders(Segment segment) {
+    return holders.getOrDefault(segment.id(), List.of());
+  }
+
+  /** Returns the first holder that is serving, or else a suspected one, or else null. */
   @Nullable Worker findHolder(Segment segment) {
-    return holders.get(segment.id());
+    List<Worker> candidates = getHolders(segment);
+    for (Worker candidate : candidates) {
+      if (candidate.isServing()) {
+        return candidate;
+      }
+    }
+    return candidates.isEmpty() ? null : candidates.getFirst();
   }
 
   void addHolder(Segment segment, Worker worker) {
-    holders.put(segment.id(), worker);
-    worker.getSegments().add(segment.id());
-    updateAvailability(segment);
+    if (worker.getSegments().add(segment.id())) {
+      holders.computeIfAbsent(segment.id(), _ -> new ArrayList<>(1)).add(worker);
+      updateAvailability(segment);
+    }
   }
 
-  void removeHolder(Segment segment) {
-    detachHolder(segment.id());
+  void removeHolder(Segment segment, Worker worker) {
+    detachHolder(segment.id(), worker);
     updateAvailability(segment);
+    publisher.markChanged(segment.getTasks().start(), true);
   }
 
-  /** Deletes the local copies of segments, with one message per holder. */
-  void freeSegments(Collection<Segment> segments) {
+  /** Deletes the copies of segments on the workers that pass a filter, with one message each. */
+  void freeSegments(Collection<Segment> segments, Predicate<Worker> filter) {
     Map<Worker, List<BatchId>> freedIds = new LinkedHashMap<>();
     for (Segment segment : segments) {
-      Worker holder = findHolder(segment);
-      if (holder != null) {
+      for (Worker holder : getHolders(segment).stream().filter(filter).toList()) {
         freedIds.computeIfAbsent(holder, _ -> new ArrayList<>()).add(segment.id());
-        removeHolder(segment);
+        removeHolder(segment, holder);
       }
     }
     job.channel.addBarrier();
@@ -97,8 +111,8 @@ final class SegmentLocations {
 
   /** Follows the accepted recomputation of {@code tasks}, a part of an unreadable segment. */
   void splitSegment(Segment replaced, TaskRange tasks) {
-    Worker holder = detachHolder(replaced.id());
-    if (holder != null) {
+    for (Worker holder : List.copyOf(getHolders(replaced))) {
+      detachHolder(replaced.id(), holder);
       job.channel.addBarrier();
       job.channel.sendMessage(holder, new CoordinatorMessage.FreeSegments(List.of(replaced.id())));
     }
@@ -145,17 +159,16 @@ final class SegmentLocations {
     publisher.markChanged(tasks.start(), !(served && segment.checkpointed()));
   }
 
-  private @Nullable Worker detachHolder(BatchId id) {
-    Worker holder = holders.remove(id);
-    if (holder != null) {
-      holder.getSegments().remove(id);
-      holder.getPendingCopies().remove(id);
-    }
-    return holder;
+  private void detachHolder(BatchId id, Worker holder) {
+    holders.computeIfPresent(id, (_, workers) -> workers.remove(holder) && workers.isEmpty() ? null : workers);
+    holder.getSegments().remove(id);
+    holder.getPendingCopies().remove(id);
   }
 
   void forgetHolders() {
-    List.copyOf(holders.keySet()).forEach(this::detachHolder);
+    for (Map.Entry<BatchId, List<Worker>> entry : List.copyOf(holders.entrySet())) {
+      List.copyOf(entry.getValue()).forEach(holder -> detachHolder(entry.getKey(), holder));
+    }
   }
 
   boolean hasHolders() {

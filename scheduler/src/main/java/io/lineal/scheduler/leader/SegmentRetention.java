@@ -37,7 +37,7 @@ final class SegmentRetention {
                     && graph.getDescendants(stageId).intersects(unpublished));
         unsettled.set(stageId, mayBeRead && !run.attempt.isFullyCheckpointed());
         if (!run.needed && !unsettled.get(stageId) && run.locations.hasHolders()) {
-          run.locations.freeSegments(run.attempt.getSegments());
+          run.locations.freeSegments(run.attempt.getSegments(), _ -> true);
         }
       }
     }
@@ -56,7 +56,7 @@ final class SegmentRetention {
         evictedSegments.computeIfAbsent(run, _ -> new ArrayList<>()).add(segment);
       }
     }
-    evictedSegments.forEach((run, segments) -> run.locations.freeSegments(segments));
+    evictedSegments.forEach((run, segments) -> run.locations.freeSegments(segments, worker::equals));
     checkpoints.copyAllSegments(worker);
   }
 }

@@ -112,7 +112,7 @@ final class WorkerHealth {
           .values()
           .forEach(job -> checkpoints.enableCheckpointing(job, "a worker is unreachable"));
       membership.forEachSegment(
-          worker, (locations, segment) -> locations.freeSegments(List.of(segment)));
+          worker, (locations, segment) -> locations.freeSegments(List.of(segment), worker::equals));
     }
     context.timers.scheduleAction(
         durationMillis, () -> membership.setCondition(worker, Worker.Condition.UNREACHABLE, false));

@@ -125,7 +125,8 @@ public final class SimulatedWorker {
       case CoordinatorMessage.CancelBatch cancel -> dropBatches(cancel.batch()::equals);
       case CoordinatorMessage.CheckpointSegments request ->
           request.segments().forEach(this::startCheckpoint);
-      case CoordinatorMessage.FreeSegments free ->
+      case CoordinatorMessage.CopySegment copy -> process.scheduleAction(world.drawOperationMillis(), () -> copySegment(copy));
+case CoordinatorMessage.FreeSegments free ->
           free.segments().forEach(id -> segments.remove(world.getSegmentKey(id)));
       case CoordinatorMessage.DropStageAttempt drop -> {
         dropBatches(id -> id.stage().equals(drop.stage()));
@@ -197,6 +198,17 @@ public final class SimulatedWorker {
             sendMessage(new WorkerMessage.CheckpointSucceeded(id));
           }
         });
+  }
+
+  private void copySegment(CoordinatorMessage.CopySegment copy) {
+    SimulatedWorker source = world.findWorker(copy.source().workerId());
+    boolean possible = jobIds.contains(copy.segment().stage().jobId()) && !isDiskFull();
+    BatchOutput output = possible && source != null && canReach(source) ? source.findSegment(copy.segment()) : null;
+    if (output != null) {
+      addSegment(output);
+      world.countEvent(Counter.PEER_COPY);
+    }
+    sendMessage(new WorkerMessage.CopyFinished(copy.segment(), output != null));
   }
 
   boolean isDiskFull() {

@@ -18,7 +18,8 @@ public final class RandomPlans {
         new PlanBuilder(PARTITION_COUNTS[random.nextInt(PARTITION_COUNTS.length)]);
     builder.setSetting("checkpoint", CHECKPOINT_MODES[random.nextInt(CHECKPOINT_MODES.length)]);
     builder.setSetting("rollback.limit", ROLLBACK_LIMITS[random.nextInt(ROLLBACK_LIMITS.length)]);
-    int shuffleCount = random.nextInt(1, 6);
+    builder.setSetting("checkpoint.target", random.nextInt(3) == 0 ? "peer" : "store");
+int shuffleCount = random.nextInt(1, 6);
     BitSet unreadIds = new BitSet();
     for (int stageId = 1; stageId <= shuffleCount; stageId++) {
       PlanBuilder.Stage stage =
