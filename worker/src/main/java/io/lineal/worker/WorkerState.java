@@ -137,8 +137,9 @@ final class WorkerState {
                   id ->
                       checkpoints.addRequest(
                           id, getJob(id.stage()).getCheckpoints(), request.urgent()));
-      case CoordinatorMessage.CopySegment copy -> sendMessage(new WorkerMessage.CopyFinished(copy.segment(), false));
-case FreeSegments free -> free.segments().forEach(resources.segments()::deleteSegment);
+      case CoordinatorMessage.CopySegment copy ->
+          sendMessage(new WorkerMessage.CopyFinished(copy.segment(), false));
+      case FreeSegments free -> free.segments().forEach(resources.segments()::deleteSegment);
       case DropStageAttempt drop -> {
         discardStages(drop.stage()::equals);
         findJob(drop.stage()).ifPresent(job -> job.dropStage(drop.stage()));

@@ -85,8 +85,8 @@ public sealed interface CoordinatorMessage {
   record CheckpointSegments(List<BatchId> segments, boolean urgent) implements CoordinatorMessage {}
 
   /**
-   * Fetches a whole segment from a peer, in the background, and answers with CopyFinished. The worker
-   * then holds it like its own: it serves it, registers it and frees it.
+   * Fetches a whole segment from a peer, in the background, and answers with CopyFinished. The
+   * worker then holds it like its own: it serves it, registers it and frees it.
    */
   record CopySegment(WorkerAddress source, BatchId segment) implements CoordinatorMessage {}
 

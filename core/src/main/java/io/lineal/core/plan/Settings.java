@@ -24,7 +24,10 @@ public record Settings(Map<String, String> values) {
     NEVER
   }
 
-  public enum CheckpointTarget { STORE, PEER }
+  public enum CheckpointTarget {
+    STORE,
+    PEER
+  }
 
   private static final int MAX_TASK_COUNT = 1_000_000;
   private static final Pattern SIZE = Pattern.compile("(\\d+)\\s*([kmgt]?)(?:i?b)?");
@@ -57,7 +60,10 @@ public record Settings(Map<String, String> values) {
   // PEER spares a slow store, but does not survive the loss of two adjacent workers at once and
   // doubles the use of their disks. See journal/checkpoint-policy.md.
   public static final Key<CheckpointTarget> CHECKPOINT_TARGET =
-      defineKey("checkpoint.target", "store", value -> CheckpointTarget.valueOf(value.toUpperCase(Locale.ROOT)),
+      defineKey(
+          "checkpoint.target",
+          "store",
+          value -> CheckpointTarget.valueOf(value.toUpperCase(Locale.ROOT)),
           "Where checkpoints go: store, or peer for a second worker's disk until the job's first rollback.");
   public static final Key<Integer> ROLLBACK_LIMIT =
       defineKey("rollback.limit", "3", Integer::parseUnsignedInt, "Most rollbacks of one stage.");

@@ -1,11 +1,11 @@
 package io.lineal.scheduler.cluster;
 
-import java.util.List;
 import io.lineal.core.message.WorkerMessage;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -127,7 +127,10 @@ public final class WorkerPool {
    */
   public @Nullable Worker findNeighbour(Worker worker) {
     long connectionId = worker.getConnectionId();
-    for (Map<Long, Worker> arc : List.of(workersByConnection.tailMap(connectionId, false), workersByConnection.headMap(connectionId, false))) {
+    for (Map<Long, Worker> arc :
+        List.of(
+            workersByConnection.tailMap(connectionId, false),
+            workersByConnection.headMap(connectionId, false))) {
       for (Worker candidate : arc.values()) {
         if (ranks.containsKey(candidate)) {
           return candidate;

@@ -1,11 +1,9 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.core.message.CoordinatorMessage;
-import java.util.function.Consumer;
-import java.util.List;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.TaskRange;
@@ -15,7 +13,9 @@ import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.cluster.Execution;
 import io.lineal.scheduler.cluster.Worker;
 import io.lineal.scheduler.state.Segment;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Accepts or discards successful batches. A batch is accepted or rejected whole. */
 final class BatchAcceptance {
@@ -61,7 +61,11 @@ final class BatchAcceptance {
 
   /** Accepts the batch that waited for this checkpoint. */
   void handleCheckpoint(Execution execution, WorkerMessage.BatchSucceeded report) {
-    acceptBatch(context.getHeldRun(execution.getBatch()), execution, report, segment -> checkpoints.handleSuccess(execution.getWorker(), segment.id()));
+    acceptBatch(
+        context.getHeldRun(execution.getBatch()),
+        execution,
+        report,
+        segment -> checkpoints.handleSuccess(execution.getWorker(), segment.id()));
   }
 
   /** Records a peer as a holder, after accepting the batch if it waited for that copy. */
@@ -80,12 +84,12 @@ final class BatchAcceptance {
       addPeer.accept(accepted);
       checkpoints.copyIfRequired(run, accepted);
     } else {
-      run.job.channel.sendMessage(copy.target(), new CoordinatorMessage.FreeSegments(List.of(copy.segment())));
+      run.job.channel.sendMessage(
+          copy.target(), new CoordinatorMessage.FreeSegments(List.of(copy.segment())));
     }
   }
 
   /** {@code addCopy} records the copy that the batch waited for, once its segment exists. */
-
   private void acceptBatch(
       StageRun run,
       Execution execution,
@@ -117,7 +121,8 @@ final class BatchAcceptance {
       Segment segment = Objects.requireNonNull(run.attempt.findSegment(tasks.start()));
       run.locations.addHolder(segment, worker);
       addCopy.accept(segment);
-checkpoints.copyIfRequired(run, Objects.requireNonNull(run.attempt.findSegment(tasks.start())));
+      checkpoints.copyIfRequired(
+          run, Objects.requireNonNull(run.attempt.findSegment(tasks.start())));
     }
     if (replaced == null && run.attempt.isSealed()) {
       sealAttempt(run);

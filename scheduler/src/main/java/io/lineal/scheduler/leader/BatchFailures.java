@@ -38,7 +38,7 @@ final class BatchFailures {
     BatchAcceptance.discardExecution(context, execution, metrics);
     BatchId batch = execution.getBatch();
     StageRun run = context.findCurrentRun(batch.stage());
-    
+
     if (run == null
         || execution.isCancelled()
         || code == ErrorCode.CANCELLED
@@ -76,7 +76,8 @@ final class BatchFailures {
   private boolean isExplainedByLoss(StageRun run, Execution execution) {
     String sourceId = execution.findUnreachableWorkerId();
     Worker source = sourceId == null ? null : context.workers.findWorker(sourceId);
-    return !run.areInputsReadable() || (sourceId != null && (source == null || !source.isServing()));
+    return !run.areInputsReadable()
+        || (sourceId != null && (source == null || !source.isServing()));
   }
 
   private void countFailure(StageRun run, TaskRange tasks, ErrorCode code, String description) {

@@ -1,12 +1,12 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.scheduler.cluster.Execution;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.cluster.Execution;
 import io.lineal.scheduler.cluster.Worker;
 import io.lineal.scheduler.state.Segment;
 import java.util.ArrayList;
@@ -19,10 +19,10 @@ final class Checkpoints {
   private static final long RETRY_DELAY_MILLIS = 1000;
 
   private final LeaderContext context;
- private final PeerCopies peerCopies;
+  private final PeerCopies peerCopies;
 
   Checkpoints(LeaderContext context, PeerCopies peerCopies) {
- this.peerCopies = peerCopies;
+    this.peerCopies = peerCopies;
     this.context = context;
   }
 
@@ -65,7 +65,9 @@ final class Checkpoints {
   /** Requests a copy if the policy asks for one, or if the holder is about to exit. */
   void copyIfRequired(StageRun run, Segment segment) {
     Worker holder = run.locations.findHolder(segment);
-    if (holder == null || segment.checkpointed() || holder.getPendingCopies().contains(segment.id())) {
+    if (holder == null
+        || segment.checkpointed()
+        || holder.getPendingCopies().contains(segment.id())) {
       return;
     }
     if (holder.hasCondition(Worker.Condition.DRAINING)
@@ -98,7 +100,8 @@ final class Checkpoints {
       return;
     }
     Segment segment = run.locations.findAcceptedSegment(copy.segment());
-    if (segment == null && copy.source().getExecutions().containsKey(copy.segment().executionId())) {
+    if (segment == null
+        && copy.source().getExecutions().containsKey(copy.segment().executionId())) {
       sendRequest(run, copy.segment(), copy.source());
     } else if (segment != null && copy.source().getSegments().contains(segment.id())) {
       requestCopy(run, segment, copy.source());
@@ -153,7 +156,7 @@ final class Checkpoints {
     if (failure.code() == ErrorCode.SEGMENT_UNAVAILABLE) {
       run.locations.freeSegments(
           List.of(Objects.requireNonNull(run.locations.findAcceptedSegment(id))), worker::equals);
- return;
+      return;
     }
     // An unavailable store is retried, and is never a loss.
     context.timers.scheduleAction(

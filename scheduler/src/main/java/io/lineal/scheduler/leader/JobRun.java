@@ -25,7 +25,7 @@ final class JobRun {
   final DurableJob state;
   final Outbox.Channel channel;
   final Settings.CheckpointMode checkpointMode;
-final Settings.CheckpointTarget checkpointTarget;
+  final Settings.CheckpointTarget checkpointTarget;
 
   /** The workers that know the job. */
   final Set<Worker> workers = new LinkedHashSet<>();
@@ -64,7 +64,7 @@ final Settings.CheckpointTarget checkpointTarget;
     this.channel = context.outbox.createChannel();
     this.checkpointMode = state.getSetting(Settings.CHECKPOINT);
     this.checkpointTarget = state.getSetting(Settings.CHECKPOINT_TARGET);
-this.lastProgressMillis = context.getNowMillis();
+    this.lastProgressMillis = context.getNowMillis();
     JobSubmission submission = state.getSubmission();
     this.startMessage =
         new CoordinatorMessage.StartJob(

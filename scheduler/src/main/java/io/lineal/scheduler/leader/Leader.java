@@ -24,7 +24,7 @@ public final class Leader {
 
   private final LeaderContext context;
   private final PeerCopies peerCopies;
-private final Checkpoints checkpoints;
+  private final Checkpoints checkpoints;
   private final Cleanup cleanup;
   private final JobLifecycle lifecycle;
   private final Commits commits;
@@ -43,7 +43,7 @@ private final Checkpoints checkpoints;
   public Leader(SchedulerConfig config, JobTable jobTable, long epoch, long nowMillis) {
     context = new LeaderContext(config, jobTable, epoch, nowMillis);
     peerCopies = new PeerCopies(context);
-checkpoints = new Checkpoints(context, peerCopies);
+    checkpoints = new Checkpoints(context, peerCopies);
     cleanup = new Cleanup(context);
     lifecycle = new JobLifecycle(context, checkpoints, cleanup);
     Rollbacks rollbacks = new Rollbacks(context, lifecycle, checkpoints);
@@ -104,7 +104,7 @@ checkpoints = new Checkpoints(context, peerCopies);
       reviewTimeMillis = context.getNowMillis();
       context.lossRate.addInterval(intervalMillis, context.workers.getConnectedWorkerCount());
       health.removeExpiredEntries();
-peerCopies.takeStalledCopies().forEach(checkpoints::copyToStoreInstead);
+      peerCopies.takeStalledCopies().forEach(checkpoints::copyToStoreInstead);
       cleanup.forgetExpiredJobs();
       for (JobRun job : List.copyOf(context.jobs.values())) {
         speculator.duplicateSlowBatches(job);
@@ -147,8 +147,14 @@ peerCopies.takeStalledCopies().forEach(checkpoints::copyToStoreInstead);
       case WorkerMessage.CheckpointSucceeded success ->
           handleCheckpointSuccess(worker, success.segment());
       case WorkerMessage.CheckpointFailed failure -> handleCheckpointFailure(worker, failure);
-      case WorkerMessage.CopyFinished finished -> peerCopies.takeCopy(worker, finished.segment()).ifPresent(finished.succeeded() ? acceptance::handlePeerCopy : checkpoints::copyToStoreInstead);
-case WorkerMessage.Draining _ -> drains.startDrain(worker);
+      case WorkerMessage.CopyFinished finished ->
+          peerCopies
+              .takeCopy(worker, finished.segment())
+              .ifPresent(
+                  finished.succeeded()
+                      ? acceptance::handlePeerCopy
+                      : checkpoints::copyToStoreInstead);
+      case WorkerMessage.Draining _ -> drains.startDrain(worker);
     }
   }
 

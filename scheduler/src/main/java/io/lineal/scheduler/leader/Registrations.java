@@ -91,7 +91,7 @@ final class Registrations {
     if (run == null || segment == null) {
       return false;
     }
-    if (run.stage.isShuffle() ) {
+    if (run.stage.isShuffle()) {
       run.locations.addHolder(segment, worker);
       run.publisher.markChanged(segment.getTasks().start(), true);
       checkpoints.copyIfRequired(run, segment);

@@ -160,7 +160,8 @@ final class SegmentLocations {
   }
 
   private void detachHolder(BatchId id, Worker holder) {
-    holders.computeIfPresent(id, (_, workers) -> workers.remove(holder) && workers.isEmpty() ? null : workers);
+    holders.computeIfPresent(
+        id, (_, workers) -> workers.remove(holder) && workers.isEmpty() ? null : workers);
     holder.getSegments().remove(id);
     holder.getPendingCopies().remove(id);
   }

@@ -56,7 +56,8 @@ final class SegmentRetention {
         evictedSegments.computeIfAbsent(run, _ -> new ArrayList<>()).add(segment);
       }
     }
-    evictedSegments.forEach((run, segments) -> run.locations.freeSegments(segments, worker::equals));
+    evictedSegments.forEach(
+        (run, segments) -> run.locations.freeSegments(segments, worker::equals));
     checkpoints.copyAllSegments(worker);
   }
 }

@@ -125,8 +125,9 @@ public final class SimulatedWorker {
       case CoordinatorMessage.CancelBatch cancel -> dropBatches(cancel.batch()::equals);
       case CoordinatorMessage.CheckpointSegments request ->
           request.segments().forEach(this::startCheckpoint);
-      case CoordinatorMessage.CopySegment copy -> process.scheduleAction(world.drawOperationMillis(), () -> copySegment(copy));
-case CoordinatorMessage.FreeSegments free ->
+      case CoordinatorMessage.CopySegment copy ->
+          process.scheduleAction(world.drawOperationMillis(), () -> copySegment(copy));
+      case CoordinatorMessage.FreeSegments free ->
           free.segments().forEach(id -> segments.remove(world.getSegmentKey(id)));
       case CoordinatorMessage.DropStageAttempt drop -> {
         dropBatches(id -> id.stage().equals(drop.stage()));
@@ -203,7 +204,8 @@ case CoordinatorMessage.FreeSegments free ->
   private void copySegment(CoordinatorMessage.CopySegment copy) {
     SimulatedWorker source = world.findWorker(copy.source().workerId());
     boolean possible = jobIds.contains(copy.segment().stage().jobId()) && !isDiskFull();
-    BatchOutput output = possible && source != null && canReach(source) ? source.findSegment(copy.segment()) : null;
+    BatchOutput output =
+        possible && source != null && canReach(source) ? source.findSegment(copy.segment()) : null;
     if (output != null) {
       addSegment(output);
       world.countEvent(Counter.PEER_COPY);

@@ -19,7 +19,7 @@ public final class RandomPlans {
     builder.setSetting("checkpoint", CHECKPOINT_MODES[random.nextInt(CHECKPOINT_MODES.length)]);
     builder.setSetting("rollback.limit", ROLLBACK_LIMITS[random.nextInt(ROLLBACK_LIMITS.length)]);
     builder.setSetting("checkpoint.target", random.nextInt(3) == 0 ? "peer" : "store");
-int shuffleCount = random.nextInt(1, 6);
+    int shuffleCount = random.nextInt(1, 6);
     BitSet unreadIds = new BitSet();
     for (int stageId = 1; stageId <= shuffleCount; stageId++) {
       PlanBuilder.Stage stage =
