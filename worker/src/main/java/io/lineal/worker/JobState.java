@@ -75,11 +75,15 @@ final class JobState {
 
   void dropStage(StageAttempt stage) {
     releaseStage(stage);
-    segmentLists.remove(stage);
+    SegmentList list = segmentLists.remove(stage);
+    if (list != null) {
+      list.markDropped();
+    }
   }
 
   void endJob() {
     ended = true;
+    segmentLists.values().forEach(SegmentList::markDropped);
     List.copyOf(stages.keySet()).forEach(this::releaseStage);
     deleteJarsIfEnded();
   }

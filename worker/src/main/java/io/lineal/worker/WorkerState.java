@@ -141,8 +141,8 @@ final class WorkerState {
           sendMessage(new WorkerMessage.CopyFinished(copy.segment(), false));
       case FreeSegments free -> free.segments().forEach(resources.segments()::deleteSegment);
       case DropStageAttempt drop -> {
-        discardStages(drop.stage()::equals);
         findJob(drop.stage()).ifPresent(job -> job.dropStage(drop.stage()));
+        discardStages(drop.stage()::equals);
       }
       case ReleaseStageAttempt release ->
           findJob(release.stage()).ifPresent(job -> job.releaseStage(release.stage()));
@@ -205,11 +205,12 @@ final class WorkerState {
   }
 
   private void endJob(String jobId) {
-    discardStages(stage -> stage.jobId().equals(jobId));
+
     JobState job = jobs.remove(jobId);
     if (job != null) {
       job.endJob();
     }
+    discardStages(stage -> stage.jobId().equals(jobId));
     if (jobs.isEmpty()) {
       // Connections to peers that have since died would otherwise accumulate.
       resources.client().close();

@@ -115,8 +115,7 @@ final class SegmentFetcher {
   }
 
   private @Nullable WorkerAddress chooseWorker(SegmentLocation location) {
-    if (environment.segments().findSegment(location.id()) != null
-        && isUsable(location.id(), environment.self())) {
+    if (hasLocalFile(location.id())) {
       return environment.self();
     }
     WorkerAddress worker = location.worker();
@@ -145,22 +144,34 @@ final class SegmentFetcher {
     Deque<BatchId> remaining = new ArrayDeque<>(ids);
     StallPolicy policy = () -> getStallTimeout(worker, remaining);
     if (request.isBroadcast()) {
-      SegmentCopier.copySegments(
-          environment.client(), environment.segments(), worker, ids, environment.self(), policy);
-      ids.stream()
-          .filter(
-              id ->
-                  environment.segments().findSegment(id) != null
-                      && isUsable(id, environment.self()))
-          .forEach(
-              id -> {
-                remaining.remove(id);
-                readLocalFile(id, reader);
-              });
+      copyBroadcast(worker, ids, policy);
+      remaining.clear();
+      for (BatchId id : ids) {
+        if (hasLocalFile(id)) {
+          readLocalFile(id, reader);
+        } else {
+          remaining.add(id);
+        }
+      }
     }
     if (!remaining.isEmpty()) {
       readRemoteFiles(worker, remaining, policy);
     }
+  }
+
+  private void copyBroadcast(WorkerAddress owner, List<BatchId> ids, StallPolicy policy) {
+    try {
+      SegmentCopier.copySegments(
+          environment.client(), environment.segments(), owner, ids, environment.self(), policy);
+    } finally {
+      if (request.segmentList().isDropped()) {
+        ids.forEach(environment.segments()::deleteSegment);
+      }
+    }
+  }
+
+  private boolean hasLocalFile(BatchId id) {
+    return environment.segments().findSegment(id) != null && isUsable(id, environment.self());
   }
 
   private void readLocalFile(BatchId id, SliceReader reader) {

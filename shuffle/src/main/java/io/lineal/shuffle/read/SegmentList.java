@@ -18,6 +18,7 @@ public final class SegmentList {
   private final NavigableMap<Integer, SegmentLocation> byFirstTask = new TreeMap<>();
   private final Map<BatchId, SegmentIndex> checkpointIndexes = new ConcurrentHashMap<>();
   private int taskCount;
+  private volatile boolean dropped;
 
   public synchronized void applyUpdate(CoordinatorMessage.UpdateSegments update) {
     taskCount = update.taskCount();
@@ -37,6 +38,18 @@ public final class SegmentList {
             tasks.start(), new SegmentLocation(id, source.worker(), segment.checkpointed()));
       }
     }
+  }
+
+  /**
+   * Records that the worker is about to delete the attempt's local files, so that no copy is added
+   * later.
+   */
+  public void markDropped() {
+    dropped = true;
+  }
+
+  boolean isDropped() {
+    return dropped;
   }
 
   public synchronized TaskRange getAllTasks() {
