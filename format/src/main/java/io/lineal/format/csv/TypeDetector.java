@@ -102,8 +102,7 @@ final class TypeDetector {
       return List.of(DataType.BOOLEAN);
     }
     String format = options.findFormat(name, DataType.STRING);
-    boolean hasDatePattern = format != null && !Character.isDigit(format.charAt(0));
-    if (hasDatePattern) {
+    if (format != null && !ValueFormats.isNumberFormat(format)) {
       return List.of(hasTimeField(format) ? DataType.TIMESTAMP : DataType.DATE);
     }
     return List.of(
@@ -119,7 +118,7 @@ final class TypeDetector {
     List<@Nullable String> formats = new ArrayList<>();
     String declared = options.findFormat(name, type);
     if (declared != null) {
-      formats.add(type.isNumeric() == Character.isDigit(declared.charAt(0)) ? declared : null);
+      formats.add(type.isNumeric() == ValueFormats.isNumberFormat(declared) ? declared : null);
     } else if (type.isNumeric()) {
       formats.addAll(numberFormats);
     } else {

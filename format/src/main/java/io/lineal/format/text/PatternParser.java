@@ -8,6 +8,7 @@ import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.TypeKind;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -76,7 +77,8 @@ final class PatternParser implements ValueParser {
         kind == TypeKind.TIMESTAMP_NTZ
             ? ZoneOffset.UTC
             : Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), defaultZone);
+    Instant instant = local.atZone(zone).toInstant();
     return Math.addExact(
-        Math.multiplyExact(local.atZone(zone).toEpochSecond(), 1_000_000), local.getNano() / 1000);
+        Math.multiplyExact(instant.getEpochSecond(), 1_000_000), instant.getNano() / 1000);
   }
 }

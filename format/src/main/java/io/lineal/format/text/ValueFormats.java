@@ -55,6 +55,10 @@ public final class ValueFormats {
     };
   }
 
+  public static boolean isNumberFormat(String format) {
+    return format.equals(DECIMAL_COMMA) || format.equals(GROUPED_DECIMAL_POINT);
+  }
+
   /** Returns the reason for an error about a value that its parser rejects. */
   public static String describeMismatch(
       String quotedText, String columnName, DataType type, ReadOptions options) {
@@ -72,7 +76,7 @@ public final class ValueFormats {
     if (format == null) {
       return parser;
     }
-    if (!format.equals(DECIMAL_COMMA) && !format.equals(GROUPED_DECIMAL_POINT)) {
+    if (!isNumberFormat(format)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "Invalid number format '%s'; expected %s or %s"

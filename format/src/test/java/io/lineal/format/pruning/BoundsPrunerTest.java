@@ -118,7 +118,7 @@ class BoundsPrunerTest {
           case "or" ->
               values.contains(1) ? Boolean.TRUE : values.contains(null) ? null : Boolean.FALSE;
           case "in" ->
-              left != null && values.lastIndexOf(left) > 0
+              (left != null && values.lastIndexOf(left) > 0)
                   ? Boolean.TRUE
                   : values.contains(null) ? null : Boolean.FALSE;
           case "not" -> left == null ? null : left == 0;

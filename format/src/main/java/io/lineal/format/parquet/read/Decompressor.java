@@ -14,8 +14,8 @@ import org.brotli.dec.BrotliInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decompresses the pages of one reader. */
+@SuppressWarnings("ByteBufferBackingArray") // Every use of an array adds its offset with getOffset.
 final class Decompressor implements AutoCloseable {
-  private static final int HADOOP_FRAME_HEADER_BYTES = 8;
 
   private @Nullable ZstdDecompressCtx zstd;
 
@@ -69,26 +69,32 @@ final class Decompressor implements AutoCloseable {
    */
   private static int decompressHadoopLz4(ByteBuffer source, ByteBuffer target) {
     Lz4Decompressor lz4 = Lz4Decompressor.create();
-    ByteBuffer frames = source.duplicate();
+    ByteBuffer input = source.duplicate();
     int size = 0;
-    while (frames.hasRemaining()) {
-      boolean hasHeader = frames.remaining() >= HADOOP_FRAME_HEADER_BYTES;
-      int frameSize = hasHeader ? frames.getInt() : -1;
-      int compressedSize = hasHeader ? frames.getInt() : -1;
-      if (frameSize < 0
-          || frameSize > target.remaining() - size
-          || compressedSize < 0
-          || compressedSize > frames.remaining()) {
+    int frameEnd = 0;
+    // A frame is its uncompressed size and one or more blocks, each after its compressed size.
+    // Hadoop may add an empty frame at the end.
+    while (size < target.remaining()) {
+      frameEnd += size == frameEnd ? readLength(input) : 0;
+      int blockLength = readLength(input);
+      if (frameEnd <= size
+          || frameEnd > target.remaining()
+          || blockLength < 0
+          || blockLength > input.remaining()) {
         return decompressBlock(lz4, source, target);
       }
       size +=
           decompressBlock(
               lz4,
-              frames.slice(frames.position(), compressedSize),
-              target.slice(target.position() + size, frameSize));
-      frames.position(frames.position() + compressedSize);
+              input.slice(input.position(), blockLength),
+              target.slice(target.position() + size, frameEnd - size));
+      input.position(input.position() + blockLength);
     }
     return size;
+  }
+
+  private static int readLength(ByteBuffer input) {
+    return input.remaining() < Integer.BYTES ? -1 : input.getInt();
   }
 
   private static int decompressBlock(

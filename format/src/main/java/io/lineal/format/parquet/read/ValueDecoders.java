@@ -132,6 +132,10 @@ final class ValueDecoders {
     byte[] source = input.getBytes();
     int start = input.getPosition();
     int end = start + input.getRemaining();
+    if (count > input.getRemaining() / Integer.BYTES) {
+      throw new MalformedDataException(
+          "a page of " + input.getRemaining() + " bytes cannot hold " + count + " values");
+    }
     int[] offsets = new int[count + 1];
     int position = start;
     for (int i = 1; i <= count; i++) {
