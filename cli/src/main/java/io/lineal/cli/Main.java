@@ -1,5 +1,7 @@
 package io.lineal.cli;
 
+import io.lineal.cli.command.VerifyCommand;
+import io.lineal.cli.command.TableCommand;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
 import io.lineal.cli.command.CoordinatorCommand;
@@ -42,7 +44,7 @@ public final class Main {
           QueryCommand.class,
           ExplainCommand.class,
           GenerateCommand.class,
-          JobCommand.class,
+          JobCommand.class, TableCommand.class, VerifyCommand.class,
           ClusterCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,

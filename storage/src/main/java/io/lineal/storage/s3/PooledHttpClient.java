@@ -1,5 +1,6 @@
 package io.lineal.storage.s3;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -102,17 +103,17 @@ final class PooledHttpClient implements SdkHttpClient {
   private void writeContent(
       HttpUriRequestBase request, ContentStreamProvider content, OutputStream output)
       throws IOException {
+    AtomicBoolean madeProgress = new AtomicBoolean();
+    long periodMillis = socketTimeout.toMillis();
+    Future<?> watchdog = timer.scheduleWithFixedDelay(() -> { if (!madeProgress.getAndSet(false)) { request.abort(); } }, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
     byte[] buffer = new byte[WRITE_BYTES];
     try (InputStream input = content.newStream()) {
       for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-        Future<?> abort =
-            timer.schedule(request::abort, socketTimeout.toMillis(), TimeUnit.MILLISECONDS);
-        try {
-          output.write(buffer, 0, length);
-        } finally {
-          abort.cancel(false);
-        }
+        output.write(buffer, 0, length);
+        madeProgress.set(true);
       }
+    } finally {
+      watchdog.cancel(false);
     }
   }
 

@@ -1,0 +1,41 @@
+package io.lineal.cli.option;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lineal.cli.output.ReportFormat;
+import io.lineal.storage.Store;
+import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.cli.output.TerminalText;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Selects one Iceberg table, and the format of the report on it. */
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+public final class TableOptions {
+  @Parameters(paramLabel = "NAME", description = "The table.")
+  String name;
+
+  @Option(names = "--warehouse", paramLabel = "DIR", description = "The directory of Iceberg tables; local or s3://.")
+  @Nullable String warehouse;
+
+  @Option(names = "--table", paramLabel = "NAME=PATH", description = "The table's location, if it is outside the warehouse.")
+  Map<String, String> tables = new LinkedHashMap<>();
+
+  @Option(names = "--format", defaultValue = "text", description = "text or json.")
+  ReportFormat format;
+
+  public TableMaintenance openTable(Store store) {
+    return new TableMaintenance(store, name, tables, warehouse);
+  }
+
+  /** Prints {@code report} as JSON, or else {@code text}. */
+  public void printReport(Object report, String text) throws IOException {
+    if (format == ReportFormat.JSON) {
+      TerminalText.printJson(report);
+    } else {
+      System.out.print(text);
+    }
+  }
+}
