@@ -1,7 +1,5 @@
 package io.lineal.cli;
 
-import io.lineal.cli.command.VerifyCommand;
-import io.lineal.cli.command.TableCommand;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
 import io.lineal.cli.command.CoordinatorCommand;
@@ -12,6 +10,8 @@ import io.lineal.cli.command.JobCommand;
 import io.lineal.cli.command.QueryCommand;
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.cli.command.RunCommand;
+import io.lineal.cli.command.TableCommand;
+import io.lineal.cli.command.VerifyCommand;
 import io.lineal.cli.command.WorkerCommand;
 import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.Converters;
@@ -44,7 +44,9 @@ public final class Main {
           QueryCommand.class,
           ExplainCommand.class,
           GenerateCommand.class,
-          JobCommand.class, TableCommand.class, VerifyCommand.class,
+          JobCommand.class,
+          TableCommand.class,
+          VerifyCommand.class,
           ClusterCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,

@@ -1,17 +1,17 @@
 package io.lineal.cli.command;
 
-import java.util.ArrayList;
-import io.lineal.table.commit.ConsistencyRecord;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.util.Objects;
-import io.lineal.table.maintenance.SnapshotInfo;
-import io.lineal.storage.Stores;
-import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.storage.Stores;
+import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.maintenance.SnapshotInfo;
+import io.lineal.table.maintenance.TableMaintenance;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,21 +22,48 @@ public final class TableCommand {
   void listHistory(@Mixin TableOptions options) throws IOException {
     try (Stores store = Stores.create()) {
       List<SnapshotInfo> snapshots = options.openTable(store).listHistory();
-      List<List<String>> rows = new ArrayList<>(List.of(List.of("Snapshot", "Committed", "Operation", "Added rows", "Total rows", "Job", "Current")));
+      List<List<String>> rows =
+          new ArrayList<>(
+              List.of(
+                  List.of(
+                      "Snapshot",
+                      "Committed",
+                      "Operation",
+                      "Added rows",
+                      "Total rows",
+                      "Job",
+                      "Current")));
       snapshots.stream().map(TableCommand::formatSnapshot).forEach(rows::add);
       options.printReport(snapshots, TerminalText.formatTable(rows));
     }
   }
 
-  @Command(name = "expire", description = "Removes old snapshots and deletes the files that only they name.")
+  @Command(
+      name = "expire",
+      description = "Removes old snapshots and deletes the files that only they name.")
   void expireSnapshots(
       @Mixin TableOptions options,
-      @Option(names = "--older-than", paramLabel = "DURATION", defaultValue = "7d", description = "The least age of an expired snapshot; exceed the longest job that reads the table.") Duration age,
-      @Option(names = "--retain-last", paramLabel = "N", defaultValue = "1", description = "The number of newest snapshots to keep at any age.") int retainedCount)
+      @Option(
+              names = "--older-than",
+              paramLabel = "DURATION",
+              defaultValue = "7d",
+              description =
+                  "The least age of an expired snapshot; exceed the longest job that reads the table.")
+          Duration age,
+      @Option(
+              names = "--retain-last",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "The number of newest snapshots to keep at any age.")
+          int retainedCount)
       throws IOException {
     try (Stores store = Stores.create()) {
-      TableMaintenance.Expiry expiry = options.openTable(store).expireSnapshots(Instant.now().minus(age), retainedCount);
-      options.printReport(expiry, "Expired %s snapshots and deleted %s files.%n".formatted(expiry.snapshotIds().size(), expiry.fileCount()));
+      TableMaintenance.Expiry expiry =
+          options.openTable(store).expireSnapshots(Instant.now().minus(age), retainedCount);
+      options.printReport(
+          expiry,
+          "Expired %s snapshots and deleted %s files.%n"
+              .formatted(expiry.snapshotIds().size(), expiry.fileCount()));
     }
   }
 

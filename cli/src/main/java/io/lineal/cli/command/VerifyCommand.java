@@ -1,26 +1,31 @@
 package io.lineal.cli.command;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import io.lineal.cli.ExitCodes;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lineal.storage.Stores;
 import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.storage.Stores;
 import io.lineal.table.maintenance.Verification;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "verify", description = "Checks a table's files against the consistency records of its commits.")
+@Command(
+    name = "verify",
+    description = "Checks a table's files against the consistency records of its commits.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 public final class VerifyCommand implements Callable<Integer> {
   @Mixin TableOptions options;
 
-  @Option(names = "--snapshot", paramLabel = "ID", description = "The snapshot; else the current one.")
+  @Option(
+      names = "--snapshot",
+      paramLabel = "ID",
+      description = "The snapshot; else the current one.")
   @Nullable Long snapshotId;
 
   @Override
@@ -34,17 +39,30 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private static String formatVerification(Verification verification) {
     List<String> lines = new ArrayList<>();
-    lines.add("Snapshot %s: %s rows in %s files".formatted(verification.snapshot().snapshotId(), verification.rowCount(), verification.fileCount()));
-    verification.snapshot().summary().forEach((name, value) -> {
-      if (name.startsWith("lineal.")) {
-        lines.add("  " + name + ": " + value);
-      }
-    });
+    lines.add(
+        "Snapshot %s: %s rows in %s files"
+            .formatted(
+                verification.snapshot().snapshotId(),
+                verification.rowCount(),
+                verification.fileCount()));
+    verification
+        .snapshot()
+        .summary()
+        .forEach(
+            (name, value) -> {
+              if (name.startsWith("lineal.")) {
+                lines.add("  " + name + ": " + value);
+              }
+            });
     if (verification.unrecordedFileCount() > 0) {
-      lines.add(verification.unrecordedFileCount() + " files have no recorded checksum; only their sizes were checked.");
+      lines.add(
+          verification.unrecordedFileCount()
+              + " files have no recorded checksum; only their sizes were checked.");
     }
     lines.addAll(verification.problems());
     lines.add(verification.problems().isEmpty() ? "Verified." : "Verification failed.");
-    return lines.stream().map(line -> TerminalText.escapeControls(line) + "\n").collect(Collectors.joining());
+    return lines.stream()
+        .map(line -> TerminalText.escapeControls(line) + "\n")
+        .collect(Collectors.joining());
   }
 }

@@ -1,13 +1,13 @@
 package io.lineal.cli.option;
 
+import io.lineal.cli.output.ReportFormat;
+import io.lineal.cli.output.TerminalText;
+import io.lineal.storage.Store;
+import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.lineal.cli.output.ReportFormat;
-import io.lineal.storage.Store;
-import io.lineal.table.maintenance.TableMaintenance;
-import io.lineal.cli.output.TerminalText;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -17,10 +17,16 @@ public final class TableOptions {
   @Parameters(paramLabel = "NAME", description = "The table.")
   String name;
 
-  @Option(names = "--warehouse", paramLabel = "DIR", description = "The directory of Iceberg tables; local or s3://.")
+  @Option(
+      names = "--warehouse",
+      paramLabel = "DIR",
+      description = "The directory of Iceberg tables; local or s3://.")
   @Nullable String warehouse;
 
-  @Option(names = "--table", paramLabel = "NAME=PATH", description = "The table's location, if it is outside the warehouse.")
+  @Option(
+      names = "--table",
+      paramLabel = "NAME=PATH",
+      description = "The table's location, if it is outside the warehouse.")
   Map<String, String> tables = new LinkedHashMap<>();
 
   @Option(names = "--format", defaultValue = "text", description = "text or json.")

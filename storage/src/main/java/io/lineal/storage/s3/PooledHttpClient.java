@@ -1,6 +1,5 @@
 package io.lineal.storage.s3;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -105,7 +105,16 @@ final class PooledHttpClient implements SdkHttpClient {
       throws IOException {
     AtomicBoolean madeProgress = new AtomicBoolean();
     long periodMillis = socketTimeout.toMillis();
-    Future<?> watchdog = timer.scheduleWithFixedDelay(() -> { if (!madeProgress.getAndSet(false)) { request.abort(); } }, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    Future<?> watchdog =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              if (!madeProgress.getAndSet(false)) {
+                request.abort();
+              }
+            },
+            periodMillis,
+            periodMillis,
+            TimeUnit.MILLISECONDS);
     byte[] buffer = new byte[WRITE_BYTES];
     try (InputStream input = content.newStream()) {
       for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
