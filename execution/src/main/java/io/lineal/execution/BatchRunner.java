@@ -6,6 +6,7 @@ import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
+import io.lineal.execution.key.RowHasher;
 import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.TaskFingerprints;
 import io.lineal.execution.runtime.BatchResources;
@@ -37,9 +38,9 @@ final class BatchRunner {
   }
 
   /** Fingerprints the rows that reach the sink. */
-  TaskResults runTasks(PlanNode root) {
+  TaskResults runTasks(PlanNode root, RowHasher hasher) {
     Operator operator = factory.createOperator(root);
-    TaskFingerprints fingerprints = new TaskFingerprints(root.outputTypes(), tasks, 0);
+    TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, 0);
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
       PageSource pages = openTask(operator, taskIndex);
       for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
@@ -58,10 +59,9 @@ final class BatchRunner {
    * @param mergeTasks whether the root reduces all tasks together, which a segment allows because
    *     it is accepted, read and replaced as a whole
    */
-  TaskResults runPartialTasks(PlanNode root, boolean mergeTasks) {
+  TaskResults runPartialTasks(PlanNode root, RowHasher hasher, boolean mergeTasks) {
     long seed = partitioner == null ? 0 : partitioner.getConfigurationHash();
-    TaskFingerprints fingerprints =
-        new TaskFingerprints(root.getInputs().getFirst().outputTypes(), tasks, seed);
+    TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, seed);
     Operator input = factory.createInput(root);
     IntFunction<PageSource> openFingerprinted =
         taskIndex ->

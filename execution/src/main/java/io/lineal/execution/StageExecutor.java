@@ -2,6 +2,7 @@ package io.lineal.execution;
 
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
@@ -9,6 +10,7 @@ import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskResults;
 import io.lineal.execution.join.BroadcastTables;
+import io.lineal.execution.key.RowHasher;
 import io.lineal.execution.output.HashPartitioner;
 import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.RangeBounds;
@@ -19,12 +21,16 @@ import io.lineal.execution.partial.BypassPolicy;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.SharedValue;
 import io.lineal.functions.Functions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the batches of one stage attempt on one worker. Thread-safe. */
 public final class StageExecutor implements AutoCloseable {
   private final JobPlan job;
   private final StagePlan stage;
   private final Functions functions;
+  private final @Nullable Partitioning partitioning;
+  private final boolean fingerprintsInput;
   private final BroadcastTables broadcastTables;
   private final BypassPolicy bypassPolicy = new BypassPolicy();
   private final SharedValue<RangeBounds> rangeBounds = new SharedValue<>();
@@ -37,6 +43,12 @@ public final class StageExecutor implements AutoCloseable {
     this.job = job;
     this.functions = functions;
     stage = job.getStage(stageId);
+    partitioning =
+        stage.output() instanceof StageOutput.Shuffle shuffle ? shuffle.partitioning() : null;
+    // Round-robin partitions do not follow from a partial root's input, so its output counts.
+    fingerprintsInput =
+        OperatorFactory.isPartial(stage.root())
+            && !(partitioning instanceof Partitioning.RoundRobin);
     broadcastTables = new BroadcastTables(broadcastBudget);
   }
 
@@ -51,23 +63,22 @@ public final class StageExecutor implements AutoCloseable {
             job.submitTimeMicros(),
             context.getStageAttemptId());
     try (BatchResources resources = new BatchResources(context, functions, environment)) {
-      Partitioning partitioning =
-          stage.output() instanceof StageOutput.Shuffle shuffle ? shuffle.partitioning() : null;
+      PlanNode fingerprinted =
+          fingerprintsInput ? stage.root().getInputs().getFirst() : stage.root();
+      RowHasher hasher = new RowHasher(fingerprinted.outputTypes());
       BatchRunner runner =
           new BatchRunner(
               context,
               resources,
               new OperatorFactory(resources, stage.taskCount(), broadcastTables, bypassPolicy),
-              partitioning == null ? null : createPartitioner(partitioning, resources));
-      // Round-robin partitions do not follow from a partial root's input, so its output counts.
-      if (!OperatorFactory.isPartial(stage.root())
-          || partitioning instanceof Partitioning.RoundRobin) {
-        return runner.runTasks(stage.root());
+              createPartitioner(resources, hasher));
+      if (!fingerprintsInput) {
+        return runner.runTasks(stage.root(), hasher);
       }
       boolean mergeTasks =
           partitioning instanceof Partitioning.Hash
               || partitioning instanceof Partitioning.KeyRange;
-      return runner.runPartialTasks(stage.root(), mergeTasks);
+      return runner.runPartialTasks(stage.root(), hasher, mergeTasks);
     }
   }
 
@@ -77,9 +88,20 @@ public final class StageExecutor implements AutoCloseable {
     broadcastTables.close();
   }
 
-  private Partitioner createPartitioner(Partitioning partitioning, BatchResources resources) {
+  /** Shares the column hashes of the fingerprint, so that each value is hashed once. */
+  private RowHasher createKeyHasher(List<Integer> keyColumns, RowHasher fingerprintHasher) {
+    if (fingerprintsInput && stage.root() instanceof PlanNode.Aggregate aggregate) {
+      return fingerprintHasher.selectColumns(aggregate.groupColumns()).selectColumns(keyColumns);
+    }
+    return fingerprintHasher.selectColumns(keyColumns);
+  }
+
+  private @Nullable Partitioner createPartitioner(
+      BatchResources resources, RowHasher fingerprintHasher) {
     return switch (partitioning) {
-      case Partitioning.Hash hash -> new HashPartitioner(stage.root().outputTypes(), hash);
+      case null -> null;
+      case Partitioning.Hash hash ->
+          new HashPartitioner(hash, createKeyHasher(hash.columns(), fingerprintHasher));
       case Partitioning.ByTask byTask -> new TaskPartitioner(byTask.partitionCount());
       case Partitioning.RoundRobin roundRobin ->
           new RoundRobinPartitioner(roundRobin.partitionCount());

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class ColumnHasher {
   private final ColumnHasher[] childHashers;
   private long[] hashes = new long[0];
+  private @Nullable Column lastColumn;
+  private long[] lastHashes = hashes;
   private @Nullable FlatColumn dictionary;
   private long dictionaryUseCount;
   private long @Nullable [] dictionaryHashes;
@@ -30,6 +32,14 @@ final class ColumnHasher {
 
   /** Returns one hash per row, in an array that is read-only and valid until the next call. */
   long[] hashValues(Column column) {
+    if (!Identity.isSame(column, lastColumn)) {
+      lastHashes = computeHashes(column);
+      lastColumn = column;
+    }
+    return lastHashes;
+  }
+
+  private long[] computeHashes(Column column) {
     if (hashes.length < column.rowCount()) {
       hashes = new long[column.rowCount()];
     }
@@ -37,7 +47,7 @@ final class ColumnHasher {
       case FlatColumn flat -> hashFlat(flat);
       case DictionaryColumn encoded -> hashEncoded(encoded);
       case ConstantColumn constant -> {
-        long hash = hashValues(constant.value())[0];
+        long hash = computeHashes(constant.value())[0];
         Arrays.fill(hashes, 0, column.rowCount(), hash);
         yield hashes;
       }
@@ -74,7 +84,7 @@ final class ColumnHasher {
     }
     dictionaryUseCount += column.rowCount();
     if (dictionaryHashes == null && dictionaryUseCount > entries.rowCount()) {
-      dictionaryHashes = Arrays.copyOf(hashValues(entries), entries.rowCount());
+      dictionaryHashes = Arrays.copyOf(computeHashes(entries), entries.rowCount());
     }
     if (dictionaryHashes != null) {
       gatherHashes(dictionaryHashes, column.ids(), hashes, column.rowCount());
@@ -94,7 +104,7 @@ final class ColumnHasher {
 
   private static void replaceNulls(boolean[] nulls, long[] target, int count) {
     for (int i = 0; i < count; i++) {
-      long nullMask = nulls[i] ? -1L : 0L;
+      long nullMask = -(long) (nulls[i] ? 1 : 0);
       target[i] ^= (target[i] ^ Hashes.NULL_HASH) & nullMask;
     }
   }

@@ -62,18 +62,15 @@ final class KeyMatcher {
       LongColumn column, LongColumn stored, int[] rows, int count, int[] groupIds) {
     long[] values = column.values();
     long[] storedValues = stored.values();
+    // NULL is stored as 0, so equal values need their flags compared only if they are 0.
+    boolean hasNulls = column.mayHaveNulls() || stored.mayHaveNulls();
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      if (values[row] != storedValues[groupIds[row]] && !column.isNull(row)) {
+      int groupId = groupIds[row];
+      long value = values[row];
+      if (value != storedValues[groupId]
+          || (hasNulls && value == 0 && column.isNull(row) != stored.isNull(groupId))) {
         addMismatch(row);
-      }
-    }
-    if (column.mayHaveNulls() || stored.mayHaveNulls()) {
-      for (int i = 0; i < count; i++) {
-        int row = rows[i];
-        if (column.isNull(row) != stored.isNull(groupIds[row])) {
-          addMismatch(row);
-        }
       }
     }
   }

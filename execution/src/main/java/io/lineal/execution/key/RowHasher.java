@@ -7,14 +7,29 @@ import java.util.List;
 
 /** Hashes rows, a column at a time. Rows that are equal as keys have one hash. Not thread-safe. */
 public final class RowHasher {
+  private final List<DataType> types;
   private final FloatNormalizer normalizer;
   private final ColumnHasher[] columnHashers;
   private long[] hashes = new long[0];
   private int[] tableHashes = new int[0];
 
   public RowHasher(List<DataType> types) {
+    this(types, types.stream().map(ColumnHasher::new).toArray(ColumnHasher[]::new));
+  }
+
+  private RowHasher(List<DataType> types, ColumnHasher[] columnHashers) {
+    this.types = types;
+    this.columnHashers = columnHashers;
     normalizer = new FloatNormalizer(types);
-    columnHashers = types.stream().map(ColumnHasher::new).toArray(ColumnHasher[]::new);
+  }
+
+  /**
+   * Returns a hasher of some columns that reuses a column's hashes if this one has just seen it.
+   */
+  public RowHasher selectColumns(List<Integer> columns) {
+    return new RowHasher(
+        columns.stream().map(types::get).toList(),
+        columns.stream().map(i -> columnHashers[i]).toArray(ColumnHasher[]::new));
   }
 
   /** Returns one hash per row, in an array that is valid until the next call. */

@@ -2,20 +2,20 @@ package io.lineal.execution.output;
 
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Partitioning;
-import io.lineal.core.type.DataType;
 import io.lineal.execution.key.Hashes;
 import io.lineal.execution.key.RowHasher;
-import io.lineal.execution.runtime.Columns;
-import java.util.List;
 
 /** Partitions rows by the hash of some columns. */
 public final class HashPartitioner implements Partitioner {
   private final Partitioning.Hash partitioning;
   private final RowHasher hasher;
 
-  public HashPartitioner(List<DataType> types, Partitioning.Hash partitioning) {
+  /**
+   * @param keyHasher hashes the columns of {@code partitioning}
+   */
+  public HashPartitioner(Partitioning.Hash partitioning, RowHasher keyHasher) {
     this.partitioning = partitioning;
-    hasher = new RowHasher(Columns.selectTypes(types, partitioning.columns()));
+    hasher = keyHasher;
   }
 
   @Override

@@ -3,10 +3,8 @@ package io.lineal.execution.output;
 import io.lineal.core.column.Page;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
-import io.lineal.core.type.DataType;
 import io.lineal.execution.key.Hashes;
 import io.lineal.execution.key.RowHasher;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +22,8 @@ public final class TaskFingerprints {
   /**
    * @param seed is part of every row's hash
    */
-  public TaskFingerprints(List<DataType> types, TaskRange tasks, long seed) {
-    hasher = new RowHasher(types);
+  public TaskFingerprints(RowHasher hasher, TaskRange tasks, long seed) {
+    this.hasher = hasher;
     firstTask = tasks.start();
     this.seed = Hashes.mix(seed);
     rowCounts = new long[tasks.getTaskCount()];
