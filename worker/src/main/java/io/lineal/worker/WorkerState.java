@@ -1,9 +1,11 @@
 package io.lineal.worker;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.CoordinatorMessage.CancelBatch;
 import io.lineal.core.message.CoordinatorMessage.CheckpointSegments;
+import io.lineal.core.message.CoordinatorMessage.CopySegment;
 import io.lineal.core.message.CoordinatorMessage.DropStageAttempt;
 import io.lineal.core.message.CoordinatorMessage.EndJob;
 import io.lineal.core.message.CoordinatorMessage.FreeSegments;
@@ -18,6 +20,7 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.shuffle.network.ShuffleServer;
 import io.lineal.shuffle.read.ReadEnvironment;
+import io.lineal.shuffle.read.SegmentList;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +45,7 @@ final class WorkerState {
   private final Runnable shutdownListener;
   private final SlotPool slots;
   private final CheckpointQueue checkpoints;
+  private final PeerCopies peerCopies;
   private final Map<String, JobState> jobs = new LinkedHashMap<>();
   private @Nullable Consumer<WorkerMessage> channel;
   private @Nullable ReadEnvironment readEnvironment;
@@ -59,6 +63,7 @@ final class WorkerState {
     this.shutdownListener = shutdownListener;
     slots =
         new SlotPool(config.coreCount(), resources.memory().getFetchBudget(), this::finishBatch);
+    peerCopies = new PeerCopies(resources);
     checkpoints =
         new CheckpointQueue(
             Math.max(MIN_UPLOAD_COUNT, config.coreCount() / 2),
@@ -137,8 +142,7 @@ final class WorkerState {
                   id ->
                       checkpoints.addRequest(
                           id, getJob(id.stage()).getCheckpoints(), request.urgent()));
-      case CoordinatorMessage.CopySegment copy ->
-          sendMessage(new WorkerMessage.CopyFinished(copy.segment(), false));
+      case CopySegment copy -> startPeerCopy(copy);
       case FreeSegments free -> free.segments().forEach(resources.segments()::deleteSegment);
       case DropStageAttempt drop -> {
         findJob(drop.stage()).ifPresent(job -> job.dropStage(drop.stage()));
@@ -202,6 +206,19 @@ final class WorkerState {
       checkpoints.evictCheckpointedSegments();
     }
     sendMessage(outcome.report());
+  }
+
+  private void startPeerCopy(CopySegment copy) {
+    BatchId id = copy.segment();
+    SegmentList list = getJob(id.stage()).getSegmentList(id.stage());
+    peerCopies.startCopy(copy, list::isDropped, () -> finishPeerCopy(id, list));
+  }
+
+  private synchronized void finishPeerCopy(BatchId id, SegmentList list) {
+    if (list.isDropped()) {
+      resources.segments().deleteSegment(id);
+    }
+    sendMessage(new WorkerMessage.CopyFinished(id, resources.segments().adoptCopy(id)));
   }
 
   private void endJob(String jobId) {

@@ -161,6 +161,32 @@ class WorkerTest {
   }
 
   @Test
+  void holdsAPeersSegmentLikeItsOwn() throws Exception {
+    BatchId segment = runProducer();
+    try (FakeLeader first = new FakeLeader();
+        FakeLeader second = new FakeLeader();
+        Worker _ =
+            Worker.startWorker(
+                WorkerConfig.createLocal(
+                    List.of(first.getAddress(), second.getAddress()),
+                    directory.resolve("peer"),
+                    1,
+                    256 << 20,
+                    TransportSecurity.NONE),
+                Stores.create())) {
+      first.becomeLeader(1);
+      first.sendMessage(new CoordinatorMessage.StartJob("job", createPlan(), List.of()));
+      BatchId missing = new BatchId(PRODUCER, new ExecutionId(1, 99), segment.tasks());
+      for (BatchId id : List.of(missing, segment, segment)) {
+        first.sendMessage(new CoordinatorMessage.CopySegment(address, id));
+        assertThat(first.receiveMessage(WorkerMessage.CopyFinished.class))
+            .isEqualTo(new WorkerMessage.CopyFinished(id, id.equals(segment)));
+      }
+      assertThat(second.becomeLeader(2).segments()).containsExactly(segment);
+    }
+  }
+
+  @Test
   void keepsCopyingWhileItDrains() throws Exception {
     BatchId segment = runProducer();
     Thread drain = Thread.ofPlatform().start(worker::drainAndClose);

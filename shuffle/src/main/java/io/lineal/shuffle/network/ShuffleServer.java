@@ -8,14 +8,11 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.Listener;
 import io.lineal.protocol.TransportSecurity;
-import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.LocalSegment;
 import io.lineal.shuffle.segment.LocalSegments;
-import io.lineal.shuffle.segment.SegmentBytes;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SegmentIndex;
 import io.lineal.shuffle.segment.SliceReader;
-import io.lineal.shuffle.segment.SliceSink;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShuffleServer implements Closeable {
   private static final System.Logger LOG = System.getLogger(ShuffleServer.class.getName());
   private static final int MAX_REQUEST_BYTES = 32 << 20;
-
-  /** Below this size, buffering with the adjacent elements is cheaper than a zero-copy transfer. */
-  private static final int MIN_TRANSFER_BYTES = 16 << 10;
 
   /** Below this size, a redirect costs more than the data. */
   private static final int MIN_RELAY_BYTES = 32 << 10;
@@ -87,11 +81,9 @@ public final class ShuffleServer implements Closeable {
     SliceSender sender = new SliceSender(connection);
     for (BatchId id : request.segments()) {
       LocalSegment segment = segments.findSegment(id);
-      boolean isComplete = segment != null && sendSegment(segment, reader, sender);
-      connection
-          .getOutput()
-          .writeByte(isComplete ? ResponseTag.SEGMENT_END : ResponseTag.SEGMENT_DAMAGED);
+      sender.endSegment(segment != null && sendSegment(segment, reader, sender));
     }
+    sender.flushBuffer();
   }
 
   private static boolean sendSegment(LocalSegment segment, SliceReader reader, SliceSender sender)
@@ -100,7 +92,7 @@ public final class ShuffleServer implements Closeable {
       segment.readSlices(reader, sender);
       return true;
     } catch (IOException | CorruptFrameException e) {
-      if (sender.isInsideElement) {
+      if (sender.isInsideElement()) {
         throw e;
       }
       LOG.log(
@@ -150,51 +142,6 @@ public final class ShuffleServer implements Closeable {
       connection.getOutput().writeByte(ResponseTag.FILE);
       connection.getOutput().writeLong(segment.getByteCount());
       connection.transferFile(file.channel(), 0, segment.getByteCount());
-    }
-  }
-
-  private static final class SliceSender implements SliceSink {
-    private final Connection connection;
-
-    /** After a failure inside an element, the reader could not parse a further tag. */
-    private boolean isInsideElement;
-
-    SliceSender(Connection connection) {
-      this.connection = connection;
-    }
-
-    @Override
-    public void beginSlice(ByteRange header, long rowCount) throws IOException {
-      isInsideElement = true;
-      connection.getOutput().writeByte(ResponseTag.SLICE);
-      connection.getOutput().writeLong(rowCount);
-      writeRange(header);
-    }
-
-    @Override
-    public void addPages(ByteRange pages) throws IOException {
-      isInsideElement = true;
-      connection.getOutput().writeByte(ResponseTag.PAGES);
-      writeRange(pages);
-    }
-
-    @Override
-    public boolean transferPages(SegmentBytes source, long offset, int length) throws IOException {
-      if (length < MIN_TRANSFER_BYTES || !(source instanceof SegmentFile file)) {
-        return false;
-      }
-      isInsideElement = true;
-      connection.getOutput().writeByte(ResponseTag.PAGES);
-      connection.getOutput().writeInt(length);
-      connection.transferFile(file.channel(), offset, length);
-      isInsideElement = false;
-      return true;
-    }
-
-    private void writeRange(ByteRange range) throws IOException {
-      connection.getOutput().writeInt(range.length());
-      connection.getOutput().write(range.bytes(), range.offset(), range.length());
-      isInsideElement = false;
     }
   }
 }

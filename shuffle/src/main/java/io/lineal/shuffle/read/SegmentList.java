@@ -48,7 +48,7 @@ public final class SegmentList {
     dropped = true;
   }
 
-  boolean isDropped() {
+  public boolean isDropped() {
     return dropped;
   }
 

@@ -72,6 +72,20 @@ public final class LocalSegments {
     return !originals.containsKey(id) && copies.putIfAbsent(id, copy) == null ? copy : null;
   }
 
+  /**
+   * Makes a downloaded copy one of this worker's own segments, and returns whether it now has the
+   * segment.
+   */
+  public boolean adoptCopy(BatchId id) {
+    LocalSegment segment = findSegment(id);
+    if (segment != null) {
+      originals.put(id, segment);
+    } else {
+      deleteSegment(id);
+    }
+    return segment != null;
+  }
+
   /** Waits for a download of another thread, which has its own timeouts. */
   public void awaitCopy(BatchId id) {
     CompletableFuture<@Nullable LocalSegment> copy = copies.get(id);
