@@ -14,7 +14,6 @@ import io.lineal.functions.scalar.VolatileFunctions;
 import io.lineal.functions.string.StringFunctions;
 import io.lineal.functions.url.UrlFunctions;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +32,6 @@ final class BuiltInFunctions {
   static @Nullable SqlFunction findFunction(String name) {
     SqlFunction function = FUNCTIONS.get(name);
     return function == null ? loadFunction(name) : function;
-  }
-
-  static synchronized Set<String> getNames() {
-    loadFunction("");
-    return FUNCTIONS.keySet();
   }
 
   static FunctionFamily createFamily(int index) {

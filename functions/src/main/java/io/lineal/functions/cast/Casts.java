@@ -2,6 +2,7 @@ package io.lineal.functions.cast;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.time.Dates;
@@ -18,6 +19,7 @@ import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.type.TypeCoercion;
+import java.util.List;
 
 /** CAST and TRY_CAST between any types that {@link TypeCoercion#canCast} permits. */
 public final class Casts {
@@ -35,6 +37,20 @@ public final class Casts {
     return hasSameRepresentation(source, target)
         ? site.getNode(0)
         : new KernelNode(site, createKernel(site), false);
+  }
+
+  /** Returns a cast within the implementation of the function at {@code site}. */
+  public static Node castNode(CallSite site, Node value, DataType source, DataType target) {
+    List<Expression> argument = List.of(new Expression.ColumnReference(0, source));
+    return createNode(
+        new CallSite(
+            "cast",
+            argument,
+            List.of(value),
+            target,
+            site.environment(),
+            site.nullOnError(),
+            site.context()));
   }
 
   private static boolean hasSameRepresentation(DataType source, DataType target) {

@@ -4,7 +4,6 @@ import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.StructColumn;
-import io.lineal.core.plan.Expression;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.Selections;
@@ -44,16 +43,11 @@ final class NestedCasts {
   }
 
   private static Node createChildCast(CallSite site, int index) {
-    return Casts.createNode(
-        new CallSite(
-            site.name(),
-            List.of(
-                new Expression.ColumnReference(0, site.getType(0).children().get(index).type())),
-            List.of(frame -> frame.getSlot(0)),
-            site.resultType().children().get(index).type(),
-            site.environment(),
-            site.nullOnError(),
-            site.context()));
+    return Casts.castNode(
+        site,
+        frame -> frame.getSlot(0),
+        site.getType(0).children().get(index).type(),
+        site.resultType().children().get(index).type());
   }
 
   private static Column castChild(Node cast, Column child) {

@@ -54,14 +54,15 @@ final class DateTimePattern {
   }
 
   /** Missing fields default to 1970-01-01 00:00:00 in {@code zone}. */
-  long parseInstant(Slice text, ZoneConverter zone) {
+  long parseInstant(Slice text, ZoneConverter zone, boolean ignoresOffset) {
     if (fixedWidth != null && fixedWidth.scanText(text)) {
-      return fixedWidth.getScannedInstant(zone);
+      return fixedWidth.getScannedInstant(zone, ignoresOffset);
     }
     parser = parser == null ? buildFormatter(true) : parser;
     TemporalAccessor fields = parser.parse(text.toString());
     ZoneId parsedZone =
-        Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), zone.getZone());
+        Objects.requireNonNullElse(
+            ignoresOffset ? null : fields.query(TemporalQueries.zone()), zone.getZone());
     return Dates.toMicros(
         ZonedDateTime.of(resolveDate(fields), resolveTime(fields), parsedZone).toInstant());
   }

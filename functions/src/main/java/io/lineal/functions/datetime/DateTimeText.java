@@ -44,10 +44,12 @@ final class DateTimeText {
         "unix_timestamp() -> BIGINT",
         row -> Math.floorDiv(DateTimeFunctions.getSubmitTime(row), Dates.MICROS_PER_SECOND),
         "to_unix_timestamp");
-    DateTimeFunctions.defineLong(
-        family,
-        "unix_timestamp(TIMESTAMP, STRING?) -> BIGINT",
-        row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
+    for (String type : DateTimeFunctions.TIMESTAMP_TYPES) {
+      DateTimeFunctions.defineLong(
+          family,
+          "unix_timestamp(" + type + ", STRING?) -> BIGINT",
+          row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
+    }
     family
         .define("unix_timestamp(STRING, STRING?) -> BIGINT", DETERMINISTIC)
         .implementPerCall(DateTimeText::createParser);
@@ -96,14 +98,14 @@ final class DateTimeText {
   private static Kernel createParser(CallSite site) {
     Function<Arguments, DateTimePattern> pattern = compilePattern(site, DEFAULT_PATTERN);
     TypeKind resultKind = site.resultType().kind();
+    boolean isLocal = resultKind == TypeKind.TIMESTAMP_NTZ;
     ZoneConverter utc = new ZoneConverter(ZoneOffset.UTC);
     return Kernels.computeLong(
         row -> {
           long micros =
               pattern
                   .apply(row)
-                  .parseInstant(
-                      row.getSlice(0), resultKind == TypeKind.TIMESTAMP_NTZ ? utc : row.getZone());
+                  .parseInstant(row.getSlice(0), isLocal ? utc : row.getZone(), isLocal);
           return switch (resultKind) {
             case DATE -> Dates.toEpochDay(row.getZone().toLocal(micros));
             case BIGINT -> Math.floorDiv(micros, Dates.MICROS_PER_SECOND);

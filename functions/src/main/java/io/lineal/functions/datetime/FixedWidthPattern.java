@@ -111,14 +111,14 @@ final class FixedWidthPattern {
         && values[OFFSET_MINUTE] < 60;
   }
 
-  long getScannedInstant(ZoneConverter defaultZone) {
+  long getScannedInstant(ZoneConverter defaultZone, boolean ignoresOffset) {
     long seconds =
         Dates.toEpochDay(values[YEAR], values[MONTH], values[DAY]) * 86_400
             + values[HOUR] * 3600L
             + values[MINUTE] * 60L
             + values[SECOND];
     long localMicros = seconds * Dates.MICROS_PER_SECOND + values[FRACTION] * getFractionUnit();
-    return offsetSignIndex < 0
+    return offsetSignIndex < 0 || ignoresOffset
         ? defaultZone.toInstant(localMicros)
         : localMicros
             - offsetSign

@@ -14,11 +14,14 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads valid JSON as one type for {@code from_json}. A value of another type becomes NULL. */
 final class JsonValueReader {
+  private static final Pattern EPOCH_SECONDS = Pattern.compile("-?\\d{1,12}");
+
   private final DataType type;
   private final @Nullable ValueParser parser;
   private final List<JsonValueReader> children;
@@ -93,18 +96,20 @@ final class JsonValueReader {
     if (scanner.isAtString()) {
       return scanner.readString();
     }
-    Slice value = scanner.readRawValue();
-    if (type.kind() != TypeKind.TIMESTAMP) {
-      return value;
-    }
-    // An integer is seconds since the epoch.
     text.truncateTo(0);
-    String digits = value.toString();
-    text.appendString(
-        digits.matches("-?\\d{1,12}")
-            ? Instant.ofEpochSecond(Long.parseLong(digits)).toString()
-            : "");
-    return value.setRange(text.getBytes(), 0, text.getLength());
+    if (type.kind() == TypeKind.STRING) {
+      JsonStrings.writeNormalized(scanner, text);
+    } else if (type.kind() == TypeKind.TIMESTAMP) {
+      // An integer is seconds since the epoch.
+      String digits = scanner.readRawValue().toString();
+      text.appendString(
+          EPOCH_SECONDS.matcher(digits).matches()
+              ? Instant.ofEpochSecond(Long.parseLong(digits)).toString()
+              : "");
+    } else {
+      return scanner.readRawValue();
+    }
+    return new Slice().setRange(text.getBytes(), 0, text.getLength());
   }
 
   /** Finds the fields first, so that the last of duplicate names wins and each is appended once. */

@@ -48,11 +48,6 @@ final class JavaRegexMatcher implements RegexMatcher {
   }
 
   @Override
-  public int getGroupCount() {
-    return matcher.groupCount();
-  }
-
-  @Override
   public int getStart(int group) {
     return toByteIndex(matcher.start(group));
   }

@@ -59,45 +59,38 @@ public final class RegexFunctions {
     return family;
   }
 
-  static void requireGroup(int group, int groupCount) {
-    if (group < 0 || group > groupCount) {
-      throw RowErrors.createInvalidArgument(
-          "the group index " + group + " is outside 0 to " + groupCount);
-    }
-  }
-
   private interface ElementWriter {
-    void appendElements(Arguments row, RegexMatcher matcher, BytesColumnBuilder elements);
+    void appendElements(Arguments row, Regex matcher, BytesColumnBuilder elements);
   }
 
   private static void defineLong(
       FunctionFamily family,
       String signature,
-      java.util.function.ToIntBiFunction<Slice, RegexMatcher> function,
+      java.util.function.ToIntBiFunction<Slice, Regex> function,
       String... aliases) {
     family
         .define(signature, DETERMINISTIC)
         .addAliases(aliases)
         .implementPerCall(
             site -> {
-              CompiledArgument<RegexMatcher> pattern = compilePattern(site);
+              CompiledArgument<Regex> pattern = compilePattern(site);
               return Kernels.computeLong(
                   row -> function.applyAsInt(row.getSlice(0), startSearch(pattern, row)));
             });
   }
 
-  private static CompiledArgument<RegexMatcher> compilePattern(CallSite site) {
-    return new CompiledArgument<>(site, 1, RegexMatcher::compile);
+  private static CompiledArgument<Regex> compilePattern(CallSite site) {
+    return new CompiledArgument<>(site, 1, Regex::new);
   }
 
-  private static RegexMatcher startSearch(CompiledArgument<RegexMatcher> pattern, Arguments row) {
-    RegexMatcher matcher = pattern.getValue(row);
+  private static Regex startSearch(CompiledArgument<Regex> pattern, Arguments row) {
+    Regex matcher = pattern.getValue(row);
     matcher.resetText(row.getSlice(0));
     return matcher;
   }
 
   private static Kernel createArrayKernel(CallSite site, ElementWriter writer) {
-    CompiledArgument<RegexMatcher> pattern = compilePattern(site);
+    CompiledArgument<Regex> pattern = compilePattern(site);
     return Kernels.buildColumn(
         (row, output) -> {
           ArrayColumnBuilder array = (ArrayColumnBuilder) output;
@@ -119,7 +112,7 @@ public final class RegexFunctions {
               int boundsArgument = row.getSite().getArgumentCount();
               if (row.getElementCount(boundsArgument) > 0) {
                 int group = boundsArgument > 2 ? row.getInt(2) : 1;
-                requireGroup(group, row.getElementCount(boundsArgument) / 2 - 1);
+                Regex.requireGroup(group, row.getElementCount(boundsArgument) / 2 - 1);
                 long[] offsets = Columns.getLongs(row.getElements(boundsArgument));
                 int index = row.getElementStart(boundsArgument) + 2 * group;
                 Slice text = row.getSlice(0);
@@ -133,12 +126,12 @@ public final class RegexFunctions {
 
   /** Gives the start and end of each group within the text, or an empty array without a match. */
   private static Kernel createGroupSearch(CallSite site) {
-    CompiledArgument<RegexMatcher> pattern = compilePattern(site);
+    CompiledArgument<Regex> pattern = compilePattern(site);
     return Kernels.buildColumn(
         (row, output) -> {
           ArrayColumnBuilder array = (ArrayColumnBuilder) output;
           LongColumnBuilder offsets = (LongColumnBuilder) array.getElementBuilder();
-          RegexMatcher matcher = startSearch(pattern, row);
+          Regex matcher = startSearch(pattern, row);
           int textStart = row.getSlice(0).start;
           int groupLimit = matcher.findNext() ? matcher.getGroupCount() : -1;
           for (int group = 0; group <= groupLimit; group++) {
@@ -149,7 +142,7 @@ public final class RegexFunctions {
         });
   }
 
-  private static int countMatches(RegexMatcher matcher) {
+  private static int countMatches(Regex matcher) {
     int count = 0;
     while (matcher.findNext()) {
       count++;
@@ -157,11 +150,10 @@ public final class RegexFunctions {
     return count;
   }
 
-  private static void appendAllMatches(
-      Arguments row, RegexMatcher matcher, BytesColumnBuilder elements) {
+  private static void appendAllMatches(Arguments row, Regex matcher, BytesColumnBuilder elements) {
     int group = row.getInt(2, 1);
     while (matcher.findNext()) {
-      requireGroup(group, matcher.getGroupCount());
+      matcher.requireGroup(group);
       elements.appendBytes(
           row.getSlice(0).bytes,
           Math.max(matcher.getStart(group), 0),
@@ -169,8 +161,7 @@ public final class RegexFunctions {
     }
   }
 
-  private static void appendParts(
-      Arguments row, RegexMatcher matcher, BytesColumnBuilder elements) {
+  private static void appendParts(Arguments row, Regex matcher, BytesColumnBuilder elements) {
     Slice text = row.getSlice(0);
     int limit = row.getInt(2, -1);
     boolean splitsCharacters = row.getSlice(1).getLength() == 0;
@@ -189,10 +180,10 @@ public final class RegexFunctions {
   }
 
   private static Kernel createFirstMatch(CallSite site) {
-    CompiledArgument<RegexMatcher> pattern = compilePattern(site);
+    CompiledArgument<Regex> pattern = compilePattern(site);
     return Kernels.computeBytes(
         (row, output) -> {
-          RegexMatcher matcher = startSearch(pattern, row);
+          Regex matcher = startSearch(pattern, row);
           if (matcher.findNext() && matcher.getEnd(0) > matcher.getStart(0)) {
             output.appendBytes(row.getSlice(0).bytes, matcher.getStart(0), matcher.getEnd(0));
           } else {
@@ -202,14 +193,14 @@ public final class RegexFunctions {
   }
 
   private static Kernel createReplace(CallSite site) {
-    CompiledArgument<RegexMatcher> pattern = compilePattern(site);
+    CompiledArgument<Regex> pattern = compilePattern(site);
     CompiledArgument<Replacement> replacement = new CompiledArgument<>(site, 2, Replacement::parse);
     return Kernels.computeBytes(
         (row, output) -> {
           if (row.getInt(3, 1) < 1) {
             throw RowErrors.createInvalidArgument("the position must be positive");
           }
-          RegexMatcher matcher = pattern.getValue(row);
+          Regex matcher = pattern.getValue(row);
           Slice text = row.getSlice(0);
           int copied = text.start;
           text.start = Utf8.skipCharacters(text.bytes, text.start, text.end, row.getInt(3, 1) - 1L);

@@ -1,7 +1,6 @@
 package io.lineal.functions.regex;
 
 import io.lineal.functions.kernel.Slice;
-import java.util.regex.Pattern;
 
 /** Finds the matches of a regular expression in UTF-8 text; positions are byte indexes. */
 interface RegexMatcher {
@@ -11,14 +10,8 @@ interface RegexMatcher {
   /** Finds the next match, as {@link Matcher#find()} does. */
   boolean findNext();
 
-  int getGroupCount();
-
   /** Returns -1 if the group did not take part in the match. */
   int getStart(int group);
 
   int getEnd(int group);
-
-  static RegexMatcher compile(String pattern) {
-    return new JavaRegexMatcher(Pattern.compile(pattern));
-  }
 }

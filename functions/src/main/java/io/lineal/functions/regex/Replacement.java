@@ -20,7 +20,7 @@ record Replacement(List<byte[]> literals, List<String> references) {
     List<String> references = new ArrayList<>();
     StringBuilder literal = new StringBuilder();
     for (Matcher token = TOKEN.matcher(text); token.find(); ) {
-      if (token.group(4) != null || (token.group(2) != null && token.group(2).startsWith("{"))) {
+      if (token.group(4) != null) {
         throw RowErrors.createInvalidArgument(
             "in the replacement, '$' must precede a group number and '\\' a character");
       }
@@ -36,23 +36,27 @@ record Replacement(List<byte[]> literals, List<String> references) {
     return new Replacement(literals, references);
   }
 
-  void writeReplacement(RegexMatcher matcher, byte[] text, TextBuffer output) {
+  void writeReplacement(Regex matcher, byte[] text, TextBuffer output) {
     for (int i = 0; i < references.size(); i++) {
       output.appendBytes(literals.get(i));
-      // A reference takes as many digits as still name a group; the rest is literal text.
-      String digits = references.get(i);
-      int group = digits.charAt(0) - '0';
-      int index = 1;
-      while (index < digits.length()
-          && group * 10 + digits.charAt(index) - '0' <= matcher.getGroupCount()) {
-        group = group * 10 + digits.charAt(index++) - '0';
+      // A numeric reference takes as many digits as still name a group; the rest is literal text.
+      String reference = references.get(i);
+      boolean isNamed = reference.charAt(0) == '{';
+      int group =
+          isNamed
+              ? matcher.getGroupIndex(reference.substring(1, reference.length() - 1))
+              : reference.charAt(0) - '0';
+      int index = isNamed ? reference.length() : 1;
+      while (index < reference.length()
+          && group * 10 + reference.charAt(index) - '0' <= matcher.getGroupCount()) {
+        group = group * 10 + reference.charAt(index++) - '0';
       }
-      RegexFunctions.requireGroup(group, matcher.getGroupCount());
+      matcher.requireGroup(group);
       if (matcher.getStart(group) >= 0) {
         output.appendBytes(text, matcher.getStart(group), matcher.getEnd(group));
       }
-      while (index < digits.length()) {
-        output.appendByte(digits.charAt(index++));
+      while (index < reference.length()) {
+        output.appendByte(reference.charAt(index++));
       }
     }
     output.appendBytes(literals.getLast());

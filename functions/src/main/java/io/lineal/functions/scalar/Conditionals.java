@@ -7,6 +7,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.cast.Casts;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.expression.CaseNode;
@@ -55,11 +56,13 @@ final class Conditionals {
                         new NullTestNode(site.getNode(0), false), site.getNode(1), site.getNode(2)),
                     site.resultType()));
     family
-        .define("nullif(T, T) -> T", DETERMINISTIC)
-        .implementNode(site -> createNullIf(site, site.getNode(1)));
+        .define("nullif(T, T) -> ANY", DETERMINISTIC)
+        .resolveWith(Conditionals::bindNullIf)
+        .implementNode(site -> createNullIf(site, site.getNode(1), site.getType(1)));
     family
         .define("nullifzero(NUMERIC) -> NUMERIC", DETERMINISTIC)
-        .implementNode(site -> createNullIf(site, createZero(site.resultType())));
+        .implementNode(
+            site -> createNullIf(site, createZero(site.resultType()), site.resultType()));
     family
         .define("zeroifnull(NUMERIC) -> NUMERIC", DETERMINISTIC)
         .implementNode(
@@ -75,7 +78,7 @@ final class Conditionals {
         .acceptNulls()
         .implementKernel(createExtremum(-1));
     family
-        .define("raise_error(STRING) -> BOOLEAN", Determinism.RANDOM)
+        .define("raise_error(STRING) -> NULL", Determinism.RANDOM)
         .deriveResult(_ -> DataType.NULL)
         .acceptNulls()
         .implementKernel(
@@ -112,14 +115,32 @@ final class Conditionals {
     return node;
   }
 
-  private static Node createNullIf(CallSite site, Node other) {
+  /** The values are compared in their common type, but the result keeps the first one's type. */
+  private static @Nullable Binding bindNullIf(List<Expression> arguments) {
+    DataType common =
+        arguments.size() == 2
+            ? TypeCoercion.findCommonType(arguments.get(0).type(), arguments.get(1).type())
+            : null;
+    return common == null
+        ? null
+        : new Binding(List.of(arguments.getFirst().type(), common), arguments.getFirst().type());
+  }
+
+  private static Node createNullIf(CallSite site, Node other, DataType commonType) {
     DataType type = site.resultType();
     Node nullValue = new ConstantNode(_ -> Columns.createNulls(type, 1));
     return site.shareArgument(
         0,
         value ->
             new CaseNode(
-                List.of(new ComparisonNode(Comparison.EQUAL, type, value, other), nullValue, value),
+                List.of(
+                    new ComparisonNode(
+                        Comparison.EQUAL,
+                        commonType,
+                        Casts.castNode(site, value, type, commonType),
+                        other),
+                    nullValue,
+                    value),
                 type));
   }
 

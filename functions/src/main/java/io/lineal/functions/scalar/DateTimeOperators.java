@@ -148,13 +148,11 @@ final class DateTimeOperators {
               literal.value() == null
                   || Long.parseLong(literal.value()) % Dates.MICROS_PER_DAY == 0;
           case Expression.Call call ->
-              Set.of("+", "-", "*", "negate").contains(call.function())
+              Set.of("+", "-", "negate").contains(call.function())
                   && call.arguments().stream()
                       .allMatch(
                           operand ->
-                              operand.type().isIntegral()
-                                  || operand.type().kind() == TypeKind.DATE
-                                  || isWholeDays(operand));
+                              operand.type().kind() == TypeKind.DATE || isWholeDays(operand));
           case Expression.ColumnReference _ -> false;
         };
   }

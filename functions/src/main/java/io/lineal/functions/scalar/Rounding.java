@@ -76,7 +76,14 @@ final class Rounding {
         .implementKernel(Kernels.returnArgument());
     family
         .define(name + "(DOUBLE) -> BIGINT", DETERMINISTIC)
-        .implementKernel(arguments -> roundToLongs(arguments, mode == RoundingMode.FLOOR));
+        .implementKernel(
+            Kernels.addFastPath(
+                arguments -> tryRoundToLongs(arguments, mode),
+                Kernels.computeLong(
+                    row ->
+                        Double.isNaN(row.getDouble(0))
+                            ? 0
+                            : Numbers.truncateToLong(roundToInteger(row.getDouble(0), mode)))));
     family
         .define(name + "(DECIMAL, INT) -> DECIMAL", DETERMINISTIC)
         .resolveWith(Rounding::bindScaled)
@@ -123,14 +130,20 @@ final class Rounding {
                 row.getDecimal(0).setScale(getScale(row), mode), row.getSite().resultType()));
   }
 
-  private static Column roundToLongs(Arguments arguments, boolean isFloor) {
+  private static double roundToInteger(double value, RoundingMode mode) {
+    return mode == RoundingMode.FLOOR ? Math.floor(value) : Math.ceil(value);
+  }
+
+  private static @Nullable Column tryRoundToLongs(Arguments arguments, RoundingMode mode) {
     long[] bits = arguments.getLongs(0);
     long[] result = new long[arguments.getRowCount()];
     for (int i = 0; i < result.length; i++) {
-      double value = Double.longBitsToDouble(bits[i]);
-      result[i] = (long) (isFloor ? Math.floor(value) : Math.ceil(value));
+      result[i] = (long) roundToInteger(Double.longBitsToDouble(bits[i]), mode);
     }
-    return new LongColumn(result.length, result, arguments.getSkippedRows());
+    // The conversion saturates, so an overflow shows as a 64-bit value.
+    return Numbers.fitsInBits(result, result.length, Long.SIZE - 1)
+        ? new LongColumn(result.length, result, arguments.getSkippedRows())
+        : null;
   }
 
   /** Rounds the shortest decimal form of the value, so 2.675 becomes 2.68. */

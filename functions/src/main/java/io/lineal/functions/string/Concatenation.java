@@ -38,6 +38,7 @@ final class Concatenation {
         .implementKernel(Concatenation::concatenateColumns);
     family
         .define("concat(BINARY...) -> BINARY", DETERMINISTIC)
+        .resolveWith(Concatenation::bindBinary)
         .implementKernel(Concatenation::concatenateColumns);
     family
         .define("concat(ARRAY<T>...) -> ARRAY<T>", DETERMINISTIC)
@@ -118,6 +119,13 @@ final class Concatenation {
           .appendRange(row.getElements(i), row.getElementStart(i), row.getElementCount(i));
     }
     array.finishRow();
+  }
+
+  private static @Nullable Binding bindBinary(List<Expression> arguments) {
+    List<DataType> types = arguments.stream().map(Expression::type).toList();
+    return types.stream().allMatch(DataType.BINARY::equals)
+        ? new Binding(types, DataType.BINARY)
+        : null;
   }
 
   private static @Nullable Binding bindSeparated(List<Expression> arguments) {

@@ -2,6 +2,7 @@ package io.lineal.functions.type;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import java.math.BigDecimal;
 
 /** Spark's rules for the precision and scale of decimal results. */
@@ -26,7 +27,8 @@ public final class DecimalTypes {
   public static DataType toDecimalType(Expression operand) {
     if (operand instanceof Expression.Literal(String digits, DataType type)
         && digits != null
-        && type.isIntegral()) {
+        && type.isIntegral()
+        && type.kind() != TypeKind.TINYINT) {
       return DataType.createDecimal(new BigDecimal(digits).precision(), 0);
     }
     return toDecimalType(operand.type());

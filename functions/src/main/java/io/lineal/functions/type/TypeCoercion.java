@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Spark's ANSI rules for common types, implicit casts and explicit casts. */
 public final class TypeCoercion {
   /** The cost of an implicit cast that cannot lose information or fail, or that parses a string. */
-  public static final int MAX_WIDENING_COST = 3;
+  public static final int MAX_WIDENING_COST = 6;
 
   public static final int NO_IMPLICIT_CAST = Integer.MAX_VALUE;
 
@@ -57,14 +57,16 @@ public final class TypeCoercion {
     }
     if (source.kind() == TypeKind.STRING) {
       boolean isPreferred = target.kind() == TypeKind.DOUBLE || target.kind() == TypeKind.TIMESTAMP;
-      return isNested(target) ? NO_IMPLICIT_CAST : isPreferred ? 2 : 3;
+      return isNested(target)
+          ? NO_IMPLICIT_CAST
+          : isPreferred ? 3 : target.isNumeric() ? 4 : MAX_WIDENING_COST;
     }
     if (target.equals(findCommonType(source, target))
         || (source.isIntegral() && target.kind() == TypeKind.DECIMAL)) {
       return 1;
     }
     if ((source.isNumeric() && target.isNumeric()) || (isDateTime(source) && isDateTime(target))) {
-      return 4;
+      return MAX_WIDENING_COST + 1;
     }
     if (haveSameShape(source, target)) {
       return IntStream.range(0, source.children().size())
@@ -75,7 +77,9 @@ public final class TypeCoercion {
           .max()
           .orElse(0);
     }
-    return target.kind() == TypeKind.STRING && !isNested(source) ? 5 : NO_IMPLICIT_CAST;
+    return target.kind() == TypeKind.STRING && !isNested(source)
+        ? MAX_WIDENING_COST + 2
+        : NO_IMPLICIT_CAST;
   }
 
   public static boolean canCast(DataType source, DataType target) {

@@ -1,0 +1,71 @@
+package io.lineal.functions.regex;
+
+import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.kernel.Slice;
+import io.lineal.functions.string.Utf8;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled pattern that chooses the matcher for each text. Not thread-safe. */
+final class Regex implements RegexMatcher {
+  private final Pattern pattern;
+  private final int groupCount;
+  private final JavaRegexMatcher generalMatcher;
+  private final @Nullable AsciiRegexMatcher asciiMatcher;
+  private RegexMatcher matcher;
+
+  Regex(String text) {
+    pattern = Pattern.compile(text);
+    groupCount = pattern.matcher("").groupCount();
+    generalMatcher = new JavaRegexMatcher(pattern);
+    asciiMatcher =
+        RegexCompiler.compilePattern(text) instanceof RegexStep firstStep
+            ? new AsciiRegexMatcher(firstStep, groupCount)
+            : null;
+    matcher = generalMatcher;
+  }
+
+  int getGroupCount() {
+    return groupCount;
+  }
+
+  void requireGroup(int group) {
+    requireGroup(group, groupCount);
+  }
+
+  static void requireGroup(int group, int groupCount) {
+    if (group < 0 || group > groupCount) {
+      throw RowErrors.createInvalidArgument(
+          "the group index " + group + " is outside 0 to " + groupCount);
+    }
+  }
+
+  int getGroupIndex(String name) {
+    Integer group = pattern.namedGroups().get(name);
+    if (group == null) {
+      throw RowErrors.createInvalidArgument("the pattern has no group named '" + name + "'");
+    }
+    return group;
+  }
+
+  @Override
+  public void resetText(Slice text) {
+    matcher = asciiMatcher != null && Utf8.isAscii(text) ? asciiMatcher : generalMatcher;
+    matcher.resetText(text);
+  }
+
+  @Override
+  public boolean findNext() {
+    return matcher.findNext();
+  }
+
+  @Override
+  public int getStart(int group) {
+    return matcher.getStart(group);
+  }
+
+  @Override
+  public int getEnd(int group) {
+    return matcher.getEnd(group);
+  }
+}

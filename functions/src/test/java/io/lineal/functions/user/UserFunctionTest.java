@@ -1,0 +1,114 @@
+package io.lineal.functions.user;
+
+import static io.lineal.functions.TestExpressions.ENVIRONMENT;
+import static io.lineal.functions.TestExpressions.createPage;
+import static io.lineal.functions.TestExpressions.getValues;
+import static io.lineal.functions.TestExpressions.parseExpression;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.functions.FunctionRegistry;
+import io.lineal.functions.Functions;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compiles real jars, whose classes are not on the test's class path. */
+class UserFunctionTest {
+  @TempDir Path directory;
+
+  @Test
+  void callsAnnotatedMethods() throws IOException {
+    Functions functions =
+        loadMethods(
+            """
+        @UserFunction(name = "Twice", determinism = Determinism.DETERMINISTIC) public static long f(long x) { return 2 * x; }
+        @UserFunction(name = "twice") public static double g(double x) { return 2 * x; }
+        @UserFunction(acceptsNulls = true) public static String describe(Integer x) { return "<" + x + ">"; }
+        @UserFunction public static List<BigDecimal> quarters(List<Integer> x) { return x.stream().map(i -> BigDecimal.valueOf(i / 4.0)).toList(); }
+        @UserFunction public static int fail(String x) { throw new IllegalStateException("no " + x); }
+        """);
+    assertThat(evaluateCall(functions, "TWICE(21)")).isEqualTo(42L);
+    assertThat(evaluateCall(functions, "twice(0.25)")).isEqualTo(0.5);
+    assertThat(evaluateCall(functions, "twice(NULL)")).isNull();
+    assertThat(evaluateCall(functions, "describe(NULL)")).isEqualTo("<null>");
+    assertThat(evaluateCall(functions, "quarters(array(1))"))
+        .isEqualTo(List.of(new BigDecimal("0.250000000000000000")));
+    assertThat(functions.resolveFunction("twice", List.of(parseExpression("1"))).determinism())
+        .isEqualTo(Determinism.DETERMINISTIC);
+    assertThat(functions.resolveFunction("describe", List.of(parseExpression("1"))).determinism())
+        .isEqualTo(Determinism.RANDOM);
+    assertThatThrownBy(() -> evaluateCall(functions, "fail('luck')"))
+        .hasMessage("User function fail('luck') threw java.lang.IllegalStateException: no luck")
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.USER_FUNCTION_FAILED));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "public int f() { return 1; }|must be a public static method",
+        "public static Object f() { return 1; }|java.lang.Object has no SQL equivalent",
+        "public static int lower() { return 1; }|has the name of a built-in function",
+        "public static int f(int x) { return 1; } @UserFunction public static int f(Integer x) { return 2; }|f(INT) is defined twice"
+      })
+  void refusesInvalidDeclaration(String method, String message) {
+    assertThatThrownBy(() -> loadMethods("@UserFunction " + method))
+        .isInstanceOf(LinealException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void refusesFileThatIsNotAJar() throws IOException {
+    Path jar = Files.writeString(directory.resolve("text.jar"), "text");
+    assertThatThrownBy(() -> FunctionRegistry.create(List.of(jar)))
+        .isInstanceOf(LinealException.class)
+        .hasMessageContaining("text.jar");
+  }
+
+  private static Object evaluateCall(Functions functions, String text) {
+    Expression call = parseExpression(functions, text);
+    return getValues(
+            call.type(), functions.compileExpression(call, ENVIRONMENT).evaluate(createPage()))
+        .getFirst();
+  }
+
+  private Functions loadMethods(String methods) throws IOException {
+    Path source =
+        Files.writeString(
+            directory.resolve("Sample.java"),
+            """
+        package sample;
+        import io.lineal.core.plan.Determinism;
+        import io.lineal.functions.user.UserFunction;
+        import java.math.BigDecimal;
+        import java.util.List;
+        public class Sample { %s }
+        """
+                .formatted(methods));
+    String classes = directory.resolve("classes").toString();
+    Path jar = directory.resolve("sample.jar");
+    runTool(
+        "javac", "-cp", System.getProperty("java.class.path"), "-d", classes, source.toString());
+    runTool("jar", "--create", "--file", jar.toString(), "-C", classes, ".");
+    return FunctionRegistry.create(List.of(jar));
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+}
