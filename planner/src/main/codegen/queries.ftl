@@ -30,6 +30,16 @@ SqlNode OrderByLimitOpt(SqlNode query) :
     }
 }
 
+/** Unlike Calcite's, accepts ORDER BY and LIMIT after a set operation on parenthesized queries. */
+SqlNode ParenthesizedExpression(ExprContext context) :
+{
+    SqlNode node;
+}
+{
+    <LPAREN> node = ExprOrJoinOrOrderedQuery(context) node = OrderByLimitOpt(node) <RPAREN>
+    { return node; }
+}
+
 void AddHint(List<SqlNode> hints) :
 {
     final SqlNode hint;

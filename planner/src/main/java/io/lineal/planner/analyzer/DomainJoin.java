@@ -59,7 +59,8 @@ final class DomainJoin {
       outerPlan = outer;
     } else {
       throw SqlErrors.createUnsupported(
-          node, "This correlation inside a correlated subquery that is not deterministic");
+          node,
+          "A non-equality correlation inside a correlated subquery with a volatile call, LIMIT or row numbering");
     }
     domain = Plans.createDistinct(outerPlan, correlatedColumns);
   }

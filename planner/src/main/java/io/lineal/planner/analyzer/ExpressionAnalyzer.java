@@ -99,7 +99,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
             field -> List.of(new Literal(field.name(), DataType.STRING), field.expression())));
   }
 
-  private Expression analyzeCast(Syntax.Cast cast, SqlNode node) {
+  Expression analyzeCast(Syntax.Cast cast, SqlNode node) {
     Expression operand = analyzeExpression(cast.operand());
     if (!context.factory().getFunctions().canCast(operand.type(), cast.type())) {
       throw SqlErrors.createInvalid(node, operand.type() + " cannot be cast to " + cast.type());

@@ -11,8 +11,11 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 
@@ -35,6 +38,23 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
           3,
           "date_diff",
           3);
+
+  /** The functions that are named after the type to which they cast. */
+  private static final Map<String, DataType> CAST_FUNCTIONS =
+      Stream.of(
+              DataType.BOOLEAN,
+              DataType.TINYINT,
+              DataType.SMALLINT,
+              DataType.INT,
+              DataType.BIGINT,
+              DataType.FLOAT,
+              DataType.DOUBLE,
+              DataType.DATE,
+              DataType.TIMESTAMP,
+              DataType.STRING,
+              DataType.BINARY)
+          .collect(
+              Collectors.toMap(type -> type.toString().toLowerCase(Locale.ROOT), type -> type));
 
   private static final Set<String> NULL_SKIPPING =
       Set.of("first", "last", "first_value", "last_value", "any_value");
@@ -70,6 +90,10 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
 
   private Expression analyzeScalar() {
     List<SqlNode> nodes = call.arguments();
+    DataType castType = CAST_FUNCTIONS.get(call.name());
+    if (castType != null && nodes.size() == 1) {
+      return analyzer.analyzeCast(new Syntax.Cast(nodes.getFirst(), castType, false), node);
+    }
     if (UNIT_FUNCTIONS.getOrDefault(call.name(), -1) == nodes.size()
         && nodes.getFirst() instanceof SqlIdentifier unit
         && unit.isSimple()) {

@@ -6,6 +6,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Scan;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -104,11 +106,16 @@ final class Namespace {
   }
 
   /**
-   * Returns whether {@code node} reads the current snapshot of the table with the name {@code key}.
+   * Returns whether one of {@code nodes} reads the current snapshot at {@code location}, by any
+   * name.
    */
-  boolean isScanOf(LogicalNode node, String key) {
-    return node instanceof Scan scan
-        && pinnedTables.getOrDefault(key, Optional.empty()).equals(Optional.of(scan.table()));
+  boolean readsLocation(List<LogicalNode> nodes, String location) {
+    return nodes.stream()
+        .flatMap(node -> node instanceof Scan scan ? Stream.of(scan.table()) : Stream.empty())
+        .distinct()
+        .filter(table -> pinnedTables.containsValue(Optional.of(table)))
+        .anyMatch(
+            table -> table.planScan(List.of(), Expressions.FALSE).location().equals(location));
   }
 
   private Catalog.@Nullable Table pinTable(SqlIdentifier name, @Nullable Long snapshotId) {

@@ -11,6 +11,7 @@ import io.lineal.planner.logical.PlanCopy;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -141,7 +142,18 @@ final class PlanBuilder {
     return Lists.map(prepared, expression -> Objects.requireNonNull(columns.get(expression)));
   }
 
-  private void checkAvailable(Set<ColumnReference> columns, SqlNode node) {
+  /** Throws if {@code expression} uses a column that an aggregation has removed. */
+  void checkGrouping(Expression expression, SqlNode node) {
+    if (!groupingClause.isEmpty()) {
+      checkAvailable(
+          Lists.filter(
+              Expressions.getColumns(Expressions.replaceSubexpressions(expression, groupKeys)),
+              column -> !deferred.containsKey(column)),
+          node);
+    }
+  }
+
+  private void checkAvailable(Collection<ColumnReference> columns, SqlNode node) {
     Set<ColumnReference> available = new HashSet<>(plan.getColumns());
     for (ColumnReference column : columns) {
       if (!available.contains(column) && !context.outer().containsColumn(column)) {

@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
@@ -87,14 +86,9 @@ final class SelectList {
 
   /** Evaluates all items in one projection, so that they belong to one stage. */
   void addProjection() {
-    List<Expression> expressions;
-    try {
-      expressions = builder.prepareExpressions(getExpressions(), items.getFirst().node());
-    } catch (LinealException e) {
-      // Repeats the check per item, to report the position of the one that fails.
-      items.forEach(item -> builder.prepareExpressions(List.of(item.expression()), item.node()));
-      throw e;
-    }
+    items.forEach(item -> builder.checkGrouping(item.expression(), item.node()));
+    List<Expression> expressions =
+        builder.prepareExpressions(getExpressions(), items.getFirst().node());
     builder.setPlan(
         Plans.addColumns(
             builder.getPlan(),

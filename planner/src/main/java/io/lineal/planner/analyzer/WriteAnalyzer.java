@@ -70,7 +70,9 @@ final class WriteAnalyzer {
           new SharedRelation(
               target.name(),
               applyWrite(earlier.rows().createRead(context.registry()), rows, target));
-      target = copyTarget(target, mergeModes(earlier.target().mode(), target.mode(), name), false);
+      target =
+          copyTarget(
+              target, mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob());
     }
     writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows));
   }
@@ -87,8 +89,11 @@ final class WriteAnalyzer {
     List<QueryOutput> outputs = new ArrayList<>();
     for (int i = 0; i < writes.size(); i++) {
       PendingWrite write = writes.get(i);
+      // The catalog also counts the look-up of the schema as a read, which would fail concurrent
+      // appends.
       boolean readByJob =
-          nodes.stream().anyMatch(node -> context.namespace().isScanOf(node, write.key()));
+          write.target().readByJob()
+              && context.namespace().readsLocation(nodes, write.target().location());
       StageOutput destination =
           new StageOutput.TableWrite(copyTarget(write.target(), write.target().mode(), readByJob));
       outputs.add(
@@ -144,7 +149,7 @@ final class WriteAnalyzer {
           name, "Table '" + earlier.key() + "' exists; use CREATE OR REPLACE");
     }
     if (earlier != null && keepsRows(statement.mode())) {
-      return copyTarget(earlier.target(), statement.mode(), false);
+      return copyTarget(earlier.target(), statement.mode(), earlier.target().readByJob());
     }
     List<String> partitionColumns =
         statement.partitionColumns() == null && earlier != null
@@ -160,7 +165,7 @@ final class WriteAnalyzer {
                 statement.mode(),
                 getStorableFields(query),
                 partitionColumns,
-                false));
+                earlier != null && earlier.target().readByJob()));
   }
 
   private Relation castToSchema(Relation query, TableTarget target, SqlNode node) {

@@ -86,7 +86,12 @@ public final class Plans {
   /** Returns whether the operator itself gives the same rows each time that it is evaluated. */
   public static boolean isRepeatable(LogicalNode node) {
     return switch (node) {
-      case Limit _, TopN _, Window _ -> false;
+      case Limit _, TopN _ -> false;
+      case Window window ->
+          window.functions().stream()
+              .allMatch(
+                  call ->
+                      !call.dependsOnTieOrder() && call.determinism() == Determinism.DETERMINISTIC);
       case Aggregate aggregate ->
           aggregate.aggregations().stream()
               .allMatch(call -> call.signature().determinism() == Determinism.DETERMINISTIC);

@@ -20,7 +20,11 @@ final class Literals {
   private Literals() {}
 
   static Syntax parseNumber(Token token) {
-    Matcher matcher = SUFFIX.matcher(token.image.toUpperCase(Locale.ROOT));
+    return parseNumber(token, token.image);
+  }
+
+  private static Syntax parseNumber(Token token, String text) {
+    Matcher matcher = SUFFIX.matcher(text.toUpperCase(Locale.ROOT));
     try {
       if (!matcher.matches()) {
         throw new NumberFormatException();
@@ -43,7 +47,7 @@ final class Literals {
       throw ScriptParser.createError(
           ErrorCode.SQL_INVALID,
           token,
-          "The number " + token.image + " is out of range for its type");
+          "The number " + token.image + " is malformed or out of range for its type");
     }
   }
 
@@ -93,10 +97,17 @@ final class Literals {
 
   /** Converts a literal such as {@code DATE '2026-12-01'} to a cast. */
   static Syntax parseTypedString(Token type, Token value) {
-    return new Syntax.Cast(
-        new SyntaxNode(createString(value.image), ScriptParser.getParserPosition(value)),
-        parseType(type, List.of()),
-        false);
+    DataType target = parseType(type, List.of());
+    return switch (target.kind()) {
+      case DATE, TIMESTAMP, TIMESTAMP_NTZ ->
+          new Syntax.Cast(
+              new SyntaxNode(createString(value.image), ScriptParser.getParserPosition(value)),
+              target,
+              false);
+      case DECIMAL -> parseNumber(value, value.image + "BD");
+      default ->
+          throw ScriptParser.createSyntaxError(type, "use CAST to convert a string to " + target);
+    };
   }
 
   static DataType parseType(Token name, List<Integer> parameters) {

@@ -1,0 +1,242 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.PageSink;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.StageExecutor;
+import io.lineal.format.FileScans;
+import io.lineal.functions.FunctionRegistry;
+import io.lineal.functions.Functions;
+import io.lineal.planner.Planner;
+import io.lineal.planner.PlanningContext;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.table.WarehouseCatalog;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs a query's stages on one thread with the production planner, scans and operators. The shuffle
+ * is in memory, so a seed decides the batches, the page sizes and the order in which rows arrive.
+ */
+final class PlanRunner {
+  /** The rows of a query, and each stage's fingerprints and row counts by task. */
+  record Outcome(List<List<Object>> rows, List<List<Long>> fingerprints) {}
+
+  static final Functions FUNCTIONS = FunctionRegistry.create(List.of());
+  static final Store STORE = Stores.create();
+  private static final int SLOT_COUNT = 2;
+
+  private final JobPlan plan;
+  private final Random random;
+  private final long memoryBytes;
+  private final Path spillDirectory;
+  private final Map<Integer, List<List<Page>>> partitionsByStage = new HashMap<>();
+  private final List<List<Object>> rows = new ArrayList<>();
+
+  private PlanRunner(JobPlan plan, long seed, long memoryBytes, Path spillDirectory) {
+    this.plan = plan;
+    this.random = new Random(seed);
+    this.memoryBytes = memoryBytes;
+    this.spillDirectory = spillDirectory;
+  }
+
+  /** Returns a catalog with one table per subdirectory of {@code directory}. */
+  static Catalog createCatalog(Path directory) {
+    return new WarehouseCatalog(STORE, Map.of(), Uris.convertToUri(directory), Settings.DEFAULT);
+  }
+
+  static JobPlan planQuery(String sql, Catalog catalog, Map<String, String> settings) {
+    return Planner.planJob(
+        sql,
+        catalog,
+        FUNCTIONS,
+        Settings.parse(settings),
+        new PlanningContext(Map.of(), SLOT_COUNT, 0, List.of()));
+  }
+
+  static Outcome runPlan(JobPlan plan, long seed, long memoryBytes, Path spillDirectory) {
+    PlanRunner runner = new PlanRunner(plan, seed, memoryBytes, spillDirectory);
+    return new Outcome(runner.rows, plan.stages().stream().map(runner::runStage).toList());
+  }
+
+  static List<List<Object>> runPlan(JobPlan plan, Path spillDirectory) {
+    return runPlan(plan, 0, 1L << 30, spillDirectory).rows();
+  }
+
+  private List<Long> runStage(StagePlan stage) {
+    for (StageInput input : stage.inputs()) {
+      if (!input.broadcast()) {
+        assertThat(partitionsByStage.get(input.stageId())).hasSize(stage.taskCount());
+      }
+    }
+    int partitionCount =
+        stage.output() instanceof StageOutput.Shuffle shuffle
+            ? shuffle.partitioning().partitionCount()
+            : 0;
+    partitionsByStage.put(
+        stage.id(), Stream.<List<Page>>generate(ArrayList::new).limit(partitionCount).toList());
+    List<Long> fingerprints = new ArrayList<>();
+    try (StageExecutor executor =
+        new StageExecutor(plan, stage.id(), FUNCTIONS, new MemoryBudget(memoryBytes))) {
+      for (int start = 0; start < stage.taskCount(); ) {
+        int end = random.nextInt(start, stage.taskCount()) + 1;
+        TaskResults results = executor.executeBatch(new Batch(stage, new TaskRange(start, end)));
+        for (int i = 0; i < end - start; i++) {
+          fingerprints.addAll(List.of(results.fingerprints()[i], results.rowCounts()[i]));
+        }
+        start = end;
+      }
+    }
+    return fingerprints;
+  }
+
+  /** Returns the rows of {@code pages} in a random order and in pages of random sizes. */
+  private Iterator<Page> shufflePages(List<Page> pages, List<Integer> columns) {
+    List<Page> result = new ArrayList<>();
+    for (Page page : pages) {
+      List<Integer> order = new ArrayList<>(IntStream.range(0, page.rowCount()).boxed().toList());
+      Collections.shuffle(order, random);
+      int[] indexes = order.stream().mapToInt(Integer::intValue).toArray();
+      int split = random.nextInt(indexes.length);
+      result.add(page.selectColumns(columns).gatherRows(indexes, 0, split));
+      result.add(page.selectColumns(columns).gatherRows(indexes, split, indexes.length - split));
+    }
+    result.removeIf(page -> page.rowCount() == 0);
+    Collections.shuffle(result, random);
+    return result.iterator();
+  }
+
+  private static TaskInput createInput(IntFunction<Iterator<Page>> pagesByTask) {
+    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
+    return new TaskInput() {
+      @Override
+      public Page readPage(int taskIndex) {
+        Iterator<Page> pages = iterators.computeIfAbsent(taskIndex, pagesByTask::apply);
+        return pages.hasNext() ? pages.next() : null;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private final class Batch implements BatchContext {
+    private final StagePlan stage;
+    private final TaskRange tasks;
+    private final MemoryBudget budget = new MemoryBudget(memoryBytes);
+
+    Batch(StagePlan stage, TaskRange tasks) {
+      this.stage = stage;
+      this.tasks = tasks;
+    }
+
+    @Override
+    public TaskRange getTasks() {
+      return tasks;
+    }
+
+    @Override
+    public long getStageAttemptId() {
+      return stage.id();
+    }
+
+    @Override
+    public TaskInput openScan(TableScan scan) {
+      return FileScans.open(STORE, scan, stage.taskCount(), tasks);
+    }
+
+    @Override
+    public TaskInput openShuffle(PlanNode.ShuffleRead read) {
+      assertThat(stage.inputs())
+          .anyMatch(input -> input.stageId() == read.stageId() && !input.broadcast());
+      return createInput(
+          task -> shufflePages(partitionsByStage.get(read.stageId()).get(task), read.columns()));
+    }
+
+    @Override
+    public TaskInput openBroadcast(PlanNode.BroadcastRead read) {
+      assertThat(stage.inputs())
+          .anyMatch(input -> input.stageId() == read.stageId() && input.broadcast());
+      return createInput(
+          _ ->
+              shufflePages(
+                  partitionsByStage.get(read.stageId()).stream().flatMap(List::stream).toList(),
+                  read.columns()));
+    }
+
+    @Override
+    public PageSink getSink() {
+      return (page, partitions) -> {
+        if (partitions == null) {
+          addResultRows(page);
+          return;
+        }
+        IntStream.range(0, page.rowCount())
+            .boxed()
+            .collect(Collectors.groupingBy(row -> partitions[row]))
+            .forEach(
+                (partition, members) ->
+                    partitionsByStage
+                        .get(stage.id())
+                        .get(partition)
+                        .add(
+                            page.gatherRows(
+                                members.stream().mapToInt(Integer::intValue).toArray(),
+                                0,
+                                members.size())));
+      };
+    }
+
+    private void addResultRows(Page page) {
+      List<DataType> types = stage.root().outputTypes();
+      for (int row = 0; row < page.rowCount(); row++) {
+        List<Object> values = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+          values.add(JavaValues.getValue(types.get(column), page.getColumn(column), row));
+        }
+        rows.add(values);
+      }
+    }
+
+    @Override
+    public MemoryBudget getMemoryBudget() {
+      return budget;
+    }
+
+    @Override
+    public Path getSpillDirectory() {
+      return spillDirectory;
+    }
+
+    @Override
+    public void checkCancelled() {}
+  }
+}
