@@ -10,6 +10,7 @@ import io.lineal.core.task.PageSink;
 import io.lineal.core.type.Field;
 import io.lineal.format.output.PageSlicer;
 import io.lineal.format.output.PartitionSplitter;
+import io.lineal.format.output.UploadQueue;
 import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.parquet.write.FileSchema;
 import io.lineal.format.parquet.write.PageCompressor;
@@ -32,12 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class DataFileWriter implements PageSink, AutoCloseable {
   private static final long TARGET_FILE_BYTES = 128 << 20;
 
-  /** The open files use at most a quarter of the batch's budget, within these limits. */
+  /** The files in memory use at most a quarter of the batch's budget, within these limits. */
   private static final long MIN_BUFFER_BYTES = 16 << 20;
 
   private static final long MAX_BUFFER_BYTES = 512 << 20;
 
-  private final Store store;
+  private final UploadQueue uploads;
   private final FileSchema schema;
   private final PartitionSplitter splitter;
   private final String uriPrefix;
@@ -46,7 +47,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private final PageCompressor compressor = new PageCompressor();
   private final Map<List<Expression.Literal>, ParquetWriter> openFiles = new LinkedHashMap<>();
   private final List<DataFile> storedFiles = new ArrayList<>();
-  private long reservedBytes;
+  private long openFileBytes;
 
   private DataFileWriter(
       Store store,
@@ -55,7 +56,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget) {
-    this.store = store;
+    this.uploads = new UploadQueue(store, budget);
     this.schema = schema;
     this.splitter = splitter;
     this.uriPrefix = Uris.resolveUri(directoryUri, execution.toString());
@@ -107,6 +108,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
    */
   public List<DataFile> finish() {
     List.copyOf(openFiles.keySet()).forEach(this::storeFile);
+    uploads.awaitUploads(0);
     close();
     return List.copyOf(storedFiles);
   }
@@ -115,8 +117,9 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   @Override
   public void close() {
     openFiles.clear();
-    adjustReservation(-reservedBytes);
     compressor.close();
+    uploads.close();
+    adjustReservation(-openFileBytes);
   }
 
   private void writeRows(List<Expression.Literal> partition, Page page) {
@@ -129,21 +132,23 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     if (writer.getFileBytes() >= TARGET_FILE_BYTES) {
       storeFile(partition);
     }
-    while (reservedBytes > bufferLimitBytes) {
+
+    while (openFileBytes > bufferLimitBytes) {
       storeFile(
           Collections.max(
                   openFiles.entrySet(),
                   Comparator.comparingLong(entry -> entry.getValue().getRetainedBytes()))
               .getKey());
     }
+    uploads.awaitUploads(bufferLimitBytes - openFileBytes);
   }
 
   private void storeFile(List<Expression.Literal> partition) {
     ParquetWriter writer = Objects.requireNonNull(openFiles.remove(partition));
-    long retainedBytes = writer.getRetainedBytes();
+    adjustReservation(-writer.getRetainedBytes());
     FileContent content = writer.finishFile();
     String uri = uriPrefix + "-" + storedFiles.size() + ".parquet";
-    store.putObject(uri, content.getBuffers());
+    uploads.startUpload(uri, content);
     storedFiles.add(
         new DataFile(
             uri,
@@ -152,15 +157,11 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
             content.getChecksum(),
             partition,
             writer.getMetrics()));
-    adjustReservation(-retainedBytes);
   }
 
   private void adjustReservation(long byteCount) {
-    reservedBytes += byteCount;
-    if (byteCount >= 0) {
-      budget.forceReserve(byteCount);
-    } else {
-      budget.release(-byteCount);
-    }
+    openFileBytes += byteCount;
+    budget.forceReserve(Math.max(byteCount, 0));
+    budget.release(Math.max(-byteCount, 0));
   }
 }

@@ -2,14 +2,16 @@ package io.lineal.format;
 
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Records the ranged reads that reach another store. */
-final class RecordingStore implements Store {
+/** Records the ranged reads of local files, which it also serves under remote URIs. */
+class RecordingStore implements Store {
+  static final String REMOTE_PREFIX = "s3://bucket";
+
   private final Store delegate = TestFiles.STORE;
-  private final List<Integer> readLengths = new ArrayList<>();
+  private final List<Integer> readLengths = new CopyOnWriteArrayList<>();
 
   List<Integer> getReadLengths() {
     return readLengths;
@@ -19,7 +21,7 @@ final class RecordingStore implements Store {
   public void readRange(
       String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
     readLengths.add(target.remaining());
-    delegate.readRange(uri, expectedVersion, offset, target);
+    delegate.readRange(uri.replace(REMOTE_PREFIX, "file://"), expectedVersion, offset, target);
   }
 
   @Override

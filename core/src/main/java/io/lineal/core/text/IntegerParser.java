@@ -1,5 +1,6 @@
 package io.lineal.core.text;
 
+import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.ColumnBuilder;
 
 final class IntegerParser extends TrimmingParser {
@@ -14,7 +15,16 @@ final class IntegerParser extends TrimmingParser {
     int firstDigit = skipSign(bytes, start);
     // Accumulates the negated value, because the negative range is the larger one.
     long negated = 0;
-    for (int i = firstDigit; i < end; i++) {
+    int index = firstDigit;
+    // The first 16 digits cannot overflow, and are converted eight at a time.
+    for (; index + Long.BYTES <= Math.min(end, firstDigit + 16); index += Long.BYTES) {
+      long digits = LittleEndian.getLong(bytes, index) ^ 0x3030303030303030L;
+      if ((((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L) != 0) {
+        return false;
+      }
+      negated = negated * 100_000_000 - combineDigits(digits);
+    }
+    for (int i = index; i < end; i++) {
       if (!isDigit(bytes[i]) || negated < Long.MIN_VALUE / 10) {
         return false;
       }
@@ -27,5 +37,12 @@ final class IntegerParser extends TrimmingParser {
     return firstDigit < end
         && negated >= (isNegative ? -maximum - 1 : -maximum)
         && appendLong(builder, isNegative ? negated : -negated);
+  }
+
+  /** Returns the number whose eight digits are the bytes of {@code digits}, lowest byte first. */
+  private static long combineDigits(long digits) {
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFFFFFFL;
   }
 }

@@ -52,8 +52,7 @@ public final class CsvReader {
   }
 
   public static FileReader open(FileRequest request) {
-    TextInput input =
-        new TextInput(request.store(), request.file(), new ReadOptions(request.scan().options()));
+    TextInput input = new TextInput(request.file(), new ReadOptions(request.scan().options()));
     try {
       CsvReader reader = new CsvReader(request, input);
       return new TextReader(request, input, reader.records, reader::buildPage);
@@ -104,7 +103,7 @@ public final class CsvReader {
         ErrorCode.CORRUPT_INPUT,
         "%s has the %d columns %s, which match the option schema %s neither by name nor by position"
             .formatted(
-                input.getFile().uri(),
+                input.getFile().getUri(),
                 names.size(),
                 names,
                 declared.stream().map(Field::name).toList()));

@@ -10,6 +10,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
 import io.lineal.format.csv.TypeDetector.Spelling;
+import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FileSummary;
 import io.lineal.format.schema.ParallelReads;
@@ -55,15 +56,14 @@ public final class CsvSampler {
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
     long byteCount = TextSampling.getBytesPerFile(options, files.size());
     List<FileRows> samples =
-        ParallelReads.readFiles(files, file -> readRows(store, file, options, byteCount));
+        ParallelReads.readFiles(store, files, file -> readRows(file, options, byteCount));
     return new CsvSampler(
             options, samples.stream().filter(sample -> !sample.names().isEmpty()).toList())
         .inferSchema();
   }
 
-  private static FileRows readRows(
-      Store store, InputFile file, ReadOptions options, long byteCount) {
-    try (TextInput input = new TextInput(store, file, options)) {
+  private static FileRows readRows(PinnedFile file, ReadOptions options, long byteCount) {
+    try (TextInput input = new TextInput(file, options)) {
       CsvLayout layout = LayoutDetector.detectLayout(input, options);
       List<String> names =
           options.hasDeclaredSchema()
@@ -91,7 +91,7 @@ public final class CsvSampler {
                 }
               });
       return new FileRows(
-          file.uri(),
+          file.getUri(),
           layout,
           names,
           builders.stream().map(BytesColumnBuilder::build).toList(),

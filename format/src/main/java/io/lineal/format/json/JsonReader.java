@@ -41,7 +41,7 @@ public final class JsonReader {
   public static FileReader open(FileRequest request) {
     ReadOptions options = new ReadOptions(request.scan().options());
     JsonReader reader = new JsonReader(request, options);
-    TextInput input = new TextInput(request.store(), request.file(), options);
+    TextInput input = new TextInput(request.file(), options);
     return new TextReader(
         request,
         input,

@@ -4,6 +4,7 @@ import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
+import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FileSummary;
 import io.lineal.format.schema.ParallelReads;
@@ -24,7 +25,7 @@ public final class JsonSampler {
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
     long byteCount = TextSampling.getBytesPerFile(options, files.size());
     List<FileTypes> samples =
-        ParallelReads.readFiles(files, file -> observeFile(store, file, options, byteCount));
+        ParallelReads.readFiles(store, files, file -> observeFile(file, options, byteCount));
     ObservedType merged = new ObservedType("");
     samples.forEach(sample -> merged.mergeType(sample.types()));
     List<Field> schema = Objects.requireNonNullElseGet(options.findSchema(), merged::inferFields);
@@ -32,12 +33,11 @@ public final class JsonSampler {
         schema, Map.of(), samples.stream().map(sample -> summarizeFile(sample, schema)).toList());
   }
 
-  private static FileTypes observeFile(
-      Store store, InputFile file, ReadOptions options, long byteCount) {
+  private static FileTypes observeFile(PinnedFile file, ReadOptions options, long byteCount) {
     ObservedType types = new ObservedType("");
-    try (TextInput input = new TextInput(store, file, options)) {
+    try (TextInput input = new TextInput(file, options)) {
       return new FileTypes(
-          file.uri(),
+          file.getUri(),
           types,
           TextSampling.readSample(
               input, new JsonRecords(input, types::observeValue), options, byteCount, _ -> {}));

@@ -1,21 +1,22 @@
 package io.lineal.format.scan;
 
-import io.lineal.core.table.InputFile;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.table.TableScan;
-import io.lineal.storage.Store;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What one batch reads from one file.
  *
+ * @param partitionValues the values of the columns that the file does not store, by name
  * @param columns the indexes in the scan's schema of the columns to read from the file
  * @param endOffset the end of the batch's last range, which limits read-ahead
  * @param taskBytes the size of a task's range, which is the same for all batches of the scan
  */
 public record FileRequest(
-    Store store,
     TableScan scan,
-    InputFile file,
+    PinnedFile file,
+    Map<String, Expression.Literal> partitionValues,
     List<Integer> columns,
     long endOffset,
     long taskBytes) {}

@@ -12,7 +12,9 @@ import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Divides the concatenated bytes of a scan's files evenly among its tasks, and reads some of them.
  */
 public final class ScanInput implements TaskInput {
+  /**
+   * Small remote files are fetched whole and ahead of time, because latency dominates their cost.
+   */
+  private static final int MAX_PREFETCHED_FILE_BYTES = 2 << 20;
+
+  private static final int PREFETCHED_FILE_COUNT = 16;
+
   private final Store store;
   private final TableScan scan;
   private final Function<FileRequest, FileReader> readerFactory;
@@ -27,6 +36,7 @@ public final class ScanInput implements TaskInput {
   private final long totalBytes;
   private final long batchEnd;
 
+  private final Map<Integer, PinnedFile> upcomingFiles = new HashMap<>();
   private int fileIndex;
   private long fileStart;
   private @Nullable FileReader reader;
@@ -70,6 +80,7 @@ public final class ScanInput implements TaskInput {
         break;
       }
       close();
+      upcomingFiles.remove(fileIndex);
       fileStart += file.size();
       fileIndex++;
     }
@@ -100,8 +111,31 @@ public final class ScanInput implements TaskInput {
       }
     }
     long endOffset = Math.min(batchEnd - fileStart, file.size());
+    prefetchSmallFiles();
+    PinnedFile pinned = upcomingFiles.getOrDefault(fileIndex, new PinnedFile(store, file));
     return readerFactory.apply(
-        new FileRequest(store, scan, file, storedColumns, endOffset, totalBytes / taskCount));
+        new FileRequest(
+            scan,
+            pinned,
+            file.partitionValues(),
+            storedColumns,
+            endOffset,
+            totalBytes / taskCount));
+  }
+
+  private void prefetchSmallFiles() {
+    long start = fileStart;
+    for (int index = fileIndex;
+        index < fileIndex + PREFETCHED_FILE_COUNT && start < batchEnd;
+        index++) {
+      InputFile file = scan.files().get(index);
+      if (file.size() <= MAX_PREFETCHED_FILE_BYTES) {
+        upcomingFiles
+            .computeIfAbsent(index, _ -> new PinnedFile(store, file))
+            .prefetchRange(0, (int) file.size());
+      }
+      start += file.size();
+    }
   }
 
   private Page addPartitionValues(Page page) {

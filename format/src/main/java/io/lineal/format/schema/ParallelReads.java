@@ -1,12 +1,14 @@
 package io.lineal.format.schema;
 
-import io.lineal.core.error.LinealException;
 import io.lineal.core.table.InputFile;
+import io.lineal.format.scan.BackgroundTasks;
+import io.lineal.format.scan.PinnedFile;
+import io.lineal.storage.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /** Reads several files at once, because each read mostly waits for the store. */
@@ -19,18 +21,17 @@ public final class ParallelReads {
    * Returns the results in the order of {@code files}, or throws the failure of the first file that
    * has one.
    */
-  public static <T> List<T> readFiles(List<InputFile> files, Function<InputFile, T> reader) {
-    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_READS)) {
-      List<CompletableFuture<T>> results =
-          files.stream()
-              .map(file -> CompletableFuture.supplyAsync(() -> reader.apply(file), executor))
-              .toList();
-      try {
-        return results.stream().map(CompletableFuture::join).toList();
-      } catch (CompletionException e) {
-        results.forEach(result -> result.cancel(false));
-        throw e.getCause() instanceof LinealException failure ? failure : e;
+  public static <T> List<T> readFiles(
+      Store store, List<InputFile> files, Function<PinnedFile, T> reader) {
+    List<T> results = new ArrayList<>();
+    Deque<CompletableFuture<T>> pending = new ArrayDeque<>();
+    for (InputFile file : files) {
+      if (pending.size() == MAX_CONCURRENT_READS) {
+        results.add(BackgroundTasks.awaitResult(pending.removeFirst()));
       }
+      pending.add(BackgroundTasks.startTask(() -> reader.apply(new PinnedFile(store, file))));
     }
+    pending.forEach(task -> results.add(BackgroundTasks.awaitResult(task)));
+    return results;
   }
 }

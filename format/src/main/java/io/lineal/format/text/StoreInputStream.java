@@ -1,7 +1,6 @@
 package io.lineal.format.text;
 
-import io.lineal.core.table.InputFile;
-import io.lineal.storage.Store;
+import io.lineal.format.scan.PinnedFile;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;
@@ -10,9 +9,9 @@ import java.util.function.LongSupplier;
 final class StoreInputStream extends InputStream {
   private static final int MIN_REQUEST_BYTES = 256 << 10;
   private static final int MAX_REQUEST_BYTES = 8 << 20;
+  private static final int PREFETCHED_REQUEST_COUNT = 3;
 
-  private final Store store;
-  private final InputFile file;
+  private final PinnedFile file;
   private final LongSupplier readAheadEnd;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long offset;
@@ -20,8 +19,7 @@ final class StoreInputStream extends InputStream {
   /**
    * Creates a stream; {@code readAheadEnd} gives the offset up to which the caller expects to read.
    */
-  StoreInputStream(Store store, InputFile file, long offset, LongSupplier readAheadEnd) {
-    this.store = store;
+  StoreInputStream(PinnedFile file, long offset, LongSupplier readAheadEnd) {
     this.file = file;
     this.offset = offset;
     this.readAheadEnd = readAheadEnd;
@@ -40,7 +38,7 @@ final class StoreInputStream extends InputStream {
 
   @Override
   public int available() {
-    return Math.clamp(file.size() - offset, 0, Integer.MAX_VALUE);
+    return Math.clamp(file.getSize() - offset, 0, Integer.MAX_VALUE);
   }
 
   @Override
@@ -62,15 +60,27 @@ final class StoreInputStream extends InputStream {
 
   private boolean fillBuffer() {
     if (!buffer.hasRemaining() && available() > 0) {
-      int size =
-          Math.min(
-              available(),
-              Math.clamp(readAheadEnd.getAsLong() - offset, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES));
+      int size = getRequestBytes(offset);
+      long start = offset + size;
+      for (int i = 0; i < PREFETCHED_REQUEST_COUNT && start < readAheadEnd.getAsLong(); i++) {
+        file.prefetchRange(start, getRequestBytes(start));
+        start += getRequestBytes(start);
+      }
       if (buffer.capacity() < size) {
         buffer = ByteBuffer.allocate(size);
       }
-      store.readRange(file.uri(), file.version(), offset, buffer.clear().limit(size).slice());
+      file.readRange(offset, buffer.clear().limit(size));
     }
     return buffer.hasRemaining();
+  }
+
+  /** A local file is read in pieces that stay in the CPU cache. */
+  private int getRequestBytes(long start) {
+    int size =
+        Math.clamp(
+            readAheadEnd.getAsLong() - start,
+            MIN_REQUEST_BYTES,
+            file.isRemote() ? MAX_REQUEST_BYTES : MIN_REQUEST_BYTES);
+    return Math.clamp(file.getSize() - start, 0, size);
   }
 }

@@ -3,8 +3,7 @@ package io.lineal.format.text;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.InputFile;
-import io.lineal.storage.Store;
+import io.lineal.format.scan.PinnedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -19,22 +18,21 @@ final class TextFile {
   /** The skippable frame with which pzstd starts a file. */
   private static final byte[] PARALLEL_ZSTD_MAGIC = HexFormat.of().parseHex("502a4d18");
 
-  private final Store store;
-  private final InputFile file;
+  private final PinnedFile file;
   private final Charset encoding;
   private StoreInputStream source;
   private InputStream stream;
   private long readAheadEnd;
 
-  TextFile(Store store, InputFile file, Charset encoding) {
-    this.store = store;
+  TextFile(PinnedFile file, Charset encoding) {
+
     this.file = file;
     this.encoding = encoding;
     source = openSource(0);
     stream = decodeStream(source);
   }
 
-  InputFile getFile() {
+  PinnedFile getFile() {
     return file;
   }
 
@@ -101,7 +99,7 @@ final class TextFile {
   }
 
   private StoreInputStream openSource(long offset) {
-    return new StoreInputStream(store, file, offset, () -> readAheadEnd);
+    return new StoreInputStream(file, offset, () -> readAheadEnd);
   }
 
   private InputStream decodeStream(StoreInputStream stored) {
@@ -124,7 +122,7 @@ final class TextFile {
     return new LinealException(
         ErrorCode.CORRUPT_INPUT,
         "Cannot decompress or decode %s as %s: %s. The file is truncated or damaged, or needs another option encoding"
-            .formatted(file.uri(), encoding, cause),
+            .formatted(file.getUri(), encoding, cause),
         cause);
   }
 }

@@ -2,9 +2,8 @@ package io.lineal.format.text;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.InputFile;
+import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
-import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
@@ -34,11 +33,11 @@ public final class TextInput implements AutoCloseable {
   private boolean isAtEnd;
 
   /** Opens the file and loads its first window. */
-  public TextInput(Store store, InputFile input, ReadOptions options) {
-    file = new TextFile(store, input, options.getEncoding());
+  public TextInput(PinnedFile input, ReadOptions options) {
+    file = new TextFile(input, options.getEncoding());
     bytes =
         new byte
-            [(int) (file.isSeekable() ? Math.min(input.size() + 1, WINDOW_BYTES) : WINDOW_BYTES)
+            [(int) (file.isSeekable() ? Math.min(input.getSize() + 1, WINDOW_BYTES) : WINDOW_BYTES)
                 + PADDING];
     readMore();
     if (Arrays.equals(
@@ -62,7 +61,7 @@ public final class TextInput implements AutoCloseable {
     return limit;
   }
 
-  public InputFile getFile() {
+  public PinnedFile getFile() {
     return file.getFile();
   }
 
@@ -159,7 +158,7 @@ public final class TextInput implements AutoCloseable {
     return new LinealException(
         ErrorCode.CORRUPT_INPUT,
         "Malformed input in %s, %s: %s"
-            .formatted(getFile().uri(), file.describeOffset(windowOffset + index), reason));
+            .formatted(getFile().getUri(), file.describeOffset(windowOffset + index), reason));
   }
 
   /** Returns the start of some text, quoted for an error message. */

@@ -55,8 +55,8 @@ public final class TextReader implements FileReader {
 
   /** The range with the file's middle byte reads all of it. */
   private int readWhole(long startOffset, long endOffset) {
-    long middle = request.file().size() / 2;
-    input.setReadAheadEnd(request.file().size());
+    long middle = request.file().getSize() / 2;
+    input.setReadAheadEnd(request.file().getSize());
     return startOffset <= middle && middle < endOffset ? records.readRecords(Long.MAX_VALUE) : 0;
   }
 
@@ -73,7 +73,7 @@ public final class TextReader implements FileReader {
     boolean isBatchBoundary =
         endOffset == request.endOffset()
             && endOffset > dataOffset
-            && endOffset < request.file().size();
+            && endOffset < request.file().getSize();
     if (recordCount == 0 && isBatchBoundary) {
       isFinished = true;
       checkNextBatchStart(endOffset);

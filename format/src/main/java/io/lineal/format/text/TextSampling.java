@@ -30,7 +30,7 @@ public final class TextSampling {
       ReadOptions options,
       long byteCount,
       IntConsumer consumer) {
-    long size = input.getFile().size();
+    long size = input.getFile().getSize();
     boolean isSpread = size > byteCount && records.isSplittable() && options.getFlag("split", true);
     long[] starts = isSpread ? new long[] {0, size / 2, size - byteCount / 3} : new long[] {0};
     long recordCount = 0;

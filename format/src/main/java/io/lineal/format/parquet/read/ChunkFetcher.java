@@ -1,9 +1,12 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.format.scan.PinnedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,6 +23,7 @@ final class ChunkFetcher {
   /** More bytes than this are read through one window per column instead of at once. */
   private static final int MAX_FETCH_BYTES = 32 << 20;
 
+  private static final int MAX_PREFETCH_REQUESTS = 16;
   private static final int MIN_WINDOW_BYTES = 256 << 10;
 
   /** Unused bytes between two chunks cost less than another request up to this size. */
@@ -37,10 +41,10 @@ final class ChunkFetcher {
   /** The bytes to read of one chunk, whose first data page starts at {@code firstRow}. */
   private record Selection(List<Range> ranges, long firstRow) {}
 
-  private final ParquetFile file;
+  private final PinnedFile file;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
-  ChunkFetcher(ParquetFile file) {
+  ChunkFetcher(PinnedFile file) {
     this.file = file;
   }
 
@@ -50,10 +54,11 @@ final class ChunkFetcher {
    */
   void startRowGroup(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves)
       throws IOException {
-    List<ColumnChunk> chunks =
-        leaves.stream()
-            .map(leaf -> rowGroup.getColumns().get(leaf.getField().leafIndex()))
-            .toList();
+    List<ColumnChunk> chunks = selectChunks(rowGroup, leaves);
+    chunks.stream()
+        .mapToLong(chunk -> getChunkRange(chunk.getMeta_data()).start())
+        .min()
+        .ifPresent(file::discardRanges);
     boolean isPartial = startRow > 0 || endRow < rowGroup.getNum_rows();
     Function<Range, ChunkInput> indexes =
         fetchRanges(
@@ -83,6 +88,39 @@ final class ChunkFetcher {
               chunks.get(i).getMeta_data().getCodec(),
               selection.ranges().stream().map(inputs).toList());
       leaves.get(i).skipRecords(startRow - selection.firstRow());
+    }
+  }
+
+  /** Starts to fetch the first of the row groups that follow, as many as fit the memory limit. */
+  void prefetchRowGroups(Iterator<RowGroup> rowGroups, List<LeafReader> leaves) {
+    long byteCount = 0;
+    int requestCount = 0;
+    while (requestCount < MAX_PREFETCH_REQUESTS && rowGroups.hasNext()) {
+      List<Range> requests =
+          mergeRanges(
+              selectChunks(rowGroups.next(), leaves).stream()
+                  .map(chunk -> getChunkRange(chunk.getMeta_data()))
+                  .toList());
+      byteCount += requests.stream().mapToLong(Range::getLength).sum();
+      requestCount += Math.max(requests.size(), 1);
+      if (byteCount > MAX_FETCH_BYTES) {
+        return;
+      }
+      requests.forEach(request -> file.prefetchRange(request.start(), (int) request.getLength()));
+    }
+  }
+
+  private static List<ColumnChunk> selectChunks(RowGroup rowGroup, List<LeafReader> leaves) {
+    return leaves.stream()
+        .map(leaf -> rowGroup.getColumns().get(leaf.getField().leafIndex()))
+        .toList();
+  }
+
+  private void checkRange(Range range) {
+    if (range.start() < 0 || range.end() < range.start() || range.end() > file.getSize()) {
+      throw new MalformedDataException(
+          "the bytes from %d to %d are outside the file of %d bytes"
+              .formatted(range.start(), range.end(), file.getSize()));
     }
   }
 
@@ -130,7 +168,7 @@ final class ChunkFetcher {
 
   /** Returns a factory of inputs for {@code ranges}, which are valid until the next call. */
   private Function<Range, ChunkInput> fetchRanges(List<Range> ranges) {
-    ranges.forEach(range -> file.checkRange(range.start(), range.getLength()));
+    ranges.forEach(this::checkRange);
     List<Range> requests = mergeRanges(ranges);
     long totalBytes = requests.stream().mapToLong(Range::getLength).sum();
     if (totalBytes > MAX_FETCH_BYTES) {
@@ -146,11 +184,12 @@ final class ChunkFetcher {
     if (buffer.capacity() < totalBytes) {
       buffer = ByteBuffer.allocate((int) (totalBytes + totalBytes / 8));
     }
+    requests.forEach(request -> file.prefetchRange(request.start(), (int) request.getLength()));
     NavigableMap<Long, ByteBuffer> contents = new TreeMap<>();
     int offset = 0;
     for (Range request : requests) {
       ByteBuffer content = buffer.slice(offset, (int) request.getLength());
-      file.readRange(request.start(), content.duplicate());
+      file.readRange(request.start(), content);
       contents.put(request.start(), content);
       offset += content.capacity();
     }

@@ -1,6 +1,7 @@
 package io.lineal.format.parquet.read;
 
 import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.format.scan.PinnedFile;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 
@@ -8,7 +9,7 @@ import java.nio.ByteBuffer;
  * The bytes of a column chunk: either fetched ahead with its neighbours, or read through a window.
  */
 final class ChunkInput extends InputStream {
-  private final ParquetFile file;
+  private final PinnedFile file;
   private final long endOffset;
   private final int windowBytes;
 
@@ -18,16 +19,17 @@ final class ChunkInput extends InputStream {
   private long nextOffset;
 
   /** Creates an input that reads {@code [startOffset, endOffset)} on demand. */
-  ChunkInput(ParquetFile file, long startOffset, long endOffset, int windowBytes) {
+  ChunkInput(PinnedFile file, long startOffset, long endOffset, int windowBytes) {
     this.file = file;
     this.endOffset = endOffset;
     this.windowBytes = windowBytes;
     this.window = ByteBuffer.allocate(0);
     this.nextOffset = startOffset;
+    prefetchWindow();
   }
 
   /** Creates an input of bytes that are already in memory. */
-  ChunkInput(ParquetFile file, ByteBuffer content) {
+  ChunkInput(PinnedFile file, ByteBuffer content) {
     this(file, 0, 0, 0);
     this.window = content;
   }
@@ -68,15 +70,21 @@ final class ChunkInput extends InputStream {
     if (length <= window.remaining()) {
       return;
     }
-    int size = (int) Math.min(Math.max(length, windowBytes), getRemaining());
+    int fetchedLength =
+        (int) Math.min(Math.max(length - window.remaining(), windowBytes), endOffset - nextOffset);
+    int size = window.remaining() + fetchedLength;
     window =
         size <= window.capacity()
-            ? window.compact().limit(size)
-            : ByteBuffer.allocate(size).put(window);
-    int fetchedLength = window.remaining();
-    file.readRange(nextOffset, window.slice());
+            ? window.compact()
+            : ByteBuffer.allocate(size + Math.min(size / 4, windowBytes)).put(window);
+    file.readRange(nextOffset, window.limit(size));
     nextOffset += fetchedLength;
     window.rewind();
+    prefetchWindow();
+  }
+
+  private void prefetchWindow() {
+    file.prefetchRange(nextOffset, (int) Math.min(windowBytes, endOffset - nextOffset));
   }
 
   private void checkRemaining(int length) {

@@ -3,9 +3,8 @@ package io.lineal.format.parquet.read;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.InputFile;
 import io.lineal.format.parquet.encoding.MalformedDataException;
-import io.lineal.storage.Store;
+import io.lineal.format.scan.PinnedFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,13 +21,11 @@ final class ParquetFile {
   private static final int TRAILER_BYTES = 8;
   private static final int MIN_FILE_BYTES = 12;
 
-  private final Store store;
-  private final InputFile file;
+  private final PinnedFile file;
   private final FileMetaData metadata;
   private final List<FileField> fields;
 
-  ParquetFile(Store store, InputFile file) {
-    this.store = store;
+  ParquetFile(PinnedFile file) {
     this.file = file;
     try {
       metadata = readFooter();
@@ -40,11 +37,7 @@ final class ParquetFile {
   }
 
   String getUri() {
-    return file.uri();
-  }
-
-  long getSize() {
-    return file.size();
+    return file.getUri();
   }
 
   List<FileField> getFields() {
@@ -53,19 +46,6 @@ final class ParquetFile {
 
   List<RowGroup> getRowGroups() {
     return metadata.getRow_groups();
-  }
-
-  void readRange(long offset, ByteBuffer target) {
-    checkRange(offset, target.remaining());
-    store.readRange(file.uri(), file.version(), offset, target);
-  }
-
-  void checkRange(long offset, long length) {
-    if (offset < 0 || length < 0 || length > file.size() - offset) {
-      throw new MalformedDataException(
-          "the %d bytes at offset %d are outside the file of %d bytes"
-              .formatted(length, offset, file.size()));
-    }
   }
 
   /**
@@ -84,15 +64,15 @@ final class ParquetFile {
     return new LinealException(
         ErrorCode.CORRUPT_INPUT,
         "Cannot read Parquet file %s (%s): %s. Restore or remove the file"
-            .formatted(file.uri(), location, reason),
+            .formatted(file.getUri(), location, reason),
         failure);
   }
 
   private FileMetaData readFooter() throws IOException {
-    if (file.size() < MIN_FILE_BYTES) {
-      throw new MalformedDataException("it has only " + file.size() + " bytes");
+    if (file.getSize() < MIN_FILE_BYTES) {
+      throw new MalformedDataException("it has only " + file.getSize() + " bytes");
     }
-    byte[] tail = readTail((int) Math.min(file.size(), TAIL_READ_BYTES));
+    byte[] tail = readTail((int) Math.min(file.getSize(), TAIL_READ_BYTES));
     String magic = new String(tail, tail.length - 4, 4, StandardCharsets.ISO_8859_1);
     if (!magic.equals("PAR1")) {
       throw new MalformedDataException(
@@ -101,7 +81,7 @@ final class ParquetFile {
               : "it does not end with PAR1, so it is truncated or has another format");
     }
     int footerBytes = LittleEndian.getInt(tail, tail.length - TRAILER_BYTES);
-    if (footerBytes < 0 || footerBytes > file.size() - MIN_FILE_BYTES) {
+    if (footerBytes < 0 || footerBytes > file.getSize() - MIN_FILE_BYTES) {
       throw new MalformedDataException("the footer length " + footerBytes + " is outside the file");
     }
     if (footerBytes > tail.length - TRAILER_BYTES) {
@@ -113,7 +93,7 @@ final class ParquetFile {
 
   private byte[] readTail(int length) {
     byte[] tail = new byte[length];
-    readRange(file.size() - length, ByteBuffer.wrap(tail));
+    file.readRange(file.getSize() - length, ByteBuffer.wrap(tail));
     return tail;
   }
 

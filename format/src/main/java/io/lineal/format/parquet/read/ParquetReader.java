@@ -10,6 +10,7 @@ import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
 import io.lineal.format.scan.NullColumns;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class ParquetReader implements FileReader {
   /** Pages of wide rows have fewer rows, so that they stay near this size. */
   private static final long TARGET_PAGE_BYTES = 8 << 20;
+
+  private static final int MAX_PREFETCHED_ROW_GROUPS = 16;
 
   private final FileRequest request;
   private final ParquetFile file;
@@ -34,9 +37,9 @@ public final class ParquetReader implements FileReader {
 
   public ParquetReader(FileRequest request) {
     this.request = request;
-    file = new ParquetFile(request.store(), request.file());
-    locator = new RowLocator(file.getRowGroups(), file.getSize(), request.taskBytes());
-    fetcher = new ChunkFetcher(file);
+    file = new ParquetFile(request.file());
+    locator = new RowLocator(file.getRowGroups(), request.file().getSize(), request.taskBytes());
+    fetcher = new ChunkFetcher(request.file());
     binder = new FieldBinder(file, request.scan().fieldIds(), decompressor);
     readers = new FieldReader[request.columns().size()];
     for (int i = 0; i < readers.length; i++) {
@@ -76,8 +79,7 @@ public final class ParquetReader implements FileReader {
         for (LeafReader leaf : binder.getLeaves()) {
           leaf.skipRecords(row - nextRow);
         }
-      } else if (BoundsPruner.mayMatch(
-          request.scan().pruningPredicate(), column -> findBounds(rowGroup, column))) {
+      } else if (mayMatch(rowGroup)) {
         openRowGroup(rowGroup, row);
       } else {
         nextRow = locator.getFirstRow(rowGroupIndex + 1);
@@ -96,6 +98,15 @@ public final class ParquetReader implements FileReader {
         row - firstRow,
         Math.min(batchEndRow - firstRow, rowGroup.getNum_rows()),
         binder.getLeaves());
+    if (request.file().isRemote()) {
+      IntStream following =
+          IntStream.range(rowGroupIndex + 1, file.getRowGroups().size())
+              .limit(MAX_PREFETCHED_ROW_GROUPS)
+              .takeWhile(index -> locator.getFirstRow(index + 1) <= batchEndRow);
+      fetcher.prefetchRowGroups(
+          following.mapToObj(file.getRowGroups()::get).filter(this::mayMatch).iterator(),
+          binder.getLeaves());
+    }
     long byteCount = 1;
     for (LeafReader leaf : binder.getLeaves()) {
       byteCount +=
@@ -131,9 +142,14 @@ public final class ParquetReader implements FileReader {
     return new Page(rowCount, columns);
   }
 
+  private boolean mayMatch(RowGroup rowGroup) {
+    return BoundsPruner.mayMatch(
+        request.scan().pruningPredicate(), column -> findBounds(rowGroup, column));
+  }
+
   private ColumnBounds findBounds(RowGroup rowGroup, int columnIndex) {
     Field column = request.scan().schema().get(columnIndex);
-    Expression.Literal partitionValue = request.file().partitionValues().get(column.name());
+    Expression.Literal partitionValue = request.partitionValues().get(column.name());
     if (partitionValue != null) {
       return ColumnBounds.createConstant(partitionValue);
     }

@@ -6,6 +6,7 @@ import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.ColumnBounds;
+import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.schema.FileSummary;
@@ -27,7 +28,7 @@ public final class ParquetSampler {
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
     List<FileSummary> summaries =
-        ParallelReads.readFiles(files, file -> summarizeFile(store, file));
+        ParallelReads.readFiles(store, files, ParquetSampler::summarizeFile);
     return new TableSample(
         Objects.requireNonNullElseGet(options.findSchema(), () -> mergeSchemas(summaries)),
         Map.of(),
@@ -59,16 +60,16 @@ public final class ParquetSampler {
     return schema;
   }
 
-  private static FileSummary summarizeFile(Store store, InputFile input) {
-    ParquetFile file = new ParquetFile(store, input);
+  private static FileSummary summarizeFile(PinnedFile input) {
+    ParquetFile file = new ParquetFile(input);
     List<FileField> stored =
         file.getFields().stream()
             .filter(field -> field.streamLeaves().findAny().isPresent())
             .toList();
     return new FileSummary(
-        input.uri(),
+        input.getUri(),
         stored.stream().map(field -> new Field(field.getName(), field.type())).toList(),
-        input.size(),
+        input.getSize(),
         file.getRowGroups().stream().mapToLong(RowGroup::getNum_rows).sum(),
         stored.stream()
             .map(

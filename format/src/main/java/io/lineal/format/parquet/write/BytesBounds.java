@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression.Literal;
@@ -56,8 +57,20 @@ final class BytesBounds {
         0);
   }
 
+  /**
+   * Compares words inline: for short values the call to the JDK's vectorized routine costs more.
+   */
   private static int compareBytes(byte[] bytes, int start, int end, byte[] bound) {
-    return Arrays.compareUnsigned(bytes, start, end, bound, 0, bound.length);
+    int wordsEnd = Math.min(end - start, bound.length) - Long.BYTES;
+    int index = 0;
+    for (; index <= wordsEnd; index += Long.BYTES) {
+      long left = LittleEndian.getLong(bytes, start + index);
+      long right = LittleEndian.getLong(bound, index);
+      if (left != right) {
+        return Long.compareUnsigned(Long.reverseBytes(left), Long.reverseBytes(right));
+      }
+    }
+    return Arrays.compareUnsigned(bytes, start + index, end, bound, index, bound.length);
   }
 
   private @Nullable Literal truncateValue(byte[] value) {

@@ -118,9 +118,7 @@ final class LongEncoder implements ValueEncoder {
   /** Looks up the page's ids, and accepts its new entries if the page is then small enough. */
   private boolean tryDictionary() {
     ids = Buffers.ensureCapacity(ids, count + HybridEncoder.PADDING);
-    for (int i = 0; i < count; i++) {
-      ids[i] = dictionary.addKey(values[i]);
-    }
+    dictionary.addKeys(values, count, ids);
     int size = dictionary.getSize();
     double pageBytes =
         (double) (size - dictionarySize) * valueBytes

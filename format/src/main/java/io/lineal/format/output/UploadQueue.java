@@ -1,0 +1,74 @@
+package io.lineal.format.output;
+
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.format.parquet.write.FileContent;
+import io.lineal.format.scan.BackgroundTasks;
+import io.lineal.storage.Store;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores finished files in the background, so that their PUTs overlap with encoding and with each
+ * other.
+ */
+public final class UploadQueue implements AutoCloseable {
+  private static final int MAX_PENDING_COUNT = 8;
+
+  private record Upload(CompletableFuture<String> task, long byteCount) {}
+
+  private final Store store;
+  private final MemoryBudget budget;
+  private final Deque<Upload> uploads = new ArrayDeque<>();
+  private long pendingBytes;
+
+  public UploadQueue(Store store, MemoryBudget budget) {
+    this.store = store;
+    this.budget = budget;
+  }
+
+  public void startUpload(String uri, FileContent content) {
+    if (uploads.size() == MAX_PENDING_COUNT) {
+      awaitOldest();
+    }
+    CompletableFuture<String> task =
+        BackgroundTasks.startTask(
+            () -> {
+              store.putObject(uri, content.getBuffers());
+              return uri;
+            });
+    uploads.add(new Upload(task, content.getSize()));
+    pendingBytes += content.getSize();
+    budget.forceReserve(content.getSize());
+  }
+
+  /**
+   * Waits until the pending files take at most {@code limitBytes}, and throws the failure of a
+   * finished PUT.
+   */
+  public void awaitUploads(long limitBytes) {
+    while (!uploads.isEmpty()
+        && (pendingBytes > limitBytes || uploads.getFirst().task().isDone())) {
+      awaitOldest();
+    }
+  }
+
+  /**
+   * Waits for any outcome: a file that appeared after its batch ended could escape the job's
+   * cleanup.
+   */
+  @Override
+  public void close() {
+    uploads.forEach(upload -> upload.task().handle((_, _) -> upload).join());
+    uploads.clear();
+    budget.release(pendingBytes);
+    pendingBytes = 0;
+  }
+
+  private void awaitOldest() {
+    BackgroundTasks.awaitResult(uploads.getFirst().task());
+    long byteCount = uploads.removeFirst().byteCount();
+    pendingBytes -= byteCount;
+    budget.release(byteCount);
+  }
+}

@@ -1,0 +1,32 @@
+package io.lineal.format.scan;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+
+/** Runs requests to the store on virtual threads. */
+public final class BackgroundTasks {
+  private BackgroundTasks() {}
+
+  public static <T> CompletableFuture<T> startTask(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+  }
+
+  /** Rethrows the task's own exception, so that its error code reaches the scheduler (F17). */
+  public static <T> T awaitResult(CompletableFuture<T> task) {
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case RuntimeException failure -> throw failure;
+        case Error failure -> throw failure;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new LinealException(ErrorCode.CANCELLED, "Interrupted while waiting for the store", e);
+    }
+  }
+}
