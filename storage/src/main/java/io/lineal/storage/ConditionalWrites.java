@@ -40,7 +40,8 @@ public final class ConditionalWrites {
     // The probe is permanent, so a check that is killed strands nothing.
     String probeUri = Uris.resolveUri(directoryUri, "put-if-absent-probe");
     byte[] content = {'1'};
-    if (store.putIfAbsent(probeUri, content) && store.putIfAbsent(probeUri, content)) {
+    boolean created = store.putIfAbsent(probeUri, content);
+    if (created && store.putIfAbsent(probeUri, content)) {
       throw new LinealException(
           ErrorCode.STORE_UNSUPPORTED,
           "The store of %s ignores put-if-absent; use a store that enforces If-None-Match on PUT"

@@ -18,7 +18,6 @@ import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -46,7 +45,6 @@ public final class WarehouseCatalog implements Catalog {
   // These are keyed by MetadataCatalog.getAddress().
   private final Map<String, Optional<TableMetadata>> pinnedMetadata = new HashMap<>();
   private final Map<String, TableMetadata> plannedMetadata = new HashMap<>();
-  private final Set<String> readAddresses = new HashSet<>();
 
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
@@ -113,7 +111,7 @@ public final class WarehouseCatalog implements Catalog {
             pinned == null || pinned.currentSnapshot() == null
                 ? null
                 : pinned.currentSnapshot().snapshotId(),
-            readByJob || readAddresses.contains(catalog.getAddress()),
+            readByJob,
             Uris.normalizeUri(dataLocation),
             catalog instanceof RestCatalog ? catalog.getAddress() : null);
     plannedMetadata.put(catalog.getAddress(), TableChanges.applyDefinition(base, target));
@@ -126,8 +124,8 @@ public final class WarehouseCatalog implements Catalog {
       @Nullable MetadataCatalog catalog,
       @Nullable Long snapshotId) {
     TableMetadata metadata = catalog == null ? null : pinMetadata(catalog);
-    if (catalog != null && metadata != null) {
-      readAddresses.add(catalog.getAddress());
+    if (metadata != null) {
+
       Map<String, String> options = checkIcebergOptions(name, definition);
       Set<String> excludedColumns =
           Set.copyOf(List.of(options.getOrDefault("exclude_columns", "").split(",", -1)));

@@ -10,10 +10,12 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Stores;
+import io.lineal.table.files.Globs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +77,27 @@ class DirectoryCommitTest extends CommitContract {
     assertThat(directory.resolve("t/metadata/v3.metadata.json"))
         .content()
         .contains("v1.metadata.json", "v2.metadata.json");
+  }
+
+  @Test
+  void jobThatReadItsTargetUnderAnotherNameConflicts() {
+    warehouse.commitRow(CREATE, "a", 1);
+    Catalog catalog =
+        new WarehouseCatalog(
+            warehouse.store,
+            Map.of("alias", Globs.escapeText(warehouse.location) + "/t"),
+            warehouse.location,
+            Settings.DEFAULT);
+    TableScan scan = catalog.findTable("alias", null).planScan(List.of(0), null);
+    warehouse.commitRow(APPEND, "b", 2);
+    TableTarget target = catalog.planWrite("t", OVERWRITE, TestWarehouse.SCHEMA, null, false);
+
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT,
+        "the job read snapshot",
+        () ->
+            warehouse.committer.prepareCommit(
+                new CommitRequest("c", target, List.of(), List.of(scan), Map.of())));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.lineal.table;
 
 import io.lineal.storage.Uris;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -14,7 +15,8 @@ import org.eclipse.jetty.server.Server;
 
 /** Iceberg's reference REST server on loopback, with the namespace {@code analytics}. */
 final class RestCatalogServer implements AutoCloseable {
-  private final Server server = new Server(new InetSocketAddress("127.0.0.1", 0));
+  private final Server server =
+      new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
 
   RestCatalogServer(Path warehouseDirectory) throws Exception {
     InMemoryCatalog backend = new InMemoryCatalog();

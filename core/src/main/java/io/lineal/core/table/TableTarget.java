@@ -56,4 +56,18 @@ public record TableTarget(
         location + "/data",
         null);
   }
+
+  public TableTarget withMode(WriteMode newMode, boolean newReadByJob) {
+    return new TableTarget(
+        name,
+        location,
+        newMode,
+        schema,
+        fieldIds,
+        partitionColumns,
+        baseSnapshotId,
+        newReadByJob,
+        dataLocation,
+        catalogUrl);
+  }
 }

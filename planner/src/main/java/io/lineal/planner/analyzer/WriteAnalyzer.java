@@ -71,8 +71,7 @@ final class WriteAnalyzer {
               target.name(),
               applyWrite(earlier.rows().createRead(context.registry()), rows, target));
       target =
-          copyTarget(
-              target, mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob());
+          target.withMode(mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob());
     }
     writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows));
   }
@@ -95,7 +94,7 @@ final class WriteAnalyzer {
           write.target().readByJob()
               && context.namespace().readsLocation(nodes, write.target().location());
       StageOutput destination =
-          new StageOutput.TableWrite(copyTarget(write.target(), write.target().mode(), readByJob));
+          new StageOutput.TableWrite(write.target().withMode(write.target().mode(), readByJob));
       outputs.add(
           new QueryOutput(
               reads.get(i).plan(), reads.get(i).getColumns(), destination, write.commitGroup()));
@@ -149,7 +148,7 @@ final class WriteAnalyzer {
           name, "Table '" + earlier.key() + "' exists; use CREATE OR REPLACE");
     }
     if (earlier != null && keepsRows(statement.mode())) {
-      return copyTarget(earlier.target(), statement.mode(), earlier.target().readByJob());
+      return earlier.target().withMode(statement.mode(), earlier.target().readByJob());
     }
     List<String> partitionColumns =
         statement.partitionColumns() == null && earlier != null
@@ -220,17 +219,5 @@ final class WriteAnalyzer {
     }
     throw SqlErrors.createUnsupported(
         node, "An append and a partition overwrite of one table without a COMMIT between them");
-  }
-
-  private static TableTarget copyTarget(TableTarget target, WriteMode mode, boolean readByJob) {
-    return new TableTarget(
-        target.name(),
-        target.location(),
-        mode,
-        target.schema(),
-        target.fieldIds(),
-        target.partitionColumns(),
-        target.baseSnapshotId(),
-        readByJob);
   }
 }

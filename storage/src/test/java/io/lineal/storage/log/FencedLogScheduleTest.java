@@ -41,7 +41,7 @@ class FencedLogScheduleTest {
   private static final class Schedule extends ForwardingStore {
     private final Random random;
     private final List<Writer> writers = new ArrayList<>();
-    private final List<Supplier<?>> delayedRequests = new ArrayList<>();
+    private final List<Runnable> delayedRequests = new ArrayList<>();
     private final Set<Long> epochs = new HashSet<>();
     private String longestHistory = "";
     private int lastPayload;
@@ -65,14 +65,18 @@ class FencedLogScheduleTest {
 
     @Override
     protected <T> T runRequest(String uri, Supplier<T> request) {
+      Runnable action =
+          () -> {
+            var _ = request.get();
+          };
       int choice = injectsFaults ? random.nextInt(40) : -1;
       switch (choice) {
-        case 0 -> delayedRequests.add(request);
-        case 1 -> request.get();
+        case 0 -> delayedRequests.add(action);
+        case 1 -> action.run();
         case 2, 3 -> IntStream.range(0, random.nextInt(12)).forEach(_ -> runAnyWriter());
         case 4 -> {
           if (!delayedRequests.isEmpty()) {
-            delayedRequests.remove(random.nextInt(delayedRequests.size())).get();
+            delayedRequests.remove(random.nextInt(delayedRequests.size())).run();
           }
         }
         default -> {}

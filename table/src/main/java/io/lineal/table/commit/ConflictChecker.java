@@ -4,6 +4,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.storage.Uris;
+import io.lineal.table.CommitRequest;
 import io.lineal.table.commit.TableChanges.FieldDescription;
 import io.lineal.table.iceberg.IcebergSchemas;
 import java.util.Objects;
@@ -21,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class ConflictChecker {
   private ConflictChecker() {}
 
-  static void checkConflicts(@Nullable TableMetadata base, TableTarget target, String jobId) {
-    if (target.readByJob()
+  static void checkConflicts(@Nullable TableMetadata base, CommitRequest request) {
+    TableTarget target = request.target();
+    String jobId = request.jobId();
+    if (isReadByJob(base, request)
         && !Objects.equals(findLastForeignSnapshotId(base, jobId), target.baseSnapshotId())) {
       throw createConflictException(
           target,
@@ -50,6 +54,14 @@ final class ConflictChecker {
         ErrorCode.COMMIT_CONFLICT,
         "Cannot commit to table %s: %s. This write changed nothing; run the job again"
             .formatted(target.name(), cause));
+  }
+
+  /** The job may have read the table under another name. */
+  private static boolean isReadByJob(@Nullable TableMetadata table, CommitRequest request) {
+    return request.target().readByJob()
+        || (table != null
+            && request.inputs().stream()
+                .anyMatch(scan -> scan.location().equals(Uris.normalizeUri(table.location()))));
   }
 
   /** Skips the snapshots of the job's own earlier statements. */

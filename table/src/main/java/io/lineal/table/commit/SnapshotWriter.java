@@ -50,7 +50,7 @@ public final class SnapshotWriter {
 
   /** Returns the intent to commit after {@code base}, the current metadata of {@code catalog}. */
   public CommitIntent writeSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
-    ConflictChecker.checkConflicts(base, target, request.jobId());
+    ConflictChecker.checkConflicts(base, request);
     checkFilesExist();
     if (target.catalogUrl() == null) {
       ConditionalWrites.verifyPutIfAbsent(store, metadataDirectory);

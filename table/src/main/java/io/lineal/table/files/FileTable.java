@@ -87,7 +87,8 @@ public final class FileTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    Map<Map<String, Expression.Literal>, Boolean> matchesByPartition = new IdentityHashMap<>();
+    // The files of a directory share one map of values.
+    var matchesByPartition = new IdentityHashMap<Map<String, Expression.Literal>, Boolean>();
     List<InputFile> matchingFiles =
         files.stream()
             .filter(

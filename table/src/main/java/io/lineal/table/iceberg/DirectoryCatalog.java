@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryCatalog implements MetadataCatalog {
   private static final System.Logger LOGGER = System.getLogger(DirectoryCatalog.class.getName());
-  private static final Pattern VERSION_NAME = Pattern.compile("v(\\d{1,18})\\.metadata\\.json");
+  private static final Pattern VERSION_NAME =
+      Pattern.compile("v([1-9]\\d{0,17})\\.metadata\\.json");
   private static final Pattern ANY_VERSION_NAME =
       Pattern.compile("v?(\\d{1,18})([-.].*)?\\.metadata\\.json(\\.gz)?");
 
@@ -50,7 +52,9 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   @Override
   public @Nullable TableMetadata loadMetadata() {
-    String uri = findMetadataUri();
+    boolean isMetadataFile =
+        location.endsWith(".metadata.json") && store.findObject(location) != null;
+    String uri = isMetadataFile ? location : findMetadataUri(readVerifiedHint());
     if (uri == null) {
       return null;
     }
@@ -108,12 +112,13 @@ public final class DirectoryCatalog implements MetadataCatalog {
   public void updateVersionHint() {
     while (true) {
       long hintedVersion = readVerifiedHint();
-      long latestVersion =
-          NumberedObjects.findLastNumber(store, this::formatVersionUri, hintedVersion);
-      if (latestVersion == hintedVersion) {
+      Matcher latest =
+          VERSION_NAME.matcher(
+              Uris.getFileName(Objects.requireNonNullElse(findMetadataUri(hintedVersion), "")));
+      if (!latest.matches() || Long.parseLong(latest.group(1)) == hintedVersion) {
         return;
       }
-      byte[] content = Long.toString(latestVersion).getBytes(StandardCharsets.UTF_8);
+      byte[] content = latest.group(1).getBytes(StandardCharsets.UTF_8);
       store.putObject(getHintUri(), List.of(ByteBuffer.wrap(content)));
     }
   }
@@ -123,20 +128,19 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   /** The hint only shortens the search (F35). */
-  private @Nullable String findMetadataUri() {
-    if (location.endsWith(".metadata.json")) {
-      return store.findObject(location) == null ? null : location;
+  private @Nullable String findMetadataUri(long hintedVersion) {
+    if (hintedVersion == 0) {
+      return findHighestListedVersion();
     }
-    long version =
-        NumberedObjects.findLastNumber(store, this::formatVersionUri, readVerifiedHint());
+    long version = NumberedObjects.findLastNumber(store, this::formatVersionUri, hintedVersion);
     String compressedSuccessorUri =
         getMetadataDirectory() + "/v" + (version + 1) + ".gz.metadata.json";
-    return version > 0 && store.findObject(compressedSuccessorUri) == null
+    return store.findObject(compressedSuccessorUri) == null
         ? formatVersionUri(version)
         : findHighestListedVersion();
   }
 
-  /** Finds the metadata of a table that another catalog manages, compresses or truncates. */
+  /** Also finds the metadata of a table that another catalog manages or compresses. */
   private @Nullable String findHighestListedVersion() {
     TreeMap<Long, List<String>> urisByVersion = new TreeMap<>();
     for (Store.ObjectInfo object : store.listDirectory(getMetadataDirectory()).objects()) {
