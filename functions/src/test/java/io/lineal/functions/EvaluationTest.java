@@ -23,7 +23,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;

@@ -53,7 +53,8 @@ class FunctionReferenceTest {
   @Test
   void onlyTheReviewedFunctionsAreNotDeterministic() {
     assertThat(listNames(Determinism.RANDOM))
-        .containsExactlyInAnyOrder("rand", "randn", "uuid", "stage_attempt_id", "raise_error");
+        .containsExactlyInAnyOrder(
+            "rand", "randn", "uuid", "stage_attempt_id", "raise_error", "assert_true");
     assertThat(listNames(Determinism.ORDER_SENSITIVE))
         .containsExactlyInAnyOrder(
             "sum",

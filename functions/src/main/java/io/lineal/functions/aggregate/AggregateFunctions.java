@@ -3,14 +3,18 @@ package io.lineal.functions.aggregate;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.ORDER_SENSITIVE;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
+import io.lineal.core.type.TypeKind;
 import io.lineal.functions.aggregate.LongFoldAccumulator.Operation;
 import io.lineal.functions.aggregate.MomentsAccumulator.Moments;
+import io.lineal.functions.aggregate.PercentileAccumulator.Method;
 import io.lineal.functions.catalog.AggregateFactory;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.type.DecimalTypes;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,7 @@ public final class AggregateFunctions {
     defineSelections(family);
     defineStatistics(family);
     defineCollections(family);
+    definePercentiles(family);
     return family;
   }
 
@@ -139,26 +144,54 @@ public final class AggregateFunctions {
         .define("string_agg(STRING, STRING?) -> STRING", ORDER_SENSITIVE)
         .addAliases("listagg")
         .implementAggregate((binding, _) -> new ListAccumulator(binding));
-    defineSummary(family, "collect_set(T) -> ARRAY<T>", null);
-    defineSummary(family, "mode(T) -> T", Quantiles::appendMode);
-    defineSummary(family, "median(DOUBLE) -> DOUBLE", Quantiles::appendMedian);
-    defineSummary(
-        family,
-        "percentile(DOUBLE, DOUBLE) -> DOUBLE",
-        Quantiles::appendContinuous,
-        "percentile_cont");
-    defineSummary(
-        family, "percentile(DOUBLE, ARRAY<DOUBLE>) -> ARRAY<DOUBLE>", Quantiles::appendContinuous);
-    defineSummary(family, "percentile_disc(DOUBLE, DOUBLE) -> DOUBLE", Quantiles::appendDiscrete);
-    defineSummary(
-        family,
-        "percentile_approx(T, DOUBLE, BIGINT?) -> T",
-        Quantiles::appendDiscrete,
-        "approx_percentile");
-    defineSummary(
-        family,
-        "percentile_approx(T, ARRAY<DOUBLE>, BIGINT?) -> ARRAY<T>",
-        Quantiles::appendDiscrete);
+    family
+        .define("collect_set(T) -> ARRAY<T>", DETERMINISTIC)
+        .implementAggregate((binding, _) -> new DistinctValuesAccumulator(binding, false));
+    family
+        .define("mode(T) -> T", DETERMINISTIC)
+        .implementAggregate((binding, _) -> new DistinctValuesAccumulator(binding, true));
+  }
+
+  private static void definePercentiles(FunctionFamily family) {
+    AggregateFactory continuous =
+        (binding, _) -> new PercentileAccumulator(binding, Method.CONTINUOUS);
+    family.define("median(DOUBLE) -> DOUBLE", DETERMINISTIC).implementAggregate(continuous);
+    family
+        .define("percentile(DOUBLE, DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .addAliases("percentile_cont")
+        .implementAggregate(continuous);
+    family
+        .define("percentile(DOUBLE, ARRAY<DOUBLE>) -> ARRAY<DOUBLE>", DETERMINISTIC)
+        .implementAggregate(continuous);
+    family
+        .define("percentile_disc(DOUBLE, DOUBLE) -> DOUBLE", DETERMINISTIC)
+        .implementAggregate((binding, _) -> new PercentileAccumulator(binding, Method.DISCRETE));
+    family
+        .define(
+            "percentile_approx(T, DOUBLE or ARRAY<DOUBLE>, BIGINT?) -> T or ARRAY<T>",
+            DETERMINISTIC)
+        .addAliases("approx_percentile")
+        .resolveWith(AggregateFunctions::bindApproximatePercentile)
+        .implementAggregate((binding, _) -> new PercentileAccumulator(binding, Method.APPROXIMATE));
+  }
+
+  /** A value that does not fit in 64 bits is converted to a double. */
+  private static @Nullable Binding bindApproximatePercentile(List<Expression> arguments) {
+    if (arguments.size() < 2 || arguments.size() > 3) {
+      return null;
+    }
+    DataType type =
+        arguments.getFirst().type().getLayout() == Layout.LONG
+            ? arguments.getFirst().type()
+            : DataType.DOUBLE;
+    boolean isArray = arguments.get(1).type().kind() == TypeKind.ARRAY;
+    List<DataType> parameters =
+        List.of(
+            type,
+            isArray ? DataType.createArray(DataType.DOUBLE) : DataType.DOUBLE,
+            DataType.BIGINT);
+    return new Binding(
+        parameters.subList(0, arguments.size()), isArray ? DataType.createArray(type) : type);
   }
 
   private static AggregateFactory.TypedAccumulator createExtremum(
@@ -185,16 +218,5 @@ public final class AggregateFunctions {
         .define(call + " -> DOUBLE", ORDER_SENSITIVE)
         .addAliases(aliases)
         .implementAggregate((binding, _) -> new MomentsAccumulator(binding, statistic));
-  }
-
-  private static void defineSummary(
-      FunctionFamily family,
-      String signature,
-      DistinctValuesAccumulator.@Nullable Summary summary,
-      String... aliases) {
-    family
-        .define(signature, DETERMINISTIC)
-        .addAliases(aliases)
-        .implementAggregate((binding, _) -> new DistinctValuesAccumulator(binding, summary));
   }
 }

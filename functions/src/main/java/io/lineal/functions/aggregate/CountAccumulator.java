@@ -5,7 +5,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.functions.catalog.Binding;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 import java.util.Arrays;
 
 /** Counts the rows without a null argument or, for {@code count_if}, the true values. */

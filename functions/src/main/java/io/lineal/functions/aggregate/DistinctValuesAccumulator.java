@@ -1,53 +1,37 @@
 package io.lineal.functions.aggregate;
 
+import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
-import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
-import io.lineal.functions.expression.Ordering;
-import io.lineal.functions.expression.ValueSet;
+import io.lineal.functions.value.Columns;
+import io.lineal.functions.value.Ordering;
+import io.lineal.functions.value.ValueSet;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** COLLECT_SET, MODE and the percentiles, which summarize a group's sorted distinct values. */
-final class DistinctValuesAccumulator extends CollectingAccumulator {
-  /** The values of one non-empty group: {@code entries[start .. end)} in ascending order. */
-  record Distribution(FlatColumn values, long[] frequencies, int[] entries, int start, int end) {
-    long countRows() {
-      long rowCount = 0;
-      for (int i = start; i < end; i++) {
-        rowCount += frequencies[entries[i]];
-      }
-      return rowCount;
-    }
-
-    /** Returns the entry of the row with the zero-based {@code rank}. */
-    int findEntry(long rank) {
-      int index = start;
-      for (long seen = frequencies[entries[index]];
-          seen <= rank && index < end - 1;
-          seen += frequencies[entries[index]]) {
-        index++;
-      }
-      return entries[index];
-    }
-  }
-
-  interface Summary {
-    void appendResult(Distribution distribution, @Nullable Object parameter, ColumnBuilder output);
-  }
-
-  private final @Nullable Summary summary;
+/**
+ * COLLECT_SET and MODE. The state is a group's distinct values, with their frequencies for MODE.
+ * Sorting the set and taking the smallest mode makes both independent of the order of rows.
+ */
+final class DistinctValuesAccumulator extends GroupedAccumulator {
+  private final boolean isMode;
+  private final GroupLists lists = new GroupLists();
   private ValueSet values;
   private long[] frequencies = new long[0];
 
-  /** Without a summary, the result is the array of values. */
-  DistinctValuesAccumulator(Binding binding, @Nullable Summary summary) {
-    super(binding, summary != null);
-    this.summary = summary;
+  DistinctValuesAccumulator(Binding binding, boolean isMode) {
+    super(binding);
+    this.isMode = isMode;
     values = new ValueSet(binding.argumentTypes().getFirst());
+  }
+
+  @Override
+  void resizeGroups(int newCapacity) {
+    lists.resizeGroups(newCapacity);
   }
 
   @Override
@@ -58,52 +42,84 @@ final class DistinctValuesAccumulator extends CollectingAccumulator {
   }
 
   @Override
-  void addValue(int group, Column column, int row, long frequency) {
-    int entry = values.addValue(group, column, row);
-    if (entry == lists.getEntryCount()) {
-      lists.addEntry(group);
-    }
-    if (summary != null) {
-      if (entry == frequencies.length) {
-        frequencies = Arrays.copyOf(frequencies, 2 * entry + 8);
+  void accumulateInput(int[] groupIds, Page arguments) {
+    Column column = arguments.getColumn(0);
+    for (int i = 0; i < arguments.rowCount(); i++) {
+      if (!column.isNull(i)) {
+        addValue(groupIds[i], column, i, 1);
       }
-      frequencies[entry] += frequency;
     }
   }
 
   @Override
-  List<Column> gatherStates(GroupLists.Entries entries) {
+  void accumulateStates(int[] groupIds, Page states) {
+    ArrayColumn arrays = (ArrayColumn) states.getColumn(0).flatten();
+    ArrayColumn countArrays = isMode ? (ArrayColumn) states.getColumn(1).flatten() : arrays;
+    long[] counts = isMode ? Columns.getLongs(countArrays.elements()) : new long[0];
+    for (int i = 0; i < states.rowCount(); i++) {
+      int start = arrays.offsets()[i];
+      for (int j = start; j < arrays.offsets()[i + 1]; j++) {
+        addValue(
+            groupIds[i],
+            arrays.elements(),
+            j,
+            isMode ? counts[countArrays.offsets()[i] + j - start] : 1);
+      }
+    }
+  }
+
+  @Override
+  public List<DataType> getStateTypes() {
+    DataType valueArray = DataType.createArray(getInputType());
+    return isMode
+        ? List.of(valueArray, DataType.createArray(DataType.BIGINT))
+        : List.of(valueArray);
+  }
+
+  @Override
+  public Page convertToStates(Page arguments) {
+    ArrayColumn arrays = wrapInArrays(arguments.getColumn(0));
+    Column counts =
+        new ArrayColumn(
+            arrays.rowCount(),
+            Columns.createConstant(1, arrays.elements().rowCount()),
+            arrays.offsets(),
+            null);
+    return new Page(
+        arrays.rowCount(), isMode ? new Column[] {arrays, counts} : new Column[] {arrays});
+  }
+
+  @Override
+  public Page getStates(int firstGroup, int count) {
+    GroupLists.Entries entries = lists.getEntries(firstGroup, count);
     Column arrays = entries.gatherArrays(values.getValues());
-    return summary == null
-        ? List.of(arrays)
-        : List.of(
-            arrays,
-            entries.gatherArrays(new LongColumn(values.getEntryCount(), frequencies, null)));
+    return new Page(
+        count,
+        isMode
+            ? new Column[] {
+              arrays,
+              entries.gatherArrays(new LongColumn(values.getEntryCount(), frequencies, null))
+            }
+            : new Column[] {arrays});
   }
 
   @Override
   public Column getResults(int firstGroup, int count) {
     GroupLists.Entries entries = lists.getEntries(firstGroup, count);
     int[] offsets = entries.offsets();
-    for (int i = 0; i < count; i++) {
-      Ordering.sortRows(
-          getInputType(), values.getValues(), entries.entries(), offsets[i], offsets[i + 1]);
-    }
-    if (summary == null) {
+    if (!isMode) {
+      for (int i = 0; i < count; i++) {
+        Ordering.sortRows(
+            getInputType(), values.getValues(), entries.entries(), offsets[i], offsets[i + 1]);
+      }
       return entries.gatherArrays(values.getValues());
     }
     ColumnBuilder output = ColumnBuilder.create(binding.resultType());
-    Object parameter = getParameter();
     for (int i = 0; i < count; i++) {
-      if (offsets[i] == offsets[i + 1]) {
-        output.appendNull();
-      } else {
-        summary.appendResult(
-            new Distribution(
-                values.getValues(), frequencies, entries.entries(), offsets[i], offsets[i + 1]),
-            parameter,
-            output);
-      }
+      Arrays.stream(entries.entries(), offsets[i], offsets[i + 1])
+          .reduce(this::chooseMode)
+          .ifPresentOrElse(
+              entry -> output.appendRow(values.getValues(), entry), output::appendNull);
     }
     return output.build();
   }
@@ -111,5 +127,29 @@ final class DistinctValuesAccumulator extends CollectingAccumulator {
   @Override
   public long getRetainedBytes() {
     return lists.getRetainedBytes() + values.getRetainedBytes() + 8L * frequencies.length;
+  }
+
+  private void addValue(int group, Column column, int row, long frequency) {
+    int entry = values.addValue(group, column, row);
+    if (entry == lists.getEntryCount()) {
+      lists.addEntry(group);
+    }
+    if (isMode) {
+      if (entry == frequencies.length) {
+        frequencies = Arrays.copyOf(frequencies, 2 * entry + 8);
+      }
+      frequencies[entry] += frequency;
+    }
+  }
+
+  private int chooseMode(int left, int right) {
+    if (frequencies[left] != frequencies[right]) {
+      return frequencies[left] > frequencies[right] ? left : right;
+    }
+    return Ordering.compareValues(
+                getInputType(), values.getValues(), left, values.getValues(), right)
+            < 0
+        ? left
+        : right;
   }
 }

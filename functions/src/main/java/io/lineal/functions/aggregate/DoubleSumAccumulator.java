@@ -7,7 +7,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
 import io.lineal.functions.catalog.Binding;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 
 /** SUM and AVG of doubles, whose rounding depends on the order of rows. */
 final class DoubleSumAccumulator extends FixedWidthAccumulator {

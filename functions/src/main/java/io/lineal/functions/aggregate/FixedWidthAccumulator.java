@@ -5,7 +5,7 @@ import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

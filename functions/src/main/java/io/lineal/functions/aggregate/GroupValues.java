@@ -4,7 +4,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.expression.Ordering;
+import io.lineal.functions.value.Ordering;
 import java.util.Arrays;
 
 /**

@@ -1,11 +1,15 @@
 package io.lineal.functions.aggregate;
 
+import io.lineal.core.column.ArrayColumn;
+import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.AggregateFactory;
 import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.expression.Selections;
+import io.lineal.functions.value.Columns;
 
-/** Tracks the group count, and builds results row by row. */
+/** Tracks the group count and grows the per-group arrays. */
 abstract class GroupedAccumulator implements AggregateFactory.TypedAccumulator {
   final Binding binding;
   private int usedGroupCount;
@@ -48,6 +52,25 @@ abstract class GroupedAccumulator implements AggregateFactory.TypedAccumulator {
 
   final DataType getInputType() {
     return binding.argumentTypes().getFirst();
+  }
+
+  /** Returns an array with the value for each row, or an empty array if the value is null. */
+  static ArrayColumn wrapInArrays(Column values) {
+    int rowCount = values.rowCount();
+    boolean[] nulls = Columns.getNulls(values);
+    if (nulls == null) {
+      return new ArrayColumn(rowCount, values, Selections.selectAll(rowCount + 1), null);
+    }
+    int[] offsets = new int[rowCount + 1];
+    for (int i = 0; i < rowCount; i++) {
+      offsets[i + 1] = offsets[i] + (nulls[i] ? 0 : 1);
+    }
+    int[] rows = new int[rowCount];
+    return new ArrayColumn(
+        rowCount,
+        values.gatherRows(rows, 0, Selections.selectFlags(nulls, false, rowCount, rows)),
+        offsets,
+        null);
   }
 
   private void reserveGroups(int groupCount) {

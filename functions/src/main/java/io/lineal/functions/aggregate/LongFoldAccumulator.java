@@ -5,7 +5,7 @@ import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 import java.util.List;
 
 /** MIN, MAX and the bit aggregates of 64-bit values. The state is the result so far. */

@@ -9,7 +9,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

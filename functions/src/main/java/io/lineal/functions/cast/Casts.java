@@ -9,7 +9,6 @@ import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.CallSite;
@@ -19,6 +18,7 @@ import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.type.TypeCoercion;
+import io.lineal.functions.value.Columns;
 import java.util.List;
 
 /** CAST and TRY_CAST between any types that {@link TypeCoercion#canCast} permits. */

@@ -42,7 +42,8 @@ public final class FunctionFamily {
       for (String alias : overload.getAliases()) {
         functions.put(alias, function);
       }
-      if (overload.getTryName() instanceof String tryName) {
+      String tryName = overload.getTryName();
+      if (tryName != null) {
         addOverload(functions, tryName, true, overload);
       }
     }

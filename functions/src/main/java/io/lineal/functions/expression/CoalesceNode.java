@@ -2,6 +2,7 @@ package io.lineal.functions.expression;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.value.Columns;
 
 /** COALESCE of two values. The fallback sees only the rows where the first value is null. */
 public record CoalesceNode(Node first, Node fallback, DataType type) implements Node {

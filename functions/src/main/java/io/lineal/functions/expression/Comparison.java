@@ -6,6 +6,8 @@ import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.value.Columns;
+import io.lineal.functions.value.Ordering;
 import org.jspecify.annotations.Nullable;
 
 /** A comparison operator; greater-than swaps the operands of less-than. */

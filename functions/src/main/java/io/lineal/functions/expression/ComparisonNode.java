@@ -4,6 +4,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.value.Columns;
 
 /** Compares two values of one type. As a predicate it writes the selection vector directly. */
 public final class ComparisonNode implements Node {

@@ -5,6 +5,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.error.LinealException;
+import io.lineal.functions.value.Columns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * cost of the better choice.
  */
 public final class DictionaryNode implements Node {
+  /** Bounds the memory of the results, which no operator accounts for. */
+  private static final int MAX_ENTRY_COUNT = 1 << 17;
+
   private final Node expression;
   private final int inputSlot;
   private @Nullable FlatColumn dictionary;
@@ -62,7 +66,10 @@ public final class DictionaryNode implements Node {
       hasFailingEntry = false;
     }
     seenRowCount += frame.getRowCount();
-    if (entryResults == null && !hasFailingEntry && seenRowCount >= entries.rowCount()) {
+    if (entryResults == null
+        && !hasFailingEntry
+        && seenRowCount >= entries.rowCount()
+        && entries.rowCount() <= MAX_ENTRY_COUNT) {
       Frame entryFrame = frame.createDetached(entries.rowCount());
       entryFrame.setSlot(inputSlot, entries);
       try {

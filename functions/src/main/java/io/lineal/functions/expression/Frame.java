@@ -45,7 +45,8 @@ public final class Frame {
 
   public @Nullable Column findSlot(int slot) {
     Column column = slots[slot];
-    if (column == null && parent != null && parent.findSlot(slot) instanceof Column inherited) {
+    Column inherited = column == null && parent != null ? parent.findSlot(slot) : null;
+    if (inherited != null) {
       column = inherited.gatherRows(parentRows, 0, rowCount);
       slots[slot] = column;
     }

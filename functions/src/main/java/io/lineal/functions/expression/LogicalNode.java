@@ -2,6 +2,7 @@ package io.lineal.functions.expression;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
+import io.lineal.functions.value.Columns;
 import java.util.Arrays;
 
 /** Three-valued AND or OR. The right side sees only the rows that the left side left undecided. */

@@ -2,6 +2,7 @@ package io.lineal.functions.expression;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
+import io.lineal.functions.value.Columns;
 
 /** IS NULL or IS NOT NULL. It reads only the null flags. */
 public record NullTestNode(Node value, boolean expectsNull) implements Node {

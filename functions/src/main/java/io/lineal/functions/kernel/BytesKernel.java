@@ -3,7 +3,7 @@ package io.lineal.functions.kernel;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.text.TextBuffer;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 
 /** Runs a row function that writes a string or binary value. */
 record BytesKernel(Kernels.BytesFunction function) implements Kernel {

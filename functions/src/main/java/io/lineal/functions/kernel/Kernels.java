@@ -5,7 +5,7 @@ import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.text.TextBuffer;
-import io.lineal.functions.expression.Columns;
+import io.lineal.functions.value.Columns;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;

@@ -5,9 +5,9 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.functions.catalog.FunctionFamily;
-import io.lineal.functions.expression.Ordering;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.value.Ordering;
 import java.util.stream.IntStream;
 
 /** Functions that find an element of an array. */

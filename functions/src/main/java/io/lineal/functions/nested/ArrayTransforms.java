@@ -11,13 +11,13 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
-import io.lineal.functions.expression.Columns;
-import io.lineal.functions.expression.Ordering;
-import io.lineal.functions.expression.ValueSet;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.value.Columns;
+import io.lineal.functions.value.Ordering;
+import io.lineal.functions.value.ValueSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -144,7 +144,7 @@ final class ArrayTransforms {
                   if (row.isNull(1)) {
                     row.setNullResult();
                   }
-                  for (long i = Sequences.checkLength(row.getLong(1)); i > 0; i--) {
+                  for (long i = Sequences.checkLength(row.getInt(1)); i > 0; i--) {
                     elements.appendRow(row.getColumn(0), row.getRowIndex());
                   }
                 }));

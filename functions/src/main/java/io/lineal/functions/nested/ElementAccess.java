@@ -9,10 +9,10 @@ import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.value.Columns;
 
 /**
  * Selects one element per row. The elements of a constant array become a dictionary.

@@ -139,9 +139,8 @@ public final class NestedFunctions {
 
   private static @Nullable DataType findFieldType(DataType type, int index) {
     if (type.kind() == TypeKind.ARRAY) {
-      return findFieldType(type.getElementType(), index) instanceof DataType fieldType
-          ? DataType.createArray(fieldType)
-          : null;
+      DataType fieldType = findFieldType(type.getElementType(), index);
+      return fieldType == null ? null : DataType.createArray(fieldType);
     }
     return index >= 0 && index < type.children().size() ? type.children().get(index).type() : null;
   }

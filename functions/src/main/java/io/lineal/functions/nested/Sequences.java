@@ -84,7 +84,7 @@ final class Sequences {
             ArrayTransforms.createKernel(
                 (row, elements) -> {
                   long stop = row.getLong(1);
-                  int direction = Long.compare(stop, row.getLong(0));
+                  int direction = Integer.signum(Long.compare(stop, row.getLong(0)));
                   long step = row.getArgumentCount() > 2 ? row.getLong(2) : direction * defaultStep;
                   if (direction != 0 && Long.signum(step) != direction) {
                     throw RowErrors.createInvalidArgument(
@@ -92,7 +92,7 @@ final class Sequences {
                   }
                   checkLength(((double) stop - row.getLong(0)) / (step * valuesPerStep));
                   long value = row.getLong(0);
-                  for (long index = 1; direction * Long.compare(value, stop) <= 0; index++) {
+                  for (long index = 1; direction > 0 ? value <= stop : value >= stop; index++) {
                     ((LongColumnBuilder) elements).appendLong(value);
                     if (value == stop) {
                       break;

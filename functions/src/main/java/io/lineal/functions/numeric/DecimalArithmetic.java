@@ -6,13 +6,13 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.PowersOfTen;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.type.DecimalTypes;
+import io.lineal.functions.value.Columns;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ public final class DecimalArithmetic {
         });
   }
 
-  /** Casts an integral or decimal value to a decimal type. */
+  /** Rounds the first argument, an integer or decimal, half up to the result type. */
   public static Kernel createRescale(CallSite site) {
     DecimalArithmetic arithmetic = new DecimalArithmetic(site);
     return Kernels.addFastPath(

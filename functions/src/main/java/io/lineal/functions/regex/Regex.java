@@ -10,18 +10,17 @@ import org.jspecify.annotations.Nullable;
 final class Regex implements RegexMatcher {
   private final Pattern pattern;
   private final int groupCount;
-  private final JavaRegexMatcher generalMatcher;
+  private final RegexMatcher generalMatcher;
   private final @Nullable AsciiRegexMatcher asciiMatcher;
   private RegexMatcher matcher;
 
   Regex(String text) {
     pattern = Pattern.compile(text);
     groupCount = pattern.matcher("").groupCount();
-    generalMatcher = new JavaRegexMatcher(pattern);
-    asciiMatcher =
-        RegexCompiler.compilePattern(text) instanceof RegexStep firstStep
-            ? new AsciiRegexMatcher(firstStep, groupCount)
-            : null;
+    LiteralMatcher literalMatcher = LiteralMatcher.compilePattern(text);
+    generalMatcher = literalMatcher == null ? new JavaRegexMatcher(pattern) : literalMatcher;
+    RegexStep firstStep = literalMatcher == null ? RegexCompiler.compilePattern(text) : null;
+    asciiMatcher = firstStep == null ? null : new AsciiRegexMatcher(firstStep, groupCount);
     matcher = generalMatcher;
   }
 

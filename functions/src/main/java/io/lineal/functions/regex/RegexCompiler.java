@@ -75,12 +75,14 @@ final class RegexCompiler {
       return next -> RegexStep.createAssertion(RegexStep.Kind.TEXT_END, next);
     }
     int start = position;
-    if (readToken(GROUP_START) instanceof Matcher groupStart) {
+    Matcher groupStart = readToken(GROUP_START);
+    if (groupStart != null) {
       Fragment group = readGroup(groupStart.group(1) == null);
       position = group == null ? start : position;
       return group;
     }
-    return readToken(ATOM) instanceof Matcher atom ? readRun(findCharacters(atom.group())) : null;
+    Matcher atom = readToken(ATOM);
+    return atom == null ? null : readRun(findCharacters(atom.group()));
   }
 
   private @Nullable Fragment readGroup(boolean isCapturing) {

@@ -7,7 +7,6 @@ import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.FunctionFamily;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.CallSite;
@@ -18,6 +17,7 @@ import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.string.Utf8;
+import io.lineal.functions.value.Columns;
 
 /** Functions of (text, pattern, ...) with the syntax of java.util.regex. */
 public final class RegexFunctions {

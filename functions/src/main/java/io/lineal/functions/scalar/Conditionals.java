@@ -7,25 +7,27 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.functions.cast.Casts;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.expression.CaseNode;
 import io.lineal.functions.expression.CoalesceNode;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.expression.Comparison;
 import io.lineal.functions.expression.ComparisonNode;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.NullTestNode;
-import io.lineal.functions.expression.Ordering;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.type.TypeCoercion;
+import io.lineal.functions.value.Columns;
+import io.lineal.functions.value.Ordering;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,26 @@ final class Conditionals {
         .define("least(T, T, T...) -> T", DETERMINISTIC)
         .acceptNulls()
         .implementKernel(createExtremum(-1));
+    family
+        .define("typeof(ANY) -> STRING", DETERMINISTIC)
+        .implementNode(
+            site ->
+                new ConstantNode(
+                    _ ->
+                        JavaValues.createColumn(
+                            DataType.STRING, List.of(formatType(site.getType(0))))));
+    family
+        .define("assert_true(BOOLEAN, STRING?) -> NULL", Determinism.RANDOM)
+        .deriveResult(_ -> DataType.NULL)
+        .acceptNulls()
+        .implementKernel(
+            Kernels.computeLong(
+                row -> {
+                  if (row.getLong(0) == 0) {
+                    throw RowErrors.createInvalidArgument("the condition is not true");
+                  }
+                  return row.setNullResult();
+                }));
     family
         .define("raise_error(STRING) -> NULL", Determinism.RANDOM)
         .deriveResult(_ -> DataType.NULL)
@@ -165,5 +187,11 @@ final class Conditionals {
           }
           output.appendRow(best, index);
         });
+  }
+
+  private static String formatType(DataType type) {
+    return type.kind() == TypeKind.NULL
+        ? "void"
+        : type.toString().toLowerCase(Locale.ROOT).replace(" ", "");
   }
 }

@@ -2,14 +2,15 @@ package io.lineal.functions.scalar;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.expression.Comparison;
 import io.lineal.functions.expression.ComparisonNode;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;
-import io.lineal.functions.expression.ValueSet;
+import io.lineal.functions.expression.Selections;
 import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.value.Columns;
+import io.lineal.functions.value.ValueSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class InList implements Node {
 
   private final CallSite site;
   private @Nullable ValueSet candidates;
+  private @Nullable LongFilter filter;
   private boolean hasNullCandidate;
 
   private InList(CallSite site) {
@@ -47,12 +49,22 @@ final class InList implements Node {
   public Column evaluate(Frame frame) {
     if (candidates == null) {
       candidates = collectCandidates(frame);
+      // Equal doubles can differ in their bits.
+      filter =
+          candidates.getValues() instanceof LongColumn longs && !site.getType(0).isFloatingPoint()
+              ? new LongFilter(longs)
+              : null;
     }
     int rowCount = frame.getRowCount();
     Column values = site.getNode(0).evaluate(frame);
     long[] result = new long[rowCount];
-    for (int i = 0; i < rowCount; i++) {
-      result[i] = candidates.containsValue(0, values, i) ? 1 : 0;
+    int[] rows = Selections.selectAll(rowCount);
+    int count =
+        filter == null
+            ? rowCount
+            : filter.selectCandidates(Columns.getLongs(values), rowCount, rows);
+    for (int i = 0; i < count; i++) {
+      result[rows[i]] = candidates.containsValue(0, values, rows[i]) ? 1 : 0;
     }
     if (!hasNullCandidate) {
       return new LongColumn(rowCount, result, Columns.getNulls(values));

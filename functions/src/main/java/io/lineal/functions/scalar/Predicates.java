@@ -4,16 +4,16 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 
 import io.lineal.core.column.Column;
 import io.lineal.functions.catalog.FunctionFamily;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.expression.Comparison;
 import io.lineal.functions.expression.ComparisonNode;
 import io.lineal.functions.expression.LogicalNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.NullTestNode;
-import io.lineal.functions.expression.Ordering;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.value.Columns;
+import io.lineal.functions.value.Ordering;
 import java.util.List;
 
 /** Comparisons, three-valued logic and null tests. */

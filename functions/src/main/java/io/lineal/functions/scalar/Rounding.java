@@ -14,6 +14,7 @@ import io.lineal.functions.catalog.Literals;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.numeric.DecimalArithmetic;
 import io.lineal.functions.numeric.Numbers;
 import io.lineal.functions.type.DecimalTypes;
 import java.math.BigDecimal;
@@ -42,7 +43,11 @@ final class Rounding {
     family
         .define(name + "(DECIMAL, INT?) -> DECIMAL", DETERMINISTIC)
         .deriveResult(Rounding::getRoundedType)
-        .implementKernel(createDecimalKernel(mode));
+        .implementPerCall(
+            site ->
+                mode == RoundingMode.HALF_UP && site.resultType().scale() > 0
+                    ? DecimalArithmetic.createRescale(site)
+                    : createDecimalKernel(mode));
     family
         .define(name + "(NUMERIC, INT?) -> NUMERIC", DETERMINISTIC)
         .implementPerCall(

@@ -40,12 +40,13 @@ record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
 
   /** Returns null for a Java type without a SQL equivalent. */
   static @Nullable JavaType findType(Type type) {
-    if (type instanceof ParameterizedType list
-        && list.getRawType().equals(List.class)
-        && findType(list.getActualTypeArguments()[0]) instanceof JavaType element) {
-      return new JavaType(
-          DataType.createArray(element.sqlType()),
-          values -> ((List<?>) values).stream().map(element::convertArgument).toList());
+    if (type instanceof ParameterizedType list && list.getRawType().equals(List.class)) {
+      JavaType element = findType(list.getActualTypeArguments()[0]);
+      return element == null
+          ? null
+          : new JavaType(
+              DataType.createArray(element.sqlType()),
+              values -> ((List<?>) values).stream().map(element::convertArgument).toList());
     }
     return type instanceof Class<?> javaClass
         ? TYPES.get(java.lang.invoke.MethodType.methodType(javaClass).wrap().returnType())

@@ -9,13 +9,14 @@ import static io.lineal.functions.TestExpressions.parseExpression;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Accumulator;
-import io.lineal.functions.expression.Columns;
 import io.lineal.functions.expression.Selections;
+import io.lineal.functions.value.Columns;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -154,6 +155,38 @@ class AccumulatorTest {
             .average()
             .orElseThrow();
     assertThat(mean / distinctCount).isBetween(0.98, 1.02);
+  }
+
+  @Test
+  void approximatePercentileIsBoundedAccurateAndIndependentOfPartitioning() {
+    Random random = new Random(9);
+    long[] values =
+        LongStream.generate(() -> (long) Math.exp(15 + 3 * random.nextGaussian()))
+            .limit(1_000_000)
+            .toArray();
+    Object result = estimatePercentile(values, 1);
+    Arrays.sort(values);
+    assertThat(estimatePercentile(values, 5)).isEqualTo(result);
+    assertThat(estimatePercentile(values, 100)).isEqualTo(result);
+    assertThat((Long) result).isBetween(values[499_900], values[500_000]);
+  }
+
+  private static Object estimatePercentile(long[] values, int partitionCount) {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.DOUBLE);
+    Accumulator merged = FUNCTIONS.createAccumulator("percentile_approx", types);
+    int rowCount = values.length / partitionCount;
+    for (int start = 0; start < values.length; start += rowCount) {
+      Accumulator partial = FUNCTIONS.createAccumulator("percentile_approx", types);
+      Column partition =
+          new LongColumn(rowCount, Arrays.copyOfRange(values, start, start + rowCount), null);
+      partial.addInput(
+          1,
+          new int[rowCount],
+          createPage(partition, Columns.createConstant(Double.doubleToLongBits(0.5), rowCount)));
+      assertThat(partial.getRetainedBytes()).isLessThan(3_000_000);
+      merged.addStates(1, new int[1], partial.getStates(0, 1));
+    }
+    return getValues(DataType.BIGINT, merged.getResults(0, 1)).getFirst();
   }
 
   private static Object sumValues(DataType type, Object... values) {

@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.value;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;

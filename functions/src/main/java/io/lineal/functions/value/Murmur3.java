@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.value;
 
 /** Spark's variant of 32-bit MurmurHash3, which mixes each trailing byte as a whole block. */
 public final class Murmur3 extends ValueHashes {

@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.value;
 
 /** The XXH64 hash function. */
 public final class XxHash64 extends ValueHashes {

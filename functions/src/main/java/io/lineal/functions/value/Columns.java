@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.value;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
@@ -8,6 +8,7 @@ import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.type.DataType;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Column operations that expressions and aggregates share. */
@@ -59,9 +60,9 @@ public final class Columns {
     if (left == null || right == null) {
       return left == null ? right : left;
     }
-    boolean[] merged = new boolean[rowCount];
+    boolean[] merged = Arrays.copyOf(left, rowCount);
     for (int i = 0; i < rowCount; i++) {
-      merged[i] = left[i] | right[i];
+      merged[i] |= right[i];
     }
     return merged;
   }

@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.value;
 
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
@@ -20,6 +20,11 @@ public final class Ordering {
   public static long toSortKey(long bits) {
     long magnitude = Math.min(bits & Long.MAX_VALUE, 0x7ff0000000000001L);
     return bits < 0 && magnitude <= 0x7ff0000000000000L ? -magnitude : magnitude;
+  }
+
+  /** The inverse of {@link #toSortKey}, except that -0.0 comes back as 0.0. */
+  public static double toDouble(long sortKey) {
+    return Math.copySign(Double.longBitsToDouble(Math.abs(sortKey)), (double) sortKey);
   }
 
   public static int compareValues(
@@ -48,7 +53,7 @@ public final class Ordering {
         : Long.compare(left, right);
   }
 
-  static int compareBytes(BytesColumn left, int i, BytesColumn right, int j) {
+  public static int compareBytes(BytesColumn left, int i, BytesColumn right, int j) {
     return Arrays.compareUnsigned(
         left.bytes(),
         left.offsets()[i],

@@ -1,0 +1,209 @@
+package io.lineal.functions.aggregate;
+
+import io.lineal.core.column.ArrayColumn;
+import io.lineal.core.column.ArrayColumnBuilder;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.LongColumnBuilder;
+import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.value.Columns;
+import io.lineal.functions.value.Ordering;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Percentiles of (value, fraction or array of fractions?), by default the median. The state is a
+ * {@link Histogram}'s keys, counts and shift, followed by the fractions.
+ */
+final class PercentileAccumulator extends GroupedAccumulator {
+  enum Method {
+    /** Interpolates between the two nearest doubles. */
+    CONTINUOUS,
+    /** Takes the smallest value whose cumulative share reaches the fraction. */
+    DISCRETE,
+    /** Like DISCRETE, in bounded memory. */
+    APPROXIMATE
+  }
+
+  private static final int APPROXIMATE_BUCKET_LIMIT = 1 << 16;
+  private static final DataType LONG_ARRAY = DataType.createArray(DataType.BIGINT);
+  private static final int FRACTION_STATE = 3;
+
+  private final Method method;
+  private final ConstantArgument fractions;
+  private Histogram[] histograms = new Histogram[0];
+  private long histogramBytes;
+
+  PercentileAccumulator(Binding binding, Method method) {
+    super(binding);
+    this.method = method;
+    fractions = new ConstantArgument(binding);
+  }
+
+  @Override
+  void resizeGroups(int newCapacity) {
+    histograms = Arrays.copyOf(histograms, newCapacity);
+  }
+
+  @Override
+  void clearGroups(int groupCount) {
+    Arrays.fill(histograms, 0, groupCount, null);
+    histogramBytes = 0;
+  }
+
+  @Override
+  void accumulateInput(int[] groupIds, Page arguments) {
+    accumulateStates(groupIds, convertToStates(arguments));
+  }
+
+  @Override
+  void accumulateStates(int[] groupIds, Page states) {
+    fractions.recordValue(states, FRACTION_STATE);
+    ArrayColumn keyArrays = (ArrayColumn) states.getColumn(0).flatten();
+    ArrayColumn countArrays = (ArrayColumn) states.getColumn(1).flatten();
+    long[] keys = Columns.getLongs(keyArrays.elements());
+    long[] counts = Columns.getLongs(countArrays.elements());
+    long[] shifts = Columns.getLongs(states.getColumn(2));
+    for (int i = 0; i < states.rowCount(); i++) {
+      int start = keyArrays.offsets()[i];
+      int length = keyArrays.offsets()[i + 1] - start;
+      if (length > 0) {
+        int countStart = countArrays.offsets()[i];
+        Histogram histogram = getHistogram(groupIds[i]);
+        histogramBytes -= histogram.getRetainedBytes();
+        if (length == 1 && counts[countStart] == 1) {
+          histogram.addKey(keys[start]);
+        } else {
+          histogram.addRun(
+              new Histogram.Run(
+                  Arrays.copyOfRange(keys, start, start + length),
+                  Arrays.copyOfRange(counts, countStart, countStart + length)),
+              (int) shifts[i]);
+        }
+        histogramBytes += histogram.getRetainedBytes();
+      }
+    }
+  }
+
+  @Override
+  public List<DataType> getStateTypes() {
+    return fractions.appendStateType(List.of(LONG_ARRAY, LONG_ARRAY, DataType.BIGINT));
+  }
+
+  @Override
+  public Page convertToStates(Page arguments) {
+    ArrayColumn values = wrapInArrays(arguments.getColumn(0));
+    int valueCount = values.elements().rowCount();
+    long[] keys = Columns.getLongs(values.elements());
+    if (getInputType().isFloatingPoint()) {
+      keys = Arrays.stream(keys, 0, valueCount).map(Ordering::toSortKey).toArray();
+    }
+    List<Column> columns =
+        List.of(
+            new ArrayColumn(
+                values.rowCount(), new LongColumn(valueCount, keys, null), values.offsets(), null),
+            new ArrayColumn(
+                values.rowCount(), Columns.createConstant(1, valueCount), values.offsets(), null),
+            Columns.createConstant(0, values.rowCount()));
+    return fractions.convertToStates(columns, arguments);
+  }
+
+  @Override
+  public Page getStates(int firstGroup, int count) {
+    ArrayColumnBuilder keys = (ArrayColumnBuilder) ColumnBuilder.create(LONG_ARRAY);
+    ArrayColumnBuilder counts = (ArrayColumnBuilder) ColumnBuilder.create(LONG_ARRAY);
+    long[] shifts = new long[count];
+    for (int i = 0; i < count; i++) {
+      Histogram histogram = histograms[firstGroup + i];
+      if (histogram != null) {
+        Histogram.Run run = mergeHistogram(histogram);
+        keys.getElementBuilder()
+            .appendRange(new LongColumn(run.getLength(), run.keys(), null), 0, run.getLength());
+        counts
+            .getElementBuilder()
+            .appendRange(new LongColumn(run.getLength(), run.counts(), null), 0, run.getLength());
+        shifts[i] = histogram.getShift();
+      }
+      keys.finishRow();
+      counts.finishRow();
+    }
+    return fractions.createStates(
+        List.of(keys.build(), counts.build(), new LongColumn(count, shifts, null)));
+  }
+
+  @Override
+  public Column getResults(int firstGroup, int count) {
+    ColumnBuilder output = ColumnBuilder.create(binding.resultType());
+    Object parameter =
+        binding.argumentTypes().size() == 1 ? Double.valueOf(0.5) : fractions.getValue();
+    for (int group = firstGroup; group < firstGroup + count; group++) {
+      if (histograms[group] == null) {
+        output.appendNull();
+      } else {
+        appendPercentiles(mergeHistogram(histograms[group]), parameter, output);
+      }
+    }
+    return output.build();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 8L * histograms.length + histogramBytes;
+  }
+
+  private Histogram getHistogram(int group) {
+    if (histograms[group] == null) {
+      histograms[group] =
+          new Histogram(
+              method == Method.APPROXIMATE ? APPROXIMATE_BUCKET_LIMIT : Integer.MAX_VALUE,
+              getInputType().isFloatingPoint());
+      histogramBytes += histograms[group].getRetainedBytes();
+    }
+    return histograms[group];
+  }
+
+  private Histogram.Run mergeHistogram(Histogram histogram) {
+    histogramBytes -= histogram.getRetainedBytes();
+    Histogram.Run run = histogram.mergeAll();
+    histogramBytes += histogram.getRetainedBytes();
+    return run;
+  }
+
+  private void appendPercentiles(
+      Histogram.Run run, @Nullable Object parameter, ColumnBuilder output) {
+    if (parameter instanceof List<?> list && output instanceof ArrayColumnBuilder array) {
+      list.forEach(fraction -> appendPercentiles(run, fraction, array.getElementBuilder()));
+      array.finishRow();
+    } else if (parameter instanceof Double fraction && fraction >= 0 && fraction <= 1) {
+      ((LongColumnBuilder) output).appendLong(computePercentile(run, fraction));
+    } else {
+      throw new LinealException(
+          ErrorCode.INVALID_FUNCTION_ARGUMENT,
+          "The percentage " + parameter + " must be between 0.0 and 1.0");
+    }
+  }
+
+  private long computePercentile(Histogram.Run run, double fraction) {
+    long rowCount = Arrays.stream(run.counts()).sum();
+    if (method != Method.CONTINUOUS) {
+      long key = run.findKey((long) Math.ceil(rowCount * fraction) - 1);
+      return getInputType().isFloatingPoint()
+          ? Double.doubleToLongBits(Ordering.toDouble(key))
+          : key;
+    }
+    double position = (rowCount - 1) * fraction;
+    double lower = Ordering.toDouble(run.findKey((long) position));
+    double upper = Ordering.toDouble(run.findKey((long) Math.ceil(position)));
+    boolean isExact = lower == upper || position == Math.ceil(position);
+    return Double.doubleToLongBits(
+        isExact
+            ? lower
+            : (Math.ceil(position) - position) * lower + (position - Math.floor(position)) * upper);
+  }
+}
