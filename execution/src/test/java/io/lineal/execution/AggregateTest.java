@@ -3,6 +3,8 @@ package io.lineal.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.AggregateCall;
@@ -17,6 +19,7 @@ import io.lineal.execution.support.Seeds;
 import io.lineal.execution.support.TestStage;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +118,68 @@ class AggregateTest {
         stage.run(createAggregate(input, PlanNode.Mode.PARTIAL, List.of(0), List.of()));
 
     assertThat(output.rows().size()).isBetween(1_000_000, 1_400_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullPartialReducerKeepsAbsorbingFrequentKeys(boolean isTopN) {
+    TestStage stage = new TestStage(directory);
+    PlanNode input = addLongs(stage, 1_200_000, i -> i % 2 == 0 ? i % 1000 : i);
+    List<AggregateCall> calls =
+        List.of(new AggregateCall("count", List.of(), List.of(), null, DataType.BIGINT));
+    PlanNode partial =
+        isTopN
+            ? new PlanNode.TopN(
+                input, PlanNode.Mode.PARTIAL, List.of(0), List.of(), 1, input.outputTypes())
+            : createAggregate(input, PlanNode.Mode.PARTIAL, List.of(0), calls);
+
+    List<List<Object>> rows = stage.run(partial).rows();
+
+    assertThat(rows.size()).isEqualTo(600_500);
+    if (!isTopN) {
+      assertThat(rows.stream().mapToLong(row -> (Long) row.get(1)).sum()).isEqualTo(1_200_000);
+    }
+  }
+
+  @Test
+  void groupsByStringsThatOutgrowTheirFirstDictionary() {
+    RandomRows random = new RandomRows(1);
+    List<DataType> types = List.of(DataType.STRING, DataType.INT);
+    Page first =
+        new Page(
+            4,
+            new Column[] {
+              new DictionaryColumn(
+                  4,
+                  new int[] {0, 1, 1, 0},
+                  JavaValues.createColumn(DataType.STRING, Arrays.asList("", null))),
+              JavaValues.createColumn(DataType.INT, List.of(1, 1, 1, 1))
+            });
+    List<List<Object>> firstRows =
+        Stream.of("", null, null, "").map(text -> Arrays.<Object>asList(text, 1L)).toList();
+    List<List<Object>> laterRows = random.createRows(types, List.of(20_000, 5), 20_000);
+    List<Page> pages =
+        Stream.concat(Stream.of(first), random.createPages(types, laterRows).stream()).toList();
+    List<AggregateCall> calls = createCalls(0).subList(0, 1);
+    List<List<Object>> expected =
+        aggregateRows(
+                Stream.concat(firstRows.stream(), laterRows.stream()).toList(),
+                List.of(0, 1),
+                calls)
+            .toList();
+
+    for (long budget : TestStage.BUDGETS) {
+      TestStage stage = new TestStage(directory).setBudget(budget);
+      PlanNode aggregate =
+          createAggregate(
+              stage.addShuffle(types, List.of(pages, pages)),
+              PlanNode.Mode.COMPLETE,
+              List.of(0, 1),
+              calls);
+      Reference.assertSameRows(
+          stage.run(aggregate).rows(),
+          Stream.concat(expected.stream(), expected.stream()).toList());
+    }
   }
 
   private static PlanNode addLongs(TestStage stage, int rowCount, IntUnaryOperator getValue) {

@@ -6,8 +6,8 @@ import io.lineal.core.column.PageBuilder;
 import io.lineal.core.plan.AggregateCall;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.key.KeyLookup;
-import io.lineal.execution.key.KeyTable;
+import io.lineal.execution.key.GroupKeys;
+import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.partial.Reducer;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
@@ -15,6 +15,7 @@ import io.lineal.execution.runtime.PageSource;
 import io.lineal.functions.Accumulator;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of an aggregation and their states, in memory. A state row has the group columns
@@ -24,10 +25,10 @@ public final class AggregateTable implements Reducer {
   private final BatchResources resources;
   private final PlanNode.Aggregate node;
   private final List<DataType> keyTypes;
-  private final KeyLookup lookup;
+  private final GroupKeys groups;
   private final List<DataType> stateRowTypes;
   private final List<List<Integer>> stateColumns = new ArrayList<>();
-  private KeyTable groups;
+
   private List<CallAccumulator> calls;
   private int[] groupIds = new int[0];
 
@@ -35,14 +36,14 @@ public final class AggregateTable implements Reducer {
     this.resources = resources;
     this.node = node;
     keyTypes = Columns.selectTypes(node.input().outputTypes(), node.groupColumns());
-    lookup = new KeyLookup(keyTypes);
+    groups = new GroupKeys(keyTypes);
     stateRowTypes = new ArrayList<>(keyTypes);
     for (AggregateCall call : node.calls()) {
       int firstColumn = stateRowTypes.size();
       stateRowTypes.addAll(resources.getStateTypes(call.function(), call.argumentTypes()));
       stateColumns.add(Columns.createIndexes(firstColumn, stateRowTypes.size()));
     }
-    groups = new KeyTable(keyTypes);
+
     calls = createCalls();
   }
 
@@ -56,12 +57,31 @@ public final class AggregateTable implements Reducer {
 
   @Override
   public int getGroupCount() {
-    return keyTypes.isEmpty() ? 1 : groups.getGroupCount();
+    return groups.getGroupCount();
   }
 
   @Override
   public void addPage(Page page) {
     assignGroups(page.selectColumns(node.groupColumns()));
+    addGroupedPage(page);
+  }
+
+  @Override
+  public @Nullable Page addToExistingGroups(Page page) {
+
+    groupIds = Columns.ensureLength(groupIds, page.rowCount());
+    groups.findGroups(page.selectColumns(node.groupColumns()), groupIds);
+    int[] rows = new int[page.rowCount()];
+    Page remainder =
+        Columns.filterRows(page, rows, RowSelections.selectNegative(groupIds, rows.length, rows));
+    Page existing = Columns.filterRowsWithGroup(page, groupIds, rows);
+    if (existing != null) {
+      addGroupedPage(existing);
+    }
+    return remainder;
+  }
+
+  private void addGroupedPage(Page page) {
     for (int i = 0; i < calls.size(); i++) {
       if (node.mode() == PlanNode.Mode.FINAL) {
         addStates(i, page.selectColumns(node.calls().get(i).arguments()));
@@ -114,11 +134,12 @@ public final class AggregateTable implements Reducer {
 
   @Override
   public void clear(boolean keepBuffers) {
+    groups.clear(keepBuffers);
     if (keepBuffers) {
-      groups.clear();
+
       calls.forEach(call -> call.getAccumulator().clear());
     } else {
-      groups = new KeyTable(keyTypes);
+
       calls = createCalls();
     }
   }
@@ -129,9 +150,7 @@ public final class AggregateTable implements Reducer {
 
   private void assignGroups(Page keys) {
     groupIds = Columns.ensureLength(groupIds, keys.rowCount());
-    if (!keyTypes.isEmpty()) {
-      lookup.addGroups(groups, keys, groupIds);
-    }
+    groups.addGroups(keys, groupIds);
   }
 
   private void addStates(int callIndex, Page states) {
@@ -143,7 +162,7 @@ public final class AggregateTable implements Reducer {
         getGroupCount(),
         Page.TARGET_ROW_COUNT,
         (start, count) -> {
-          Page page = groups.getKeys().copyRange(start, count);
+          Page page = groups.copyKeys(start, count);
           for (CallAccumulator call : calls) {
             page = page.appendColumns(reader.readColumns(call.getAccumulator(), start, count));
           }

@@ -12,12 +12,14 @@ import io.lineal.functions.Accumulator;
 final class CallAccumulator {
   private final AggregateCall call;
   private final Accumulator accumulator;
+  private final Accumulator converter;
   private int[] selectedRows = new int[0];
   private int[] selectedGroups = new int[0];
 
   CallAccumulator(BatchResources resources, AggregateCall call) {
     this.call = call;
     accumulator = resources.createAccumulator(call.function(), call.argumentTypes());
+    converter = resources.createAccumulator(call.function(), call.argumentTypes());
   }
 
   Accumulator getAccumulator() {
@@ -25,25 +27,28 @@ final class CallAccumulator {
   }
 
   void addInput(int groupCount, int[] groupIds, Page page) {
+    addInput(accumulator, groupCount, groupIds, page);
+  }
+
+  private void addInput(Accumulator target, int groupCount, int[] groupIds, Page page) {
     Page arguments = page.selectColumns(call.arguments());
     Integer filterColumn = call.filterColumn();
     if (filterColumn == null) {
-      accumulator.addInput(groupCount, groupIds, arguments);
+      target.addInput(groupCount, groupIds, arguments);
       return;
     }
     int count = selectRows((LongColumn) page.getColumn(filterColumn).flatten(), groupIds);
-    accumulator.addInput(
-        groupCount, selectedGroups, Columns.selectRows(arguments, selectedRows, count));
+    target.addInput(groupCount, selectedGroups, Columns.selectRows(arguments, selectedRows, count));
   }
 
-  /** Returns one state row per input row. The accumulator must be empty. */
+  /** Returns one state row per input row. */
   Page convertToStates(Page page) {
     if (call.filterColumn() == null) {
-      return accumulator.convertToStates(page.selectColumns(call.arguments()));
+      return converter.convertToStates(page.selectColumns(call.arguments()));
     }
-    addInput(page.rowCount(), RowSelections.createSequence(page.rowCount()), page);
-    Page states = accumulator.getStates(0, page.rowCount());
-    accumulator.clear();
+    addInput(converter, page.rowCount(), RowSelections.createSequence(page.rowCount()), page);
+    Page states = converter.getStates(0, page.rowCount());
+    converter.clear();
     return states;
   }
 

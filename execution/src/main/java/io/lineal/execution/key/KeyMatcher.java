@@ -16,6 +16,8 @@ final class KeyMatcher {
   private final List<DataType> keyTypes;
   private int[] mismatches = new int[16];
   private int mismatchCount;
+  private int[] storageIndexes = new int[0];
+  private int[] longPositions = new int[0];
 
   KeyMatcher(List<DataType> keyTypes) {
     this.keyTypes = keyTypes;
@@ -33,8 +35,7 @@ final class KeyMatcher {
       FlatColumn stored = (FlatColumn) storedKeys.getColumn(i);
       if (stored instanceof LongColumn storedLongs) {
         matchLongs((LongColumn) column.flatten(), storedLongs, rows, count, groupIds);
-      } else if (stored instanceof BytesColumn storedStrings
-          && !(column instanceof ConstantColumn)) {
+      } else if (stored instanceof BytesColumn storedStrings) {
         matchStrings(column, storedStrings, rows, count, groupIds);
       } else {
         matchValues(keyTypes.get(i), column, stored, rows, count, groupIds);
@@ -78,26 +79,72 @@ final class KeyMatcher {
   private void matchStrings(
       Column column, BytesColumn stored, int[] rows, int count, int[] groupIds) {
     BytesColumn strings = (BytesColumn) ValueOrder.getStorage(column);
-    int[] ids = column instanceof DictionaryColumn encoded ? encoded.ids() : null;
+    int[] indexes = getStorageIndexes(column, rows, count);
+    int longCount = matchStringHeads(strings, indexes, stored, rows, count, groupIds);
     int[] offsets = strings.offsets();
     int[] storedOffsets = stored.offsets();
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      int index = ids == null ? row : ids[row];
+    for (int i = 0; i < longCount; i++) {
+      int index = indexes[longPositions[i]];
+      int row = rows[longPositions[i]];
       int groupId = groupIds[row];
-      boolean isNull = strings.isNull(index);
-      boolean hasEqualBytes =
-          Arrays.equals(
-              strings.bytes(),
-              offsets[index],
-              offsets[index + 1],
-              stored.bytes(),
-              storedOffsets[groupId],
-              storedOffsets[groupId + 1]);
-      if (isNull != stored.isNull(groupId) || (!hasEqualBytes && !isNull)) {
+      if (!Arrays.equals(
+          strings.bytes(),
+          offsets[index],
+          offsets[index + 1],
+          stored.bytes(),
+          storedOffsets[groupId],
+          storedOffsets[groupId + 1])) {
         addMismatch(row);
       }
     }
+  }
+
+  /**
+   * Compares the lengths and the first 7 bytes, and writes the positions of longer strings to
+   * longPositions. Its branches are predictable, so the cache misses of many rows overlap.
+   */
+  private int matchStringHeads(
+      BytesColumn strings,
+      int[] indexes,
+      BytesColumn stored,
+      int[] rows,
+      int count,
+      int[] groupIds) {
+    boolean hasNulls = strings.mayHaveNulls() || stored.mayHaveNulls();
+    int longCount = 0;
+    for (int i = 0; i < count; i++) {
+      int index = indexes[i];
+      int groupId = groupIds[rows[i]];
+      int length = strings.getLength(index);
+      int headLength = Math.min(length, Long.BYTES - 1);
+      if (length != stored.getLength(groupId)
+          || Hashes.readShortValue(strings.bytes(), strings.offsets()[index], headLength)
+              != Hashes.readShortValue(stored.bytes(), stored.offsets()[groupId], headLength)
+          || (hasNulls && strings.isNull(index) != stored.isNull(groupId))) {
+        addMismatch(rows[i]);
+      }
+      longPositions[longCount] = i;
+      longCount += (headLength - length) >>> 31;
+    }
+    return longCount;
+  }
+
+  /** Returns the index of each of {@code rows} in the flat column that stores its value. */
+  private int[] getStorageIndexes(Column column, int[] rows, int count) {
+    if (storageIndexes.length < count) {
+      storageIndexes = new int[rows.length];
+      longPositions = new int[rows.length];
+    }
+    if (column instanceof DictionaryColumn encoded) {
+      for (int i = 0; i < count; i++) {
+        storageIndexes[i] = encoded.ids()[rows[i]];
+      }
+    } else if (column instanceof ConstantColumn) {
+      Arrays.fill(storageIndexes, 0, count, 0);
+    } else {
+      return rows;
+    }
+    return storageIndexes;
   }
 
   private void matchValues(

@@ -19,7 +19,7 @@ public final class BypassPolicy {
     return bypassRowCount.get() > 0 && bypassRowCount.getAndAdd(-rowCount) > 0;
   }
 
-  void recordFlush(long inputRowCount, long outputRowCount) {
+  void recordRound(long inputRowCount, long outputRowCount) {
     if (inputRowCount >= Page.TARGET_ROW_COUNT
         && outputRowCount > MAX_OUTPUT_FRACTION * inputRowCount) {
       bypassRowCount.set(BYPASS_FACTOR * inputRowCount);

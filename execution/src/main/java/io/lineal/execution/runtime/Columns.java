@@ -9,6 +9,7 @@ import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
+import io.lineal.execution.key.RowSelections;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,6 +67,18 @@ public final class Columns {
     return column instanceof FlatColumn flat && !isFixedWidth
         ? new DictionaryColumn(count, Arrays.copyOf(rows, count), flat)
         : column.gatherRows(rows, 0, count);
+  }
+
+  /**
+   * Returns the rows whose group id is not negative, or null if there are none, and compacts {@code
+   * groupIds} to match. Overwrites {@code rows}.
+   */
+  public static @Nullable Page filterRowsWithGroup(Page page, int[] groupIds, int[] rows) {
+    int count = RowSelections.selectNonNegative(groupIds, page.rowCount(), rows);
+    for (int i = 0; i < count; i++) {
+      groupIds[i] = groupIds[rows[i]];
+    }
+    return filterRows(page, rows, count);
   }
 
   /** Like {@link #selectRows} for distinct rows in any order. Returns null for no row. */

@@ -8,8 +8,7 @@ import io.lineal.core.column.PageBuilder;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.key.KeyLookup;
-import io.lineal.execution.key.KeyTable;
+import io.lineal.execution.key.GroupKeys;
 import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.partial.Reducer;
 import io.lineal.execution.runtime.Columns;
@@ -20,6 +19,7 @@ import io.lineal.execution.sort.RowSorter;
 import io.lineal.execution.sort.SortPrefixes;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first rows of each group, in memory.
@@ -34,11 +34,11 @@ public final class TopNTable implements Reducer {
 
   private final PlanNode.TopN node;
   private final List<DataType> types;
-  private final List<DataType> keyTypes;
-  private final KeyLookup lookup;
+
+  private final GroupKeys groups;
   private final RowSorter sorter;
   private final RowComparator comparator;
-  private KeyTable groups;
+
   private PageBuilder buffer;
   private PageBuilder spareBuffer;
   private int compactionRowCount = MIN_COMPACTION_ROW_COUNT;
@@ -63,24 +63,28 @@ public final class TopNTable implements Reducer {
   public TopNTable(PlanNode.TopN node) {
     this.node = node;
     types = node.input().outputTypes();
-    keyTypes = Columns.selectTypes(types, node.partitionColumns());
-    lookup = new KeyLookup(keyTypes);
+
+    groups = new GroupKeys(Columns.selectTypes(types, node.partitionColumns()));
     sorter = new RowSorter(types, node.orderKeys());
     comparator = new RowComparator(types, node.orderKeys());
-    groups = new KeyTable(keyTypes);
+
     buffer = new PageBuilder(types);
     spareBuffer = new PageBuilder(types);
   }
 
   @Override
   public int getGroupCount() {
-    return keyTypes.isEmpty() ? 1 : groups.getGroupCount();
+    return groups.getGroupCount();
   }
 
   @Override
-  public void addPage(Page input) {
-    Page page = flattenOrderKeys(input);
+  public void addPage(Page page) {
     assignGroups(page);
+    addGroupedPage(page);
+  }
+
+  private void addGroupedPage(Page input) {
+    Page page = flattenOrderKeys(input);
     encodePrefixes(page);
     if (node.limit() == 1) {
       lowerThresholds(page.rowCount());
@@ -90,6 +94,23 @@ public final class TopNTable implements Reducer {
     if (buffer.getRowCount() >= compactionRowCount) {
       compactBuffer();
     }
+  }
+
+  @Override
+  public @Nullable Page addToExistingGroups(Page page) {
+
+    reserveRows(page.rowCount());
+    groups.findGroups(page.selectColumns(node.partitionColumns()), groupIds);
+    Page remainder =
+        Columns.filterRows(
+            page,
+            selectedRows,
+            RowSelections.selectNegative(groupIds, page.rowCount(), selectedRows));
+    Page existing = Columns.filterRowsWithGroup(page, groupIds, selectedRows);
+    if (existing != null) {
+      addGroupedPage(existing);
+    }
+    return remainder;
   }
 
   @Override
@@ -119,15 +140,16 @@ public final class TopNTable implements Reducer {
   @Override
   public void clear(boolean keepBuffers) {
     compactionRowCount = MIN_COMPACTION_ROW_COUNT;
+    int groupCount = Math.min(getGroupCount(), thresholds.length);
+    groups.clear(keepBuffers);
     if (keepBuffers) {
-      int groupCount = Math.min(getGroupCount(), thresholds.length);
       Arrays.fill(thresholds, 0, groupCount, Long.MAX_VALUE);
       Arrays.fill(lastRows, 0, groupCount, -1);
-      groups.clear();
+
       buffer.clear();
       return;
     }
-    groups = new KeyTable(keyTypes);
+
     buffer = new PageBuilder(types);
     spareBuffer = new PageBuilder(types);
     thresholds = new long[0];
@@ -144,16 +166,18 @@ public final class TopNTable implements Reducer {
     return new Page(page.rowCount(), columns);
   }
 
+  private void reserveRows(int rowCount) {
+    if (groupIds.length < rowCount) {
+      groupIds = new int[rowCount];
+      sequence = RowSelections.createSequence(rowCount);
+      selectedRows = new int[rowCount];
+      prefixes = new long[rowCount];
+    }
+  }
+
   private void assignGroups(Page page) {
-    if (groupIds.length < page.rowCount()) {
-      groupIds = new int[page.rowCount()];
-      sequence = RowSelections.createSequence(page.rowCount());
-      selectedRows = new int[page.rowCount()];
-      prefixes = new long[page.rowCount()];
-    }
-    if (!keyTypes.isEmpty()) {
-      lookup.addGroups(groups, page.selectColumns(node.partitionColumns()), groupIds);
-    }
+    reserveRows(page.rowCount());
+    groups.addGroups(page.selectColumns(node.partitionColumns()), groupIds);
     int oldLength = thresholds.length;
     if (oldLength < getGroupCount()) {
       lastRows = Columns.ensureLength(lastRows, getGroupCount());

@@ -118,8 +118,8 @@ public final class EncodedWindowOperator implements Operator {
     if (absent != null) {
       file.appendPage(absent);
     }
-    return Columns.filterRows(
-        replaceKeysByIds(page), rows, RowSelections.selectNonNegative(groupIds, rows.length, rows));
+    Page present = Columns.filterRowsWithGroup(page, groupIds, rows);
+    return present == null ? null : replaceKeysByIds(present);
   }
 
   private Page replaceKeysByIds(Page page) {
