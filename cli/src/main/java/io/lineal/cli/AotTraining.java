@@ -2,9 +2,20 @@ package io.lineal.cli;
 
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.option.TextFiles;
+import io.lineal.coordinator.Coordinator;
+import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.protocol.Secret;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.worker.Worker;
+import io.lineal.worker.WorkerConfig;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,8 +59,51 @@ public final class AotTraining {
               List.of("query", REPORT_QUERY))) {
         runCommand(Stream.concat(command.stream(), options.stream()).toList());
       }
+      trainCluster(data, options);
     }
     Termination.exitProcess(ExitCodes.SUCCESS);
+  }
+
+  /** Covers the election, the HTTP server and client, and a shuffle between two workers. */
+  private static void trainCluster(Path directory, List<String> options) throws IOException {
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Secret token = Secret.generateRandom();
+    Path tokenFile = Files.writeString(directory.resolve("token"), token.revealText());
+    TransportSecurity security = new TransportSecurity(Secret.generateRandom(), null);
+    CoordinatorConfig.Http http =
+        new CoordinatorConfig.Http(
+            anyPort, anyPort.getHostString(), new TransportSecurity(token, null), false);
+    CoordinatorConfig config =
+        new CoordinatorConfig(
+            Uris.convertToUri(directory.resolve("state")),
+            null,
+            anyPort,
+            security,
+            http,
+            null,
+            2,
+            Duration.ZERO,
+            false);
+    try (Stores store = Stores.create();
+        Coordinator coordinator = Coordinator.start(config)) {
+      WorkerConfig workerConfig =
+          WorkerConfig.createLocal(
+              List.of(coordinator.getControlAddress()),
+              directory.resolve("workers"),
+              1,
+              Runtime.getRuntime().maxMemory() / 2,
+              security);
+      try (Worker _ = Worker.startWorker(workerConfig, store);
+          Worker _ = Worker.startWorker(workerConfig, store)) {
+        Stream<String> command =
+            Stream.of(
+                "query",
+                REPORT_QUERY,
+                "--coordinator=" + coordinator.getUrl(),
+                "--token-file=" + tokenFile);
+        runCommand(Stream.concat(command, options.stream()).toList());
+      }
+    }
   }
 
   private static void runCommand(List<String> arguments) {

@@ -53,7 +53,9 @@ final class LeaderLocator {
   }
 
   private String probeCoordinators() throws IOException, InterruptedException {
-    CompletionService<String> probes = new ExecutorCompletionService<>(Thread::startVirtualThread);
+    // Socket I/O on a virtual thread starts a JDK poller, which delays a command's exit by 0.3 s.
+    CompletionService<String> probes =
+        new ExecutorCompletionService<>(task -> Thread.ofPlatform().daemon().start(task));
     List<String> candidates = List.copyOf(urls);
     candidates.forEach(url -> probes.submit(() -> probeCoordinator(url)));
     List<String> failures = new ArrayList<>();

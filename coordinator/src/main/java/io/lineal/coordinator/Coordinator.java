@@ -55,7 +55,8 @@ public final class Coordinator implements AutoCloseable {
             createSchedulerConfig(),
             new CoordinatorMetrics());
     try {
-      controlServer = new ControlServer(config.controlAddress(), config.workerSecurity());
+      controlServer =
+          new ControlServer(config.controlAddress(), config.workerSecurity(), config.standalone());
       closeActions.push(controlServer::close);
       ApiServer apiServer = config.http() == null ? null : new ApiServer(config.http());
       url = apiServer == null ? null : apiServer.getUrl();

@@ -13,10 +13,11 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Accepts connections, authenticates them, and serves each on a virtual thread. */
+/** Accepts connections, authenticates them, and serves each on its own thread. */
 public final class Listener implements Closeable {
   /** Serves one authenticated connection, which is closed when the call ends. */
   public interface Handler {
@@ -31,23 +32,38 @@ public final class Listener implements Closeable {
   private final InetSocketAddress address;
   private final TransportSecurity security;
   private final Handler handler;
+  private final ThreadFactory threadFactory;
   private final Set<SocketChannel> channels = ConcurrentHashMap.newKeySet();
 
-  private Listener(ServerSocketChannel server, TransportSecurity security, Handler handler)
+  private Listener(
+      ServerSocketChannel server,
+      TransportSecurity security,
+      ThreadFactory threadFactory,
+      Handler handler)
       throws IOException {
+    this.threadFactory = threadFactory;
     this.server = server;
     this.address = (InetSocketAddress) server.getLocalAddress();
     this.security = security;
     this.handler = handler;
   }
 
-  /** Binds (port 0 picks a free one) and starts to accept. Without a secret, only on loopback. */
+  /** Serves connections on virtual threads. */
   public static Listener startListening(
       InetSocketAddress bindAddress, TransportSecurity security, Handler handler) {
+    return startListening(bindAddress, security, Thread.ofVirtual().factory(), handler);
+  }
+
+  /** Binds (port 0 picks a free one) and starts to accept. Without a secret, only on loopback. */
+  public static Listener startListening(
+      InetSocketAddress bindAddress,
+      TransportSecurity security,
+      ThreadFactory threadFactory,
+      Handler handler) {
     InetSocketAddress resolved = Addresses.resolveAddress(bindAddress);
     security.checkBindAddress(resolved);
     try {
-      Listener listener = new Listener(bindServer(resolved), security, handler);
+      Listener listener = new Listener(bindServer(resolved), security, threadFactory, handler);
       Thread.ofPlatform()
           .name("listener-" + listener.address.getPort())
           .daemon()
@@ -93,7 +109,7 @@ public final class Listener implements Closeable {
       try {
         SocketChannel channel = server.accept();
         channels.add(channel);
-        Thread.ofVirtual().name("connection").start(() -> serveChannel(channel));
+        threadFactory.newThread(() -> serveChannel(channel)).start();
       } catch (IOException e) {
         if (server.isOpen()) {
           LOG.log(Level.WARNING, "Cannot accept on " + address + ": " + e.getMessage());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,18 @@ public final class ControlServer implements AutoCloseable {
 
   private final Set<MessageChannel> channels = new HashSet<>();
   private @Nullable Term term;
+  private final Supplier<Thread.Builder> threadBuilder;
   private final Listener listener;
 
-  public ControlServer(InetSocketAddress address, TransportSecurity security) {
-    listener = Listener.startListening(address, security, this::serveWorker);
+  /**
+   * A standalone run has few workers and uses platform threads: socket I/O on a virtual thread
+   * starts a JDK poller thread, which delays the JVM's exit by 0.3 s.
+   */
+  public ControlServer(InetSocketAddress address, TransportSecurity security, boolean standalone) {
+    threadBuilder = standalone ? () -> Thread.ofPlatform().daemon() : Thread::ofVirtual;
+    listener =
+        Listener.startListening(
+            address, security, threadBuilder.get().name("control").factory(), this::serveWorker);
   }
 
   public InetSocketAddress getAddress() {
@@ -60,7 +69,7 @@ public final class ControlServer implements AutoCloseable {
   }
 
   private void serveWorker(Connection connection) throws IOException {
-    try (MessageChannel channel = new MessageChannel(connection, Thread.ofVirtual())) {
+    try (MessageChannel channel = new MessageChannel(connection, threadBuilder.get())) {
       addChannel(channel);
       try {
         WorkerMessage registration = channel.receiveMessage(WorkerMessage.class);
