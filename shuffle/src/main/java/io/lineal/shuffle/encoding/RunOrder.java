@@ -7,13 +7,14 @@ import java.util.List;
 public final class RunOrder {
   private final int[] positions;
   private final int[] pageStarts;
-  private final List<long[]> scratchArrays = new ArrayList<>();
+  private final SortArrays arrays;
 
   /**
    * @param positions the sorted position of each row, by arrival order
    * @param pageStarts the position of each page's first row, followed by the row count
    */
-  public RunOrder(int[] positions, int[] pageStarts) {
+  public RunOrder(int[] positions, int[] pageStarts, SortArrays arrays) {
+ this.arrays = arrays;
     this.positions = positions;
     this.pageStarts = pageStarts;
   }
@@ -32,9 +33,6 @@ public final class RunOrder {
 
   /** Returns an array of one long per row, which each column overwrites in turn. */
   long[] getScratchArray(int index) {
-    while (scratchArrays.size() <= index) {
-      scratchArrays.add(new long[pageStarts[getPageCount()]]);
-    }
-    return scratchArrays.get(index);
+    return arrays.reserveWords(index, pageStarts[getPageCount()]);
   }
 }

@@ -12,10 +12,19 @@ public final class BlockPool {
   public static final int BLOCK_BYTES = 1 << 20;
 
   private final Deque<byte[]> freeBlocks = new ArrayDeque<>();
-  private final long maxFreeBlockCount;
+  private final Deque<SortArrays> freeSortArrays = new ArrayDeque<>();
+private final long maxFreeBlockCount;
 
   public BlockPool(long maxFreeBytes) {
     maxFreeBlockCount = maxFreeBytes / BLOCK_BYTES;
+  }
+
+  public synchronized SortArrays takeSortArrays() {
+    return freeSortArrays.isEmpty() ? new SortArrays() : freeSortArrays.pop();
+  }
+
+  public synchronized void returnSortArrays(SortArrays arrays) {
+    freeSortArrays.push(arrays);
   }
 
   /** Returns a block with arbitrary content. */

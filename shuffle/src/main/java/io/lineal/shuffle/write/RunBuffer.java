@@ -24,10 +24,11 @@ final class RunBuffer {
   private final ShuffleOutput shuffle;
   private final BlockArena arena;
   private final ColumnEncoder[] encoders;
-  private int[] partitions = new int[0];
+  private final SortArrays sortArrays;
   private int rowCount;
 
-  RunBuffer(ShuffleOutput shuffle, BlockArena arena) {
+  RunBuffer(ShuffleOutput shuffle, BlockArena arena, SortArrays sortArrays) {
+this.sortArrays = sortArrays;
     this.shuffle = shuffle;
     this.arena = arena;
     encoders = shuffle.createEncoders(arena);
@@ -35,10 +36,8 @@ final class RunBuffer {
 
   void appendPage(Page page, int[] pagePartitions) {
     int required = rowCount + page.rowCount();
-    if (required > partitions.length) {
-      partitions = Arrays.copyOf(partitions, Math.max(required, 2 * partitions.length));
-    }
-    System.arraycopy(pagePartitions, 0, partitions, rowCount, page.rowCount());
+    int[] partitions = sortArrays.reservePositions(required);
+System.arraycopy(pagePartitions, 0, partitions, rowCount, page.rowCount());
     rowCount = required;
     for (int column = 0; column < encoders.length; column++) {
       encoders[column].appendColumn(page.getColumn(column));
@@ -61,8 +60,7 @@ final class RunBuffer {
   RunIndex writeRun(RunGeometry geometry, FrameOutput output, long[] partitionBytes)
       throws IOException {
     RunLayout layout =
-        new RunLayout(
-            partitions,
+        new RunLayout(sortArrays,
             rowCount,
             shuffle.getPartitionCount(),
             geometry.getTargetPageRows(rowCount, getBufferedBytes()));

@@ -31,8 +31,9 @@ final class RunLayout {
   private int pageRowCount;
   private final RunOrder order;
 
-  /** Replaces each of {@code partitions[0 .. rowCount)} by the row's sorted position. */
-  RunLayout(int[] partitions, int rowCount, int partitionCount, int targetPageRows) {
+  /** Replaces the partition of each row, which {@code arrays} holds as its position, by the row's sorted position. */
+  RunLayout(SortArrays arrays, int rowCount, int partitionCount, int targetPageRows) {
+int[] partitions = arrays.reservePositions(rowCount);
     this.targetPageRows = targetPageRows;
     pagePartitions = new long[targetPageRows];
     pageRowCounts = new long[targetPageRows];
@@ -50,7 +51,7 @@ final class RunLayout {
     for (int page = 0; page < pages.size(); page++) {
       pageStarts[page + 1] = pageStarts[page] + pages.get(page).rowCount();
     }
-    order = new RunOrder(partitions, pageStarts);
+    order = new RunOrder(partitions, pageStarts, arrays);
   }
 
   RunOrder getOrder() {
