@@ -71,7 +71,8 @@ final class WriteAnalyzer {
               target.name(),
               applyWrite(earlier.rows().createRead(context.registry()), rows, target));
       target =
-          target.withMode(mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob());
+          target.withMode(
+              mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob());
     }
     writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows));
   }

@@ -1,7 +1,6 @@
 package io.lineal.shuffle.encoding;
 
-import java.util.ArrayList;
-import java.util.List;
+import io.lineal.shuffle.memory.SortArrays;
 
 /** The sorted order of the rows of one run, and its division into pages. */
 public final class RunOrder {
@@ -14,7 +13,7 @@ public final class RunOrder {
    * @param pageStarts the position of each page's first row, followed by the row count
    */
   public RunOrder(int[] positions, int[] pageStarts, SortArrays arrays) {
- this.arrays = arrays;
+    this.arrays = arrays;
     this.positions = positions;
     this.pageStarts = pageStarts;
   }

@@ -13,7 +13,7 @@ public final class BlockPool {
 
   private final Deque<byte[]> freeBlocks = new ArrayDeque<>();
   private final Deque<SortArrays> freeSortArrays = new ArrayDeque<>();
-private final long maxFreeBlockCount;
+  private final long maxFreeBlockCount;
 
   public BlockPool(long maxFreeBytes) {
     maxFreeBlockCount = maxFreeBytes / BLOCK_BYTES;

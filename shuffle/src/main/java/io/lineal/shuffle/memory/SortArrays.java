@@ -1,7 +1,11 @@
 package io.lineal.shuffle.memory;
 
 import java.util.Arrays;
-/** The arrays with which one writer sorts its runs, reused so that they stay in the CPU cache. Not thread-safe. */
+
+/**
+ * The arrays with which one writer sorts its runs, reused so that they stay in the CPU cache. Not
+ * thread-safe.
+ */
 public final class SortArrays {
   private int[] positions = new int[0];
   private final long[][] words = new long[2][0];

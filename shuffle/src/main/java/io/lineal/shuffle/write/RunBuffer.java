@@ -6,19 +6,16 @@ import io.lineal.shuffle.encoding.ChunkList;
 import io.lineal.shuffle.encoding.ColumnEncoder;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.shuffle.memory.SortArrays;
 import io.lineal.shuffle.segment.PageFrames;
 import io.lineal.shuffle.segment.RunIndex;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The rows of one run in arrival order, and their conversion to sorted pages. */
 final class RunBuffer {
-  /**
-   * Sorting needs a position and two scratch words per row, and the position array grows by
-   * doubling.
-   */
+  /** Sorting needs a position and two scratch words per row, and its arrays have spare capacity. */
   private static final int SORT_BYTES_PER_ROW = 24;
 
   private final ShuffleOutput shuffle;
@@ -28,7 +25,7 @@ final class RunBuffer {
   private int rowCount;
 
   RunBuffer(ShuffleOutput shuffle, BlockArena arena, SortArrays sortArrays) {
-this.sortArrays = sortArrays;
+    this.sortArrays = sortArrays;
     this.shuffle = shuffle;
     this.arena = arena;
     encoders = shuffle.createEncoders(arena);
@@ -37,7 +34,7 @@ this.sortArrays = sortArrays;
   void appendPage(Page page, int[] pagePartitions) {
     int required = rowCount + page.rowCount();
     int[] partitions = sortArrays.reservePositions(required);
-System.arraycopy(pagePartitions, 0, partitions, rowCount, page.rowCount());
+    System.arraycopy(pagePartitions, 0, partitions, rowCount, page.rowCount());
     rowCount = required;
     for (int column = 0; column < encoders.length; column++) {
       encoders[column].appendColumn(page.getColumn(column));
@@ -60,7 +57,8 @@ System.arraycopy(pagePartitions, 0, partitions, rowCount, page.rowCount());
   RunIndex writeRun(RunGeometry geometry, FrameOutput output, long[] partitionBytes)
       throws IOException {
     RunLayout layout =
-        new RunLayout(sortArrays,
+        new RunLayout(
+            sortArrays,
             rowCount,
             shuffle.getPartitionCount(),
             geometry.getTargetPageRows(rowCount, getBufferedBytes()));

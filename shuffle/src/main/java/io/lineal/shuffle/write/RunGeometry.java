@@ -7,19 +7,27 @@ import io.lineal.core.column.Page;
  * header and up to two partly needed pages of every run, so more readers call for smaller pages and
  * longer runs. See journal/shuffle-layout.md.
  */
-record RunGeometry(int readerCount) {
+record RunGeometry(int readerCount, int partitionCount) {
   static final int MIN_READER_COUNT = 64;
 
   private static final int PAGES_PER_READER = 16;
   private static final int MIN_PAGE_ROWS = 48;
   private static final int MAX_PAGE_BYTES = 128 << 10;
   private static final int MIN_HEADER_BYTES = 256;
-  private static final int RUN_ROWS_PER_READER = 4096;
-  private static final int MIN_RUN_ROWS = 1 << 20;
+  private static final int RUN_ROWS_PER_READER = 2048;
+  private static final int RUN_ROWS_PER_PARTITION = 16;
+  private static final int MIN_RUN_ROWS = 1 << 19;
   private static final int MAX_RUN_ROWS = 1 << 23;
 
+  /**
+   * Short runs sort within the CPU cache, but each run costs its readers a little per partition.
+   */
   int getMaxRunRows() {
-    return Math.clamp((long) readerCount * RUN_ROWS_PER_READER, MIN_RUN_ROWS, MAX_RUN_ROWS);
+    long rowCount =
+        Math.max(
+            (long) readerCount * RUN_ROWS_PER_READER,
+            (long) partitionCount * RUN_ROWS_PER_PARTITION);
+    return Math.clamp(rowCount, MIN_RUN_ROWS, MAX_RUN_ROWS);
   }
 
   int getTargetPageRows(int runRowCount, long runByteCount) {

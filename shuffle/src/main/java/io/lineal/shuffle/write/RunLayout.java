@@ -3,6 +3,7 @@ package io.lineal.shuffle.write;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.shuffle.encoding.RunOrder;
+import io.lineal.shuffle.memory.SortArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,9 +32,12 @@ final class RunLayout {
   private int pageRowCount;
   private final RunOrder order;
 
-  /** Replaces the partition of each row, which {@code arrays} holds as its position, by the row's sorted position. */
+  /**
+   * Replaces the partition of each row, which {@code arrays} holds as its position, by the row's
+   * sorted position.
+   */
   RunLayout(SortArrays arrays, int rowCount, int partitionCount, int targetPageRows) {
-int[] partitions = arrays.reservePositions(rowCount);
+    int[] partitions = arrays.reservePositions(rowCount);
     this.targetPageRows = targetPageRows;
     pagePartitions = new long[targetPageRows];
     pageRowCounts = new long[targetPageRows];

@@ -6,6 +6,7 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.task.PageSink;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.BlockPool;
+import io.lineal.shuffle.memory.SortArrays;
 import io.lineal.shuffle.segment.LocalSegment;
 import io.lineal.shuffle.segment.LocalSegments;
 import io.lineal.shuffle.segment.RunIndex;
@@ -29,13 +30,16 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   private final ShuffleOutput shuffle;
   private final RunGeometry geometry;
   private final long memoryLimitBytes;
+  private final BlockPool pool;
   private final BlockArena arena;
+  private final SortArrays sortArrays;
   private final Path path;
   private final FrameOutput output;
   private final List<RunIndex> runs = new ArrayList<>();
   private final long[] partitionBytes;
   private RunBuffer buffer;
   private boolean finished;
+  private boolean closed;
 
   public SegmentWriter(
       BatchId id,
@@ -46,9 +50,12 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     this.id = id;
     this.shuffle = shuffle;
     this.memoryLimitBytes = memoryLimitBytes;
-    geometry = new RunGeometry(shuffle.estimateReaderCount(id.tasks()));
+    geometry =
+        new RunGeometry(shuffle.estimateReaderCount(id.tasks()), shuffle.getPartitionCount());
+    this.pool = pool;
     arena = new BlockArena(pool);
-    buffer = new RunBuffer(shuffle, arena);
+    sortArrays = pool.takeSortArrays();
+    buffer = new RunBuffer(shuffle, arena, sortArrays);
     partitionBytes = new long[shuffle.getPartitionCount()];
     try {
       path = segments.allocatePath(".segment");
@@ -86,7 +93,12 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   /** Releases memory, and deletes the file unless it is finished. */
   @Override
   public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
     arena.releaseBlocks();
+    pool.returnSortArrays(sortArrays);
     if (!finished) {
       LocalSegments.deleteFile(path);
       try {
@@ -107,6 +119,6 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
       throw SegmentFile.createWriteFailure(path, e);
     }
     arena.releaseBlocks();
-    buffer = new RunBuffer(shuffle, arena);
+    buffer = new RunBuffer(shuffle, arena, sortArrays);
   }
 }
