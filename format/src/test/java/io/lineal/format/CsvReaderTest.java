@@ -97,7 +97,7 @@ class CsvReaderTest {
 
     assertThat(readRows(planText(text, Map.of())))
         .map(row -> row.get(1))
-        .containsExactly(null, "", "NULL", "NA");
+        .containsExactly(null, null, "NULL", "NA");
     assertThat(readRows(planText(text, Map.of("null_value", "NA", "skip_empty_rows", "false"))))
         .map(row -> row.get(1))
         .containsExactly(null, "", "NULL", null, null);
@@ -170,6 +170,10 @@ class CsvReaderTest {
         () -> planText("country,2023,2024\nFR,1,2\n", Map.of()),
         ErrorCode.CORRUPT_INPUT,
         "header=true");
+    assertFailure(
+        () -> planText("city,n\nRome,1\nOslo,2\nTotal,3\n", Map.of()),
+        ErrorCode.CORRUPT_INPUT,
+        "row of totals");
     assertFailure(() -> planText("id,ID\n1,2\n", Map.of()), ErrorCode.CORRUPT_INPUT, "twice");
     assertFailure(
         () -> planText("tags\na|b\nc|d\n", Map.of()),

@@ -45,7 +45,7 @@ class TextSplitTest {
               .ints(random.nextInt(9), 0, fragments.size())
               .mapToObj(fragments::get)
               .collect(Collectors.joining());
-      expected.add(createRow(id, value));
+      expected.add(createRow(id, value.isEmpty() ? null : value));
       text.append(id)
           .append(",\"")
           .append(value.replace("\"", "\"\""))

@@ -79,10 +79,13 @@ final class CsvColumn {
     return byteCount;
   }
 
-  /** Quotes distinguish the empty string from NULL. */
+  /**
+   * As in Spark, {@code ""} is NULL unless the option null_value is set: some programs quote every
+   * field.
+   */
   private boolean isNull(byte[] bytes, int start, int end, byte kind) {
     if (start == end) {
-      return kind == CsvTokenizer.UNQUOTED || !isText;
+      return kind == CsvTokenizer.UNQUOTED || !isText || nullValue == null;
     }
     return nullValue != null && Arrays.equals(bytes, start, end, nullValue, 0, nullValue.length);
   }

@@ -133,7 +133,7 @@ final class CsvRecords implements RecordSource {
         tokenizer.truncateFields(first + columnCount);
         rowCount++;
       } else {
-        throw createFieldCountError(next - 1, first);
+        throw createFieldCountError(position, next - 1, first);
       }
       position = next;
     }
@@ -154,12 +154,13 @@ final class CsvRecords implements RecordSource {
         && tokenizer.areBlank(bytes, firstField + columnCount);
   }
 
-  private LinealException createFieldCountError(int rowEnd, int firstField) {
+  private LinealException createFieldCountError(int rowStart, int rowEnd, int firstField) {
     int fieldCount = tokenizer.getFieldCount() - firstField;
     return input.createError(
         fieldCount < columnCount ? rowEnd : tokenizer.getStart(firstField + columnCount),
-        "the row has %d fields separated by '%c', but the %s has %d. Correct the row, or set the option delimiter or skip_rows"
+        "the row %s has %d fields separated by '%c', but the %s has %d. Correct the row, or set the option delimiter or skip_rows"
             .formatted(
+                TextInput.quoteText(input.getBytes(), rowStart, rowEnd),
                 fieldCount,
                 (char) (layout.dialect().delimiter() & 0xFF),
                 layout.hasHeader() ? "header" : "first row",

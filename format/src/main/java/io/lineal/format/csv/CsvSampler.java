@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ public final class CsvSampler {
           .mapToObj(columns::get);
     }
   }
+
+  private static final Pattern TOTALS_LABEL =
+      Pattern.compile("\\s*(?:grand )?totals?:?\\s*", Pattern.CASE_INSENSITIVE);
 
   private final ReadOptions options;
   private final List<FileRows> samples;
@@ -106,6 +110,9 @@ public final class CsvSampler {
       detected.put("header", Boolean.toString(samples.getFirst().layout().hasHeader()));
     }
     List<Field> declared = options.findSchema();
+    if (declared == null) {
+      samples.forEach(CsvSampler::checkTotalsRow);
+    }
     List<Field> fields = declared != null ? declared : listColumns();
     List<Spelling> spellings = detectSpellings(fields, listNumberFormats(false));
     if (spellings.stream()
