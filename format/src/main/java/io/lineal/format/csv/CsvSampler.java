@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -221,5 +222,18 @@ public final class CsvSampler {
             .toList();
     return new FileSummary(
         sample.uri(), schema, sample.extent().storedBytes(), rowCount, statistics);
+  }
+
+  /** Reading a spreadsheet's row of totals as data would double every sum. */
+  private static void checkTotalsRow(FileRows sample) {
+    BytesColumn labels = sample.columns().getFirst();
+    int lastRow = labels.rowCount() - 1;
+    IntPredicate isLabel = row -> TOTALS_LABEL.matcher(labels.getString(row)).matches();
+    if (lastRow > 0 && isLabel.test(lastRow) && IntStream.range(0, lastRow).noneMatch(isLabel)) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "The last row of %s starts with '%s' and looks like a row of totals. Remove it, or declare the option schema to read it as data"
+              .formatted(sample.uri(), labels.getString(lastRow)));
+    }
   }
 }
