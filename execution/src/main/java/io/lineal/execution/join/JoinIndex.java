@@ -1,7 +1,9 @@
 package io.lineal.execution.join;
 
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
 import io.lineal.execution.key.KeyLookup;
 import io.lineal.execution.key.KeyTable;
 import io.lineal.execution.runtime.Columns;
@@ -13,38 +15,57 @@ final class JoinIndex {
   /** An upper bound of the bytes per build row, without the key values. */
   static final int BYTES_PER_ROW = 32;
 
+  private final boolean hasOneIntegerKey;
+  private final DenseKeyIndex denseIndex = new DenseKeyIndex();
   private final KeyTable table;
-  private final KeyLookup lookup;
+  private final KeyLookup buildLookup;
   private int[] rowGroups = new int[0];
   private int[] pageGroups = new int[0];
   private int[] offsets = new int[0];
   private int[] rows = new int[0];
+  private boolean isDense;
   private boolean isUnique;
 
   JoinIndex(List<DataType> keyTypes) {
+    hasOneIntegerKey =
+        keyTypes.size() == 1
+            && keyTypes.getFirst().getLayout() == Layout.LONG
+            && !keyTypes.getFirst().isFloatingPoint();
     table = new KeyTable(keyTypes);
-    lookup = new KeyLookup(keyTypes);
+    buildLookup = new KeyLookup(keyTypes);
   }
 
-  /** Replaces the contents. */
+  /** Replaces the contents by flat {@code keys}. */
   void indexRows(Page keys) {
     int rowCount = keys.rowCount();
     table.clear();
     rowGroups = Columns.ensureLength(rowGroups, rowCount);
-    if (rowCount <= 2 * Page.TARGET_ROW_COUNT) {
-      lookup.addGroups(table, keys, rowGroups);
+    isDense = hasOneIntegerKey && denseIndex.tryIndexKeys((LongColumn) keys.getColumn(0));
+    if (isDense) {
+      denseIndex.findGroups((LongColumn) keys.getColumn(0), rowGroups);
+    } else if (rowCount <= 2 * Page.TARGET_ROW_COUNT) {
+      buildLookup.addGroups(table, keys, rowGroups);
     } else {
       addGroupsInPages(keys);
     }
-    int groupCount = table.getGroupCount();
+    int groupCount = isDense ? denseIndex.getGroupCount() : table.getGroupCount();
     isUnique = groupCount == rowCount;
     offsets = Columns.ensureLength(offsets, groupCount + 1);
     rows = Columns.ensureLength(rows, rowCount);
     CountingSort.sortRows(rowGroups, rowCount, groupCount, offsets, rows);
   }
 
-  KeyTable getTable() {
-    return table;
+  /**
+   * Writes the group of each row to {@code groupIds}, or -1. NULL equals NULL.
+   *
+   * @param lookup the calling thread's buffers
+   */
+  void findGroups(KeyLookup lookup, Page keys, int[] groupIds) {
+    if (isDense) {
+      denseIndex.findGroups((LongColumn) keys.getColumn(0).flatten(), groupIds);
+    } else {
+      lookup.findGroups(table, keys, groupIds);
+    }
   }
 
   boolean isUnique() {
@@ -61,14 +82,16 @@ final class JoinIndex {
   }
 
   long getRetainedBytes() {
-    return table.getRetainedBytes() + 4L * (rowGroups.length + offsets.length + rows.length);
+    return table.getRetainedBytes()
+        + denseIndex.getRetainedBytes()
+        + 4L * (rowGroups.length + offsets.length + rows.length);
   }
 
   private void addGroupsInPages(Page keys) {
     pageGroups = Columns.ensureLength(pageGroups, Page.TARGET_ROW_COUNT);
     for (int start = 0; start < keys.rowCount(); start += Page.TARGET_ROW_COUNT) {
       int count = Math.min(Page.TARGET_ROW_COUNT, keys.rowCount() - start);
-      lookup.addGroups(table, keys.copyRange(start, count), pageGroups);
+      buildLookup.addGroups(table, keys.copyRange(start, count), pageGroups);
       System.arraycopy(pageGroups, 0, rowGroups, start, count);
     }
   }

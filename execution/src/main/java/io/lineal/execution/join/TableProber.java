@@ -12,7 +12,6 @@ import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.SpillFile;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.PrimitiveIterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +26,7 @@ final class TableProber {
   private final KeyLookup candidateLookup;
   private final MatchMarks marks = new MatchMarks();
   private final BitSet matchedBuildRows = new BitSet(0);
+  private int nextBuildRow;
   private int[] groupIds = new int[0];
   private int[] rows = new int[Page.TARGET_ROW_COUNT];
 
@@ -90,7 +90,7 @@ final class TableProber {
   }
 
   private void findGroups(KeyLookup keyLookup, JoinIndex index, Page keys) {
-    keyLookup.findGroups(index.getTable(), keys, groupIds);
+    index.findGroups(keyLookup, keys, groupIds);
     for (int key : layout.strictKeys) {
       skipRows(keys.getColumn(key), true);
     }
@@ -238,13 +238,16 @@ final class TableProber {
     if (layout.emitsUnmatchedBuildRows()) {
       matchedBuildRows.flip(0, table.getRowCount());
     }
-    PrimitiveIterator.OfInt selected = matchedBuildRows.stream().iterator();
-    return () -> {
-      int count = 0;
-      while (count < Page.TARGET_ROW_COUNT && selected.hasNext()) {
-        rows[count++] = selected.nextInt();
-      }
-      return count == 0 ? null : output.createBuildRows(table.getRows(), rows, count);
-    };
+    nextBuildRow = 0;
+    return PageSource.slice(
+        matchedBuildRows.cardinality(),
+        Page.TARGET_ROW_COUNT,
+        (_, count) -> {
+          for (int i = 0; i < count; i++) {
+            rows[i] = matchedBuildRows.nextSetBit(nextBuildRow);
+            nextBuildRow = rows[i] + 1;
+          }
+          return output.createBuildRows(table.getRows(), rows, count);
+        });
   }
 }
