@@ -15,5 +15,11 @@
       <artifactId>lineal-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <version>1.5.1.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -6,11 +6,12 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /**
- * Converts between instants and local times of one zone, both in microseconds. It caches the period
- * between two offset transitions, so it is not thread-safe.
+ * Converts between instants and local times of one zone, both in microseconds. It caches the
+ * periods between offset transitions, so it is not thread-safe.
  */
 public final class ZoneConverter {
   private static final Pattern ONE_DIGIT_HOUR = Pattern.compile("([+-])(\\d):");
@@ -19,16 +20,26 @@ public final class ZoneConverter {
   /** Exceeds every offset change, so a local time this far inside a period is unambiguous. */
   private static final long TRANSITION_MARGIN_MICROS = 2 * Dates.MICROS_PER_DAY;
 
+  /** A cache slot covers 2^39 microseconds, about six days; all slots cover over four years. */
+  private static final int SLOT_SHIFT = 39;
+
+  private static final int SLOT_COUNT = 256;
+
+  private record Period(long start, long end, long offsetMicros) {
+    boolean containsInstant(long micros) {
+      return micros >= start && micros < end;
+    }
+  }
+
   private final ZoneId zone;
   private final ZoneRules rules;
-  private long periodStart;
-  private long periodEnd;
-  private long offsetMicros;
+  private final Period[] periods;
 
   public ZoneConverter(ZoneId zone) {
     this.zone = zone;
-    this.rules = zone.getRules();
-    loadPeriod(0);
+    rules = zone.getRules();
+    periods = new Period[rules.isFixedOffset() ? 1 : SLOT_COUNT];
+    Arrays.fill(periods, loadPeriod(0));
   }
 
   /** Parses a region, an abbreviation such as PST, or an offset such as +8:00. */
@@ -42,41 +53,47 @@ public final class ZoneConverter {
   }
 
   public long toLocal(long instantMicros) {
-    if (instantMicros < periodStart || instantMicros >= periodEnd) {
-      loadPeriod(instantMicros);
-    }
-    return Math.addExact(instantMicros, offsetMicros);
+    return Math.addExact(instantMicros, findPeriod(instantMicros).offsetMicros());
   }
 
   /**
    * Moves a time in a gap forward by the gap's length, and takes the earlier time of an overlap.
    */
   public long toInstant(long localMicros) {
-    long instantMicros = Math.subtractExact(localMicros, offsetMicros);
-    if (instantMicros >= periodStart + TRANSITION_MARGIN_MICROS
-        && instantMicros < periodEnd - TRANSITION_MARGIN_MICROS) {
-      return instantMicros;
+    Period period = findPeriod(localMicros);
+    if (localMicros >= period.start() + TRANSITION_MARGIN_MICROS
+        && localMicros < period.end() - TRANSITION_MARGIN_MICROS) {
+      return localMicros - period.offsetMicros();
     }
-    LocalDateTime local = LocalDateTime.ofInstant(Dates.toInstant(localMicros), ZoneOffset.UTC);
-    instantMicros = Dates.toMicros(local.atZone(zone).toInstant());
-    loadPeriod(instantMicros);
-    return instantMicros;
+    return Dates.toMicros(
+        LocalDateTime.ofInstant(Dates.toInstant(localMicros), ZoneOffset.UTC)
+            .atZone(zone)
+            .toInstant());
   }
 
   /**
    * Like {@link #toInstant(long)}, but in an overlap it keeps the offset of {@code originMicros}.
    */
   public long toInstant(long localMicros, long originMicros) {
-    long candidate = Math.subtractExact(localMicros, toLocal(originMicros) - originMicros);
+    long candidate = Math.subtractExact(localMicros, findPeriod(originMicros).offsetMicros());
     return toLocal(candidate) == localMicros ? candidate : toInstant(localMicros);
   }
 
-  private void loadPeriod(long instantMicros) {
+  private Period findPeriod(long instantMicros) {
+    int slot = (int) (instantMicros >> SLOT_SHIFT) & (periods.length - 1);
+    if (!periods[slot].containsInstant(instantMicros)) {
+      periods[slot] = loadPeriod(instantMicros);
+    }
+    return periods[slot];
+  }
+
+  private Period loadPeriod(long instantMicros) {
     Instant instant = Dates.toInstant(instantMicros);
     ZoneOffsetTransition previous = rules.previousTransition(instant.plusNanos(1));
     ZoneOffsetTransition next = rules.nextTransition(instant);
-    periodStart = previous == null ? Long.MIN_VALUE : Dates.toMicros(previous.getInstant());
-    periodEnd = next == null ? Long.MAX_VALUE : Dates.toMicros(next.getInstant());
-    offsetMicros = rules.getOffset(instant).getTotalSeconds() * Dates.MICROS_PER_SECOND;
+    return new Period(
+        previous == null ? Long.MIN_VALUE : Dates.toMicros(previous.getInstant()),
+        next == null ? Long.MAX_VALUE : Dates.toMicros(next.getInstant()),
+        rules.getOffset(instant).getTotalSeconds() * Dates.MICROS_PER_SECOND);
   }
 }

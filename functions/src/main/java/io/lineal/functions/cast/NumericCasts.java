@@ -2,6 +2,7 @@ package io.lineal.functions.cast;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Int128Column;
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -16,12 +17,12 @@ import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.numeric.DecimalArithmetic;
+import io.lineal.functions.numeric.Int128;
 import io.lineal.functions.numeric.Numbers;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.functions.value.Columns;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import org.jspecify.annotations.Nullable;
 
 /** Casts among numbers, booleans, timestamps (as seconds) and intervals. */
 final class NumericCasts {
@@ -44,7 +45,7 @@ final class NumericCasts {
               : createFloatingPointCast(target);
       case DECIMAL ->
           source.isFloatingPoint()
-              ? Kernels.computeObject(NumericCasts::convertDoubleToDecimal)
+              ? createDoubleToDecimalCast(target)
               : DecimalArithmetic.createRescale(site);
       case TIMESTAMP -> Kernels.computeLong(NumericCasts::convertSecondsToMicros);
       default -> createIntegralCast(source);
@@ -115,11 +116,25 @@ final class NumericCasts {
         : row.getDecimal(0).doubleValue();
   }
 
-  private static @Nullable BigDecimal convertDoubleToDecimal(Arguments row) {
-    double value = row.getDouble(0);
-    return Double.isFinite(value)
-        ? Numbers.fitDecimal(BigDecimal.valueOf(value), row.getSite().resultType())
-        : null;
+  /** As in Spark, NaN and the infinities become NULL. */
+  private static Kernel createDoubleToDecimalCast(DataType target) {
+    Int128 unscaled = new Int128();
+    return Kernels.buildColumn(
+        (row, output) -> {
+          double value = row.getDouble(0);
+          double nearest = Numbers.tryRoundScaled(value, target.scale());
+          if (Double.isNaN(nearest)
+              || !unscaled
+                  .setValue((long) nearest >> 63, (long) nearest)
+                  .appendTo(output, target.precision())) {
+            JavaValues.appendValue(
+                target,
+                output,
+                Double.isFinite(value)
+                    ? Numbers.fitDecimal(BigDecimal.valueOf(value), target)
+                    : null);
+          }
+        });
   }
 
   private static long convertSecondsToMicros(Arguments row) {

@@ -13,8 +13,6 @@ import io.lineal.functions.catalog.Literals;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.type.TypeCoercion;
-import java.time.LocalDate;
-import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -152,9 +150,15 @@ final class DateTimeFields {
       case "dayofweek_iso" -> Dates::getDayOfWeek;
       case "weekday" -> day -> Dates.getDayOfWeek(day) - 1L;
       case "dayofyear" -> day -> day - CalendarUnit.YEAR.truncateDate(day) + 1;
-      case "weekofyear" -> day -> LocalDate.ofEpochDay(day).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
-      case "yearofweek" -> day -> LocalDate.ofEpochDay(day).get(IsoFields.WEEK_BASED_YEAR);
+      case "weekofyear" ->
+          day -> (getThursday(day) - CalendarUnit.YEAR.truncateDate(getThursday(day))) / 7 + 1;
+      case "yearofweek" -> day -> Dates.getYear(Dates.splitDate(getThursday(day)));
       default -> null;
     };
+  }
+
+  /** An ISO week belongs to the year of its Thursday. */
+  private static long getThursday(long epochDay) {
+    return epochDay - Dates.getDayOfWeek(epochDay) + 4;
   }
 }

@@ -2,6 +2,9 @@ package io.lineal.functions.json;
 
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 
+import io.lineal.core.column.ArrayColumnBuilder;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.FunctionFamily;
@@ -21,6 +24,9 @@ import java.util.regex.Pattern;
 public final class JsonFunctions {
   private static final Pattern NESTED_TYPE =
       Pattern.compile("\\s*(array|struct|map)\\s*<", Pattern.CASE_INSENSITIVE);
+
+  /** Ends the field index of a malformed document. */
+  private static final int MALFORMED = -1;
 
   private JsonFunctions() {}
 
@@ -67,21 +73,33 @@ public final class JsonFunctions {
         : DataType.createStruct(TypeParser.parseSchema(text));
   }
 
-  /** All lookups in one document share its validation, and each stops at its match. */
+  /** All lookups in one document share one pass, which validates it and indexes its fields. */
   private static Node createPathLookup(CallSite site) {
     JsonScanner scanner = new JsonScanner();
-    Kernel validation =
-        Kernels.computeLong(
-            row -> scanner.resetText(row.getSlice(0)).skipValue() ? 1 : row.setNullResult());
+    Kernel indexer =
+        Kernels.buildColumn(
+            (row, output) -> {
+              ArrayColumnBuilder offsets = (ArrayColumnBuilder) output;
+              LongColumnBuilder elements = (LongColumnBuilder) offsets.getElementBuilder();
+              if (!scanner.resetText(row.getSlice(0)).indexDocument(elements)) {
+                elements.appendLong(MALFORMED);
+              }
+              offsets.finishRow();
+            });
     CompiledArgument<JsonPath> path = new CompiledArgument<>(site, 1, JsonPath::new);
     return KernelNode.createPrepared(
         site,
         1,
-        DataType.BOOLEAN,
-        _ -> validation,
+        DataType.createArray(DataType.INT),
+        _ -> indexer,
         Kernels.computeBytes(
             (row, output) -> {
-              if (!path.getValue(row).writeMatch(scanner.resetText(row.getSlice(0)), output)) {
+              long[] offsets = ((LongColumn) row.getElements(2)).values();
+              int first = row.getElementStart(2);
+              int end = row.getElementEnd(2);
+              if ((end > first && offsets[end - 1] == MALFORMED)
+                  || !path.getValue(row)
+                      .writeMatch(scanner, row.getSlice(0), offsets, first, end, output)) {
                 row.setNullResult();
               }
             }));

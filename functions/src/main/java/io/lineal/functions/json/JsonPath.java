@@ -1,6 +1,7 @@
 package io.lineal.functions.json;
 
 import io.lineal.core.text.TextBuffer;
+import io.lineal.functions.kernel.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,9 +43,33 @@ final class JsonPath {
     hasWildcard = steps.stream().anyMatch(step -> step.index() == WILDCARD);
   }
 
-  /** Writes the selected value of a valid document; returns false if there is none. */
-  boolean writeMatch(JsonScanner scanner, TextBuffer output) {
-    return isValid && writeMatch(scanner, 0, false, output);
+  /**
+   * Writes the selected value of a valid document; returns false if there is none.
+   *
+   * @param nameOffsets holds the offsets of the document's field names from {@code first} to {@code
+   *     end}
+   */
+  boolean writeMatch(
+      JsonScanner scanner,
+      Slice document,
+      long[] nameOffsets,
+      int first,
+      int end,
+      TextBuffer output) {
+    scanner.resetText(document);
+    byte[] name = steps.isEmpty() ? null : steps.getFirst().name();
+    if (!isValid || name == null) {
+      return isValid && writeMatch(scanner, 0, false, output);
+    }
+    for (int i = first; i < end; i++) {
+      int position = document.start + (int) nameOffsets[i];
+      byte firstByte = document.bytes[position + 1];
+      scanner.setPosition(position);
+      if ((firstByte == name[0] || firstByte == '\\') && matchFieldName(scanner, name)) {
+        return writeMatch(scanner, 1, false, output);
+      }
+    }
+    return false;
   }
 
   private boolean writeMatch(
@@ -98,12 +123,17 @@ final class JsonPath {
       return false;
     }
     while (scanner.advanceToMember()) {
-      if (scanner.readName().hasSameBytes(name) && scanner.peekByte() != 'n') {
+      if (matchFieldName(scanner, name)) {
         return true;
       }
       scanner.skipValue();
     }
     return false;
+  }
+
+  /** Consumes a field name; returns whether it matches and its value is not null. */
+  private static boolean matchFieldName(JsonScanner scanner, byte[] name) {
+    return scanner.readName().hasSameBytes(name) && scanner.peekByte() != 'n';
   }
 
   private static boolean moveToElement(JsonScanner scanner, int index) {

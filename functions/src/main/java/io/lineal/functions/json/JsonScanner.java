@@ -1,9 +1,11 @@
 package io.lineal.functions.json;
 
+import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.text.TextBuffer;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.string.Utf8;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Navigates one JSON value in place. Like Spark, it accepts single quotes and unescaped control
@@ -99,11 +101,17 @@ final class JsonScanner {
     return skipValue(0);
   }
 
+  /** Like {@link #skipValue()}, and appends the offset of each field name of an object. */
+  boolean indexDocument(LongColumnBuilder nameOffsets) {
+    int start = position;
+    return peekByte() == '{' ? skipMembers('}', 0, nameOffsets, start) : skipValue();
+  }
+
   private boolean skipValue(int depth) {
     return switch (peekByte()) {
       case '"', '\'' -> skipString();
-      case '{' -> depth < MAX_DEPTH && skipMembers('}', depth);
-      case '[' -> depth < MAX_DEPTH && skipMembers(']', depth);
+      case '{' -> depth < MAX_DEPTH && skipMembers('}', depth, null, 0);
+      case '[' -> depth < MAX_DEPTH && skipMembers(']', depth, null, 0);
       case 't' -> skipKeyword(TRUE);
       case 'f' -> skipKeyword(FALSE);
       case 'n' -> skipKeyword(NULL);
@@ -111,12 +119,16 @@ final class JsonScanner {
     };
   }
 
-  private boolean skipMembers(char closingBracket, int depth) {
+  private boolean skipMembers(
+      char closingBracket, int depth, @Nullable LongColumnBuilder offsets, int origin) {
     position++;
     if (skipByte(closingBracket)) {
       return true;
     }
     do {
+      if (offsets != null && isAtString()) {
+        offsets.appendLong(position - origin);
+      }
       if ((closingBracket == '}' && !(isAtString() && skipString() && skipByte(':')))
           || !skipValue(depth + 1)) {
         return false;

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The flat argument columns of one call, with a cursor for kernels that work row by row. */
 public final class Arguments {
-  private static final int MAX_ESTIMATED_BYTES = 1 << 22;
 
   private final CallSite site;
   private final int argumentCount;
@@ -21,10 +20,10 @@ public final class Arguments {
   private final long[][] longs;
   private final Slice[] slices;
   private @Nullable ZoneConverter zone;
-  private double resultBytesPerRow;
   private int rowCount;
   private boolean @Nullable [] skippedRows;
 
+  final ResultSizes resultSizes = new ResultSizes();
   int rowIndex;
   boolean isResultNull;
 
@@ -48,15 +47,6 @@ public final class Arguments {
   void startPage(int newRowCount, boolean @Nullable [] newSkippedRows) {
     rowCount = newRowCount;
     skippedRows = newSkippedRows;
-  }
-
-  /** Sizes the output by the previous page, so that it rarely grows or retains unused bytes. */
-  int estimateResultBytes() {
-    return (int) Math.min(rowCount * resultBytesPerRow * 1.1 + 16, MAX_ESTIMATED_BYTES);
-  }
-
-  void recordResultBytes(int byteCount) {
-    resultBytesPerRow = (double) byteCount / rowCount;
   }
 
   public CallSite getSite() {

@@ -10,7 +10,7 @@ record BytesKernel(Kernels.BytesFunction function) implements Kernel {
   @Override
   public Column computeColumn(Arguments row) {
     int rowCount = row.getRowCount();
-    TextBuffer output = new TextBuffer(row.estimateResultBytes());
+    TextBuffer output = new TextBuffer(row.resultSizes.estimateByteCount(rowCount));
     int[] offsets = new int[rowCount + 1];
     boolean[] skippedRows = row.getSkippedRows();
     boolean[] nullResults = null;
@@ -29,11 +29,12 @@ record BytesKernel(Kernels.BytesFunction function) implements Kernel {
       }
       offsets[i + 1] = output.getLength();
     }
-    row.recordResultBytes(output.getLength());
-    return new BytesColumn(
-        rowCount,
-        output.getBytes(),
-        offsets,
-        Columns.mergeNulls(skippedRows, nullResults, rowCount));
+
+    return row.resultSizes.recordResult(
+        new BytesColumn(
+            rowCount,
+            output.getBytes(),
+            offsets,
+            Columns.mergeNulls(skippedRows, nullResults, rowCount)));
   }
 }

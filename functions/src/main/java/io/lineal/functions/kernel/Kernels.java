@@ -98,8 +98,8 @@ public final class Kernels {
   }
 
   private static Column buildRows(Arguments row, BuilderFunction function) {
-    ColumnBuilder output = ColumnBuilder.create(row.getSite().resultType());
-    output.reserveRows(row.getRowCount());
+    ColumnBuilder output =
+        row.resultSizes.createBuilder(row.getSite().resultType(), row.getRowCount());
     boolean[] skippedRows = row.getSkippedRows();
     for (int i = 0; i < row.getRowCount(); i++) {
       row.rowIndex = i;
@@ -115,7 +115,7 @@ public final class Kernels {
       }
       row.isResultNull = false;
     }
-    return output.build();
+    return row.resultSizes.recordResult(output.build());
   }
 
   static boolean[] recordNullResult(Arguments row, boolean @Nullable [] nullResults) {

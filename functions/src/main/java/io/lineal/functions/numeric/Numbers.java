@@ -5,6 +5,7 @@ import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
+import io.lineal.core.type.PowersOfTen;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.RowErrors;
@@ -80,6 +81,19 @@ public final class Numbers {
       throw RowErrors.createOverflow();
     }
     return rounded;
+  }
+
+  /**
+   * Returns the integer nearest to {@code value * 10^scale}, or NaN if the product is so large or
+   * so close to a tie that its rounding error could matter.
+   */
+  public static double tryRoundScaled(double value, int scale) {
+    if (scale < 0 || scale > PowersOfTen.MAX_EXPONENT) {
+      return Double.NaN;
+    }
+    double scaled = value * PowersOfTen.getPower(scale);
+    double nearest = Math.rint(scaled);
+    return Math.abs(scaled) < 0x1p40 && Math.abs(scaled - nearest) < 0.499 ? nearest : Double.NaN;
   }
 
   /** Truncates toward zero; throws for NaN and outside the range of a long. */

@@ -156,14 +156,9 @@ final class Rounding {
     double value = row.getDouble(0);
     int scale = getScale(row);
     boolean isFloat = row.getSite().resultType().kind() == TypeKind.FLOAT;
-    if (!isFloat && scale >= 0 && scale <= PowersOfTen.MAX_EXPONENT) {
-      // Far from a tie, the product's rounding error cannot change the nearest integer.
-      double factor = (double) PowersOfTen.getPower(scale);
-      double scaled = value * factor;
-      double nearest = Math.rint(scaled);
-      if (Math.abs(scaled) < 0x1p40 && Math.abs(scaled - nearest) < 0.499) {
-        return nearest / factor + 0.0;
-      }
+    double nearest = Numbers.tryRoundScaled(value, scale);
+    if (!isFloat && !Double.isNaN(nearest)) {
+      return nearest / PowersOfTen.getPower(scale) + 0.0;
     }
     if (!Double.isFinite(value)) {
       return value;
