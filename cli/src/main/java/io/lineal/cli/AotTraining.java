@@ -61,6 +61,7 @@ public final class AotTraining {
       }
       trainCluster(data, options);
     }
+    S3Training.sendRequests();
     Termination.exitProcess(ExitCodes.SUCCESS);
   }
 

@@ -113,7 +113,8 @@ public final class WarehouseCatalog implements Catalog {
                 : pinned.currentSnapshot().snapshotId(),
             readByJob,
             Uris.normalizeUri(dataLocation),
-            catalog instanceof RestCatalog ? catalog.getAddress() : null);
+            catalog instanceof RestCatalog ? catalog.getAddress() : null,
+            List.of());
     plannedMetadata.put(catalog.getAddress(), TableChanges.applyDefinition(base, target));
     return target;
   }

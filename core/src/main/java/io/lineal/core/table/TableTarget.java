@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param dataLocation the parent of each job's data file directory
  * @param catalogUrl the table in an Iceberg REST catalog, or null if {@code location} is the
  *     catalog
+ * @param clearedPartitions partitions that OVERWRITE_PARTITIONS replaces even if it has no row for
+ *     them
  */
 public record TableTarget(
     String name,
@@ -26,7 +29,8 @@ public record TableTarget(
     @Nullable Long baseSnapshotId,
     boolean readByJob,
     String dataLocation,
-    @Nullable String catalogUrl) {
+    @Nullable String catalogUrl,
+    List<List<Expression.Literal>> clearedPartitions) {
   public enum WriteMode {
     CREATE,
     APPEND,
@@ -54,7 +58,8 @@ public record TableTarget(
         baseSnapshotId,
         readByJob,
         location + "/data",
-        null);
+        null,
+        List.of());
   }
 
   public TableTarget withMode(WriteMode newMode, boolean newReadByJob) {
@@ -68,6 +73,22 @@ public record TableTarget(
         baseSnapshotId,
         newReadByJob,
         dataLocation,
-        catalogUrl);
+        catalogUrl,
+        clearedPartitions);
+  }
+
+  public TableTarget withClearedPartitions(List<List<Expression.Literal>> partitions) {
+    return new TableTarget(
+        name,
+        location,
+        mode,
+        schema,
+        fieldIds,
+        partitionColumns,
+        baseSnapshotId,
+        readByJob,
+        dataLocation,
+        catalogUrl,
+        partitions);
   }
 }

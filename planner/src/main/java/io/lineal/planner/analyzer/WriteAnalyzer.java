@@ -21,6 +21,8 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -62,6 +64,7 @@ final class WriteAnalyzer {
     query = InsertColumns.arrangeColumns(statement, query, content, context);
     PendingWrite earlier = findLastWrite(Namespace.getKey(name));
     TableTarget target = planTarget(statement, query, earlier);
+    target = target.withClearedPartitions(findStaticPartition(statement, target));
     SharedRelation rows = new SharedRelation(target.name(), castToSchema(query, target, name));
     context.namespace().setTableContent(name, applyWrite(content, rows, target));
     if (earlier != null && earlier.commitGroup() == commitGroup) {
@@ -71,8 +74,11 @@ final class WriteAnalyzer {
               target.name(),
               applyWrite(earlier.rows().createRead(context.registry()), rows, target));
       target =
-          target.withMode(
-              mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob());
+          target
+              .withMode(
+                  mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob())
+              .withClearedPartitions(
+                  Lists.concat(earlier.target().clearedPartitions(), target.clearedPartitions()));
     }
     writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows));
   }
@@ -89,11 +95,7 @@ final class WriteAnalyzer {
     List<QueryOutput> outputs = new ArrayList<>();
     for (int i = 0; i < writes.size(); i++) {
       PendingWrite write = writes.get(i);
-      // The catalog also counts the look-up of the schema as a read, which would fail concurrent
-      // appends.
-      boolean readByJob =
-          write.target().readByJob()
-              && context.namespace().readsLocation(nodes, write.target().location());
+      boolean readByJob = context.namespace().readsLocation(nodes, write.target().location());
       StageOutput destination =
           new StageOutput.TableWrite(write.target().withMode(write.target().mode(), readByJob));
       outputs.add(
@@ -168,6 +170,30 @@ final class WriteAnalyzer {
                 earlier != null && earlier.target().readByJob()));
   }
 
+  /** Returns the partition of an overwrite that gives each partition column a constant, if any. */
+  private List<List<Expression.Literal>> findStaticPartition(
+      Statement.Write statement, TableTarget target) {
+    Map<String, SqlNode> constants = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    constants.putAll(statement.partitionValues());
+    List<Expression.Literal> values = new ArrayList<>();
+    for (Field column : Lists.select(target.schema(), target.partitionColumns())) {
+      SqlNode node = constants.get(column.name());
+      if (node == null || target.mode() != WriteMode.OVERWRITE_PARTITIONS) {
+        return List.of();
+      }
+      Expression constant = ExpressionAnalyzer.analyzeConstant(context, node, "PARTITION");
+      if (!(context.factory().simplify(context.factory().createCast(constant, column.type()))
+          instanceof Expression.Literal value)) {
+        throw SqlErrors.createInvalid(
+            node,
+            "The value of partition column '%s' is not a constant of type %s"
+                .formatted(column.name(), column.type()));
+      }
+      values.add(value);
+    }
+    return values.isEmpty() ? List.of() : List.of(values);
+  }
+
   private Relation castToSchema(Relation query, TableTarget target, SqlNode node) {
     List<Field> schema = target.schema();
     List<ColumnReference> columns = query.getColumns();
@@ -207,6 +233,18 @@ final class WriteAnalyzer {
                       "<=>", content.getColumns().get(i), replacing.getColumns().get(i)));
       kept =
           content.withPlan(new Join(JoinKind.ANTI, content.plan(), replacing.plan(), conditions));
+      for (List<Expression.Literal> partition : target.clearedPartitions()) {
+        List<ColumnReference> columns =
+            Lists.select(content.getColumns(), target.partitionColumns());
+        List<Expression> matches =
+            IntStream.range(0, columns.size())
+                .<Expression>mapToObj(
+                    i -> Expressions.createPredicate("<=>", columns.get(i), partition.get(i)))
+                .toList();
+        Expression isOtherPartition =
+            Expressions.createPredicate("not", Expressions.combineConjuncts(matches));
+        kept = kept.withPlan(new LogicalNode.Filter(kept.plan(), List.of(isOtherPartition)));
+      }
     }
     return SetOperations.createUnion(List.of(kept, written), context);
   }

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
@@ -10,6 +11,7 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.IcebergValues;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +100,19 @@ public final class SnapshotWriter {
       files.forEach(overwrite::addFile);
       return overwrite;
     }
+    if (replacesPartitions && !target.clearedPartitions().isEmpty()) {
+      checkSinglePartitioning(metadata);
+      List<List<Literal>> partitions =
+          Stream.concat(
+                  target.clearedPartitions().stream(),
+                  request.files().stream().map(DataFile::partitionValues))
+              .distinct()
+              .toList();
+      OverwriteFiles overwrite =
+          table.newOverwrite().overwriteByRowFilter(createPartitionFilter(partitions));
+      files.forEach(overwrite::addFile);
+      return overwrite;
+    }
     if (replacesPartitions && !request.files().isEmpty()) {
       checkSinglePartitioning(metadata);
       ReplacePartitions replace = table.newReplacePartitions();
@@ -106,6 +122,26 @@ public final class SnapshotWriter {
     AppendFiles append = table.newAppend();
     files.forEach(append::appendFile);
     return append;
+  }
+
+  /** The disjunction is balanced, because Iceberg evaluates it recursively. */
+  private Expression createPartitionFilter(List<List<Literal>> partitions) {
+    int middle = partitions.size() / 2;
+    if (middle > 0) {
+      return Expressions.or(
+          createPartitionFilter(partitions.subList(0, middle)),
+          createPartitionFilter(partitions.subList(middle, partitions.size())));
+    }
+    Expression filter = Expressions.alwaysTrue();
+    for (int i = 0; i < target.partitionColumns().size(); i++) {
+      String column = target.schema().get(target.partitionColumns().get(i)).name();
+      Object value = IcebergValues.convertLiteral(partitions.getFirst().get(i));
+      filter =
+          Expressions.and(
+              filter,
+              value == null ? Expressions.isNull(column) : Expressions.equal(column, value));
+    }
+    return filter;
   }
 
   /** Returns metadata that configures Iceberg's manifest writers and is never published. */
