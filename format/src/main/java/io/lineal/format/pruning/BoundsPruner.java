@@ -118,23 +118,12 @@ public final class BoundsPruner {
       case ColumnReference column -> boundsByColumn.apply(column.index());
       case Literal literal -> ColumnBounds.createConstant(literal);
       case Call call ->
-          isExactWidening(call) ? getBounds(call.arguments().getFirst()) : ColumnBounds.UNKNOWN;
+          call.function().equals("cast")
+              ? CastBounds.convertBounds(
+                  getBounds(call.arguments().getFirst()),
+                  call.arguments().getFirst().type(),
+                  call.type())
+              : ColumnBounds.UNKNOWN;
     };
-  }
-
-  /**
-   * Returns whether a call is a cast between integers and decimals that keeps every value or fails.
-   */
-  private static boolean isExactWidening(Call call) {
-    if (!call.function().equals("cast")) {
-      return false;
-    }
-    DataType source = call.arguments().getFirst().type();
-    DataType target = call.type();
-    return isExactNumeric(source) && isExactNumeric(target) && target.scale() >= source.scale();
-  }
-
-  private static boolean isExactNumeric(DataType type) {
-    return type.isNumeric() && !type.isFloatingPoint();
   }
 }

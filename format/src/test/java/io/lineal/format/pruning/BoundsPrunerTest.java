@@ -7,10 +7,13 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +79,32 @@ class BoundsPrunerTest {
                 createCall(">", cast, JavaValues.createLiteral(decimal, new BigDecimal("3.00"))),
                 _ -> bounds))
         .isFalse();
+  }
+
+  @Test
+  void allowsForAnyTimeZoneInTemporalCasts() {
+    Expression cast =
+        new Expression.Call(
+            "cast",
+            List.of(new Expression.ColumnReference(0, DataType.TIMESTAMP)),
+            DataType.DATE,
+            null);
+    ColumnBounds bounds =
+        ColumnBounds.createConstant(
+            JavaValues.createLiteral(DataType.TIMESTAMP, Instant.parse("1969-07-20T12:00:00Z")));
+
+    assertThat(
+            IntStream.rangeClosed(17, 23)
+                .filter(
+                    day ->
+                        BoundsPruner.mayMatch(
+                            createCall(
+                                "=",
+                                cast,
+                                JavaValues.createLiteral(
+                                    DataType.DATE, LocalDate.of(1969, 7, day))),
+                            _ -> bounds)))
+        .containsExactly(19, 20, 21);
   }
 
   private Expression generatePredicate(int depth) {

@@ -158,20 +158,14 @@ final class LeafReader implements FieldReader {
     if (definitions == null || (!isNested && definitions.trySkipRun(maximumLevel, entryCount))) {
       return readValues(entryCount, null, entryCount);
     }
-    int[] definitionLevels = levels.definitions;
-    definitions.readValues(definitionLevels, start, entryCount);
-    boolean[] nulls = new boolean[entryCount];
-    int slotLevel = field.slotLevel();
-    int rowCount = 0;
-    int valueCount = 0;
-    for (int i = start; i < start + entryCount; i++) {
-      // Sign bits in place of branches, which scattered nulls would mispredict.
-      int isValue = (maximumLevel - 1 - definitionLevels[i]) >>> 31;
-      nulls[rowCount] = isValue == 0;
-      rowCount += (slotLevel - 1 - definitionLevels[i]) >>> 31;
-      valueCount += isValue;
-    }
-    return readValues(valueCount, valueCount == rowCount ? null : nulls, rowCount);
+    definitions.readValues(levels.definitions, start, entryCount);
+    int rowCount =
+        field.slotLevel() == 0 ? entryCount : levels.countEntries(start, field.slotLevel());
+    int valueCount = levels.countEntries(start, maximumLevel);
+    return readValues(
+        valueCount,
+        valueCount == rowCount ? null : levels.findLeafNulls(start, field, rowCount),
+        rowCount);
   }
 
   private Column readValues(int valueCount, boolean @Nullable [] nulls, int rowCount) {

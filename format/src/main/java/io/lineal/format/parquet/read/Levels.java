@@ -9,6 +9,37 @@ final class Levels {
   int[] definitions = new int[0];
   int count;
 
+  /** Counts the entries from {@code start} whose definition level is at least {@code level}. */
+  int countEntries(int start, int level) {
+    int[] levels = definitions;
+    int result = 0;
+    for (int i = start; i < count; i++) {
+      result += (level - 1 - levels[i]) >>> 31;
+    }
+    return result;
+  }
+
+  /**
+   * Returns the null flags of the {@code rowCount} rows that a leaf has in the entries from {@code
+   * start}.
+   */
+  boolean[] findLeafNulls(int start, FileField leaf, int rowCount) {
+    int[] levels = definitions;
+    int valueLevel = leaf.definitionLevel();
+    boolean[] nulls = new boolean[rowCount];
+    if (rowCount == count - start) {
+      for (int row = 0; row < rowCount; row++) {
+        nulls[row] = levels[start + row] < valueLevel;
+      }
+      return nulls;
+    }
+    for (int i = start, row = 0; row < rowCount; i++) {
+      nulls[row] = levels[i] < valueLevel;
+      row += levels[i] < leaf.slotLevel() ? 0 : 1;
+    }
+    return nulls;
+  }
+
   void reserveEntries(int additionalCount) {
     int required = Math.addExact(count, additionalCount);
     if (required > definitions.length) {

@@ -34,9 +34,9 @@ final class BytesDictionary {
     return keys.getRetainedBytes() + content.getBytes().length + 4L * offsets.length;
   }
 
-  /** Returns the first {@code entryCount} entries. */
-  BytesColumn getEntries(int entryCount) {
-    return new BytesColumn(entryCount, content.getBytes(), offsets, null);
+  /** Returns the entries so far; later additions do not change the result. */
+  BytesColumn getEntries() {
+    return new BytesColumn(size, content.getBytes(), offsets, null);
   }
 
   int addValue(byte[] bytes, int start, int end) {

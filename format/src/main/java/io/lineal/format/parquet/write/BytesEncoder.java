@@ -29,9 +29,12 @@ final class BytesEncoder implements ValueEncoder {
 
   private final BytesBounds bounds;
   private final ByteWriter plainValues = new ByteWriter();
-  private final BytesDictionary dictionary = new BytesDictionary();
+  private BytesDictionary dictionary = new BytesDictionary();
   private boolean usesDictionary = true;
-  private int dictionarySize;
+
+  /** The entries that written pages use. */
+  private BytesColumn acceptedEntries = dictionary.getEntries();
+
   private int[] ids = new int[HybridEncoder.PADDING];
   private int idCount;
 
@@ -83,21 +86,24 @@ final class BytesEncoder implements ValueEncoder {
     int count = idCount;
     idCount = 0;
     int size = dictionary.getSize();
-    if (size - dictionarySize <= MAX_NEW_ENTRY_SHARE * count
+    if (size - acceptedEntries.rowCount() <= MAX_NEW_ENTRY_SHARE * count
         && dictionary.getByteCount() <= MAX_DICTIONARY_BYTES) {
-      dictionarySize = size;
+      acceptedEntries = dictionary.getEntries();
       return ValueEncoder.writeIds(ids, count, size, output);
     }
+    writePlain(dictionary.getEntries().gatherRows(ids, 0, count), output);
     usesDictionary = false;
+    dictionary = new BytesDictionary();
+    ids = new int[0];
     translatedEntries = null;
-    writePlain(dictionary.getEntries(size).gatherRows(ids, 0, count), output);
+    translatedIds = new int[0];
     return Encoding.PLAIN;
   }
 
   @Override
   public int writeDictionary(ByteWriter output) {
-    writePlain(dictionary.getEntries(dictionarySize), output);
-    return dictionarySize;
+    writePlain(acceptedEntries, output);
+    return acceptedEntries.rowCount();
   }
 
   /** Includes the dictionary's entries only after {@link #writeDictionary}. */
@@ -109,7 +115,7 @@ final class BytesEncoder implements ValueEncoder {
   @Override
   public long getRetainedBytes() {
     return plainValues.getBytes().length
-        + dictionary.getRetainedBytes()
+        + Math.max(dictionary.getRetainedBytes(), acceptedEntries.getRetainedBytes())
         + 4L * (ids.length + translatedIds.length);
   }
 

@@ -38,8 +38,11 @@ final class LongEncoder implements ValueEncoder {
 
   private @Nullable Encoding directEncoding;
   private double directBytesPerValue;
-  private final LongDictionary dictionary = new LongDictionary();
-  private boolean usesDictionary;
+
+  /** The lookup table; null once the dictionary is abandoned. */
+  private @Nullable LongDictionary dictionary;
+
+  private long[] dictionaryKeys = new long[0];
   private int dictionarySize;
   private int dictionaryPageCount;
 
@@ -48,7 +51,7 @@ final class LongEncoder implements ValueEncoder {
     physicalType = column.element().getType();
     valueBytes =
         physicalType == Type.INT64 || physicalType == Type.DOUBLE ? Long.BYTES : Integer.BYTES;
-    usesDictionary = physicalType != Type.BOOLEAN;
+    dictionary = physicalType == Type.BOOLEAN ? null : new LongDictionary();
   }
 
   @Override
@@ -74,9 +77,13 @@ final class LongEncoder implements ValueEncoder {
     if (directEncoding == null && count > 0) {
       directEncoding = chooseDirectEncoding(output);
     }
-    usesDictionary = usesDictionary && (count == 0 || tryDictionary());
+    if (dictionary != null && count > 0 && !tryDictionary(dictionary)) {
+      dictionary = null;
+      dictionaryKeys = Arrays.copyOf(dictionaryKeys, dictionarySize);
+      ids = new int[0];
+    }
     Encoding encoding =
-        usesDictionary
+        dictionary != null
             ? ValueEncoder.writeIds(ids, count, dictionarySize, output)
             : writeDirect(output);
     count = 0;
@@ -85,7 +92,7 @@ final class LongEncoder implements ValueEncoder {
 
   @Override
   public int writeDictionary(ByteWriter output) {
-    writePlain(dictionary.getKeys(), dictionarySize, output);
+    writePlain(dictionaryKeys, dictionarySize, output);
     return dictionarySize;
   }
 
@@ -96,7 +103,9 @@ final class LongEncoder implements ValueEncoder {
 
   @Override
   public long getRetainedBytes() {
-    return 8L * values.length + 4L * ids.length + dictionary.getRetainedBytes();
+    return 8L * values.length
+        + 4L * ids.length
+        + (dictionary == null ? 8L * dictionaryKeys.length : dictionary.getRetainedBytes());
   }
 
   private Encoding chooseDirectEncoding(ByteWriter scratch) {
@@ -116,10 +125,10 @@ final class LongEncoder implements ValueEncoder {
   }
 
   /** Looks up the page's ids, and accepts its new entries if the page is then small enough. */
-  private boolean tryDictionary() {
+  private boolean tryDictionary(LongDictionary table) {
     ids = Buffers.ensureCapacity(ids, count + HybridEncoder.PADDING);
-    dictionary.addKeys(values, count, ids);
-    int size = dictionary.getSize();
+    table.addKeys(values, count, ids);
+    int size = table.getSize();
     double pageBytes =
         (double) (size - dictionarySize) * valueBytes
             + count * (ValueEncoder.getIdWidth(size) / 8.0);
@@ -129,6 +138,7 @@ final class LongEncoder implements ValueEncoder {
       return false;
     }
     dictionarySize = size;
+    dictionaryKeys = table.getKeys();
     return true;
   }
 
