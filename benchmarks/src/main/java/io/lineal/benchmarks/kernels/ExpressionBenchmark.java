@@ -90,6 +90,7 @@ public class ExpressionBenchmark {
     "parse_url",
     "json_one_path",
     "json_three_paths",
+    "from_json",
     "regexp_four_groups",
     "regexp_replace",
     "year",
@@ -159,6 +160,10 @@ public class ExpressionBenchmark {
               Stream.of("$.user", "$.device.os", "$.latency")
                   .map(path -> createCall("get_json_object", JSON, path))
                   .toArray(Expression[]::new));
+      case "from_json" ->
+          compileProjection(
+              createCall(
+                  "from_json", JSON, "user BIGINT, device STRUCT<os: STRING>, tags ARRAY<STRING>"));
       case "regexp_four_groups" ->
           compileProjection(
               Stream.of(1, 2, 4, 5)

@@ -25,9 +25,6 @@ public final class JsonFunctions {
   private static final Pattern NESTED_TYPE =
       Pattern.compile("\\s*(array|struct|map)\\s*<", Pattern.CASE_INSENSITIVE);
 
-  /** Ends the field index of a malformed document. */
-  private static final int MALFORMED = -1;
-
   private JsonFunctions() {}
 
   public static FunctionFamily createFamily() {
@@ -76,13 +73,17 @@ public final class JsonFunctions {
   /** All lookups in one document share one pass, which validates it and indexes its fields. */
   private static Node createPathLookup(CallSite site) {
     JsonScanner scanner = new JsonScanner();
+    FieldIndex fields = new FieldIndex();
     Kernel indexer =
         Kernels.buildColumn(
             (row, output) -> {
+              if (!scanner.resetText(row.getSlice(0)).indexValue(fields)) {
+                row.setNullResult();
+                return;
+              }
               ArrayColumnBuilder offsets = (ArrayColumnBuilder) output;
-              LongColumnBuilder elements = (LongColumnBuilder) offsets.getElementBuilder();
-              if (!scanner.resetText(row.getSlice(0)).indexDocument(elements)) {
-                elements.appendLong(MALFORMED);
+              for (int i = 0; i < fields.getFieldCount(); i++) {
+                ((LongColumnBuilder) offsets.getElementBuilder()).appendLong(fields.getOffset(i));
               }
               offsets.finishRow();
             });
@@ -97,9 +98,8 @@ public final class JsonFunctions {
               long[] offsets = ((LongColumn) row.getElements(2)).values();
               int first = row.getElementStart(2);
               int end = row.getElementEnd(2);
-              if ((end > first && offsets[end - 1] == MALFORMED)
-                  || !path.getValue(row)
-                      .writeMatch(scanner, row.getSlice(0), offsets, first, end, output)) {
+              if (!path.getValue(row)
+                  .writeMatch(scanner, row.getSlice(0), offsets, first, end, output)) {
                 row.setNullResult();
               }
             }));

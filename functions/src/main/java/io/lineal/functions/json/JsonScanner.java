@@ -1,6 +1,5 @@
 package io.lineal.functions.json;
 
-import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.text.TextBuffer;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.string.Utf8;
@@ -101,8 +100,9 @@ final class JsonScanner {
     return skipValue(0);
   }
 
-  /** Like {@link #skipValue()}, and appends the offset of each field name of an object. */
-  boolean indexDocument(LongColumnBuilder nameOffsets) {
+  /** Like {@link #skipValue()}, and indexes the fields of an object. */
+  boolean indexValue(FieldIndex nameOffsets) {
+    nameOffsets.clear();
     int start = position;
     return peekByte() == '{' ? skipMembers('}', 0, nameOffsets, start) : skipValue();
   }
@@ -120,14 +120,14 @@ final class JsonScanner {
   }
 
   private boolean skipMembers(
-      char closingBracket, int depth, @Nullable LongColumnBuilder offsets, int origin) {
+      char closingBracket, int depth, @Nullable FieldIndex offsets, int origin) {
     position++;
     if (skipByte(closingBracket)) {
       return true;
     }
     do {
       if (offsets != null && isAtString()) {
-        offsets.appendLong(position - origin);
+        offsets.addOffset(position - origin);
       }
       if ((closingBracket == '}' && !(isAtString() && skipString() && skipByte(':')))
           || !skipValue(depth + 1)) {

@@ -15,7 +15,6 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads valid JSON as one type for {@code from_json}. A value of another type becomes NULL. */
@@ -27,6 +26,7 @@ final class JsonValueReader {
   private final List<JsonValueReader> children;
   private final byte[][] fieldNames;
   private final int[] fieldPositions;
+  private final FieldIndex fields = new FieldIndex();
   private final TextBuffer text = new TextBuffer(0);
 
   JsonValueReader(DataType type, ZoneId zone) {
@@ -45,12 +45,16 @@ final class JsonValueReader {
   void appendDocument(JsonScanner scanner, ColumnBuilder output) {
     int first = scanner.peekByte();
     int start = scanner.getPosition();
-    boolean isValid = scanner.skipValue();
+    boolean isValid = scanner.indexValue(fields);
+    if (output instanceof StructColumnBuilder struct && first != 0) {
+      if (!isValid) {
+        fields.clear();
+      }
+      appendFields(scanner, start, struct);
+      return;
+    }
     scanner.setPosition(start);
-    if (output instanceof StructColumnBuilder struct && first != 0 && (!isValid || first != '{')) {
-      IntStream.range(0, children.size()).forEach(i -> struct.getFieldBuilder(i).appendNull());
-      struct.finishRow();
-    } else if (!isValid) {
+    if (!isValid) {
       output.appendNull();
     } else if (first == '{'
         && output instanceof ArrayColumnBuilder array
@@ -65,7 +69,9 @@ final class JsonValueReader {
   private void appendValue(JsonScanner scanner, ColumnBuilder output) {
     int first = scanner.peekByte();
     if (first == '{' && output instanceof StructColumnBuilder struct) {
-      appendStruct(scanner, struct);
+      int start = scanner.getPosition();
+      scanner.indexValue(fields);
+      appendFields(scanner, start, struct);
     } else if (first == '[' && output instanceof ArrayColumnBuilder array) {
       while (scanner.advanceToMember()) {
         children.getFirst().appendValue(scanner, array.getElementBuilder());
@@ -112,19 +118,19 @@ final class JsonValueReader {
     return new Slice().setRange(text.getBytes(), 0, text.getLength());
   }
 
-  /** Finds the fields first, so that the last of duplicate names wins and each is appended once. */
-  private void appendStruct(JsonScanner scanner, StructColumnBuilder output) {
+  /** Reads the indexed object that starts at {@code origin}. The last of duplicate names wins. */
+  private void appendFields(JsonScanner scanner, int origin, StructColumnBuilder output) {
+    int end = scanner.getPosition();
     Arrays.fill(fieldPositions, -1);
-    while (scanner.advanceToMember()) {
+    for (int field = 0; field < fields.getFieldCount(); field++) {
+      scanner.setPosition(origin + fields.getOffset(field));
       Slice name = scanner.readName();
       for (int i = 0; i < fieldNames.length; i++) {
-        if (name.hasSameBytes(fieldNames[i])) {
+        if (name.getLength() == fieldNames[i].length && name.hasSameBytes(fieldNames[i])) {
           fieldPositions[i] = scanner.getPosition();
         }
       }
-      scanner.skipValue();
     }
-    int end = scanner.getPosition();
     for (int i = 0; i < fieldPositions.length; i++) {
       if (fieldPositions[i] < 0) {
         output.getFieldBuilder(i).appendNull();

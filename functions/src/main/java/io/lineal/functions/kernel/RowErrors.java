@@ -62,7 +62,7 @@ public final class RowErrors {
     if (site.name().equals("cast")) {
       return "CAST(" + values.getFirst() + " AS " + site.resultType() + ")";
     }
-    return Character.isLetter(site.name().charAt(0))
+    return Character.isLetter(site.name().charAt(0)) || values.size() < 2
         ? site.name() + "(" + String.join(", ", values) + ")"
         : String.join(" " + site.name() + " ", values);
   }
