@@ -39,6 +39,8 @@ import org.openjdk.jmh.annotations.Warmup;
       "-Xmx1g",
       "-XX:+AlwaysPreTouch",
       "-XX:+UseTransparentHugePages",
+      "-XX:FreqInlineSize=100",
+      "-XX:InlineSmallCode=500",
       "-XX:ParallelGCThreads=1"
     })
 @SuppressWarnings("NullAway.Init")

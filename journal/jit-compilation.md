@@ -1,0 +1,49 @@
+# JIT compilation in fresh workers
+
+## Problem
+
+A profile of one worker's share of the main job (25 million clicks, 4 cores, fresh JVM, start-up
+cache on) put 14 to 15.5 of 48 CPU seconds in the compiler threads: more than the shuffle, and three
+times the operators. The compilation log showed why. C2 spent 1.15 s on `ParquetReader.readRows`,
+0.49 s on `PairCursor.applyResidual` and 0.34 s on a lambda that only calls `readPage`. These methods
+run once per page. C2 inlines the per-row loops below them and optimizes each loop again, although
+it has already compiled it twice, once on the stack and once on its own.
+
+## Options
+
+One run each, on a machine that other work also loaded. Total CPU time varied by 15% between equal
+runs, so the table gives the compiler threads' time, which varied by 5%.
+
+| Options | Compiler CPU s |
+| --- | --- |
+| Defaults (three runs) | 15.5, 15.5, 15.5 |
+| `FreqInlineSize=100` | 9.6 |
+| `InlineSmallCode=500` | 10.8 |
+| **Both** (two runs) | **7.3, 7.8** |
+| `FreqInlineSize=150`, `InlineSmallCode=1000` | 9.1 |
+| `FreqInlineSize=60`, `InlineSmallCode=700` | 7.3 |
+| `MaxInlineLevel=4` | 12.7 |
+| `Tier4InvocationThreshold=100000` | 13.4 |
+| No on-stack replacement | 12.9, but 8 s more in interpreted frames |
+| `LoopUnrollLimit=20` | 15.5 |
+| No escape analysis | 14.3 |
+| No replay of the start-up cache's profiles | 15.8 |
+| Six compiler threads | 17.2 |
+
+On top of both limits, none of these moved the compiler's time out of 7.0 to 8.3 s: higher tier 4
+thresholds, no loop predication, no unswitching, no range check elimination, unrolling by at most 4,
+no uncommon traps. The guess that loop optimizations were the cost was wrong; it is the size of the
+compilation units.
+
+## Decision
+
+`bin/lineal` sets both limits. The time outside the compiler did not rise: shuffle, format and
+operators took 30.9 s with the defaults and 28.5 s with the limits, in simultaneous runs. Warm kernels,
+best of four JMH forks in ns per row, defaults against limits: `joinAndTopOne` 39.9 and 39.6,
+`sortString` 76.3 and 79.2, `groupByString` 55.3 and 50.4.
+
+The limits suit this code because its loops call only very small methods. A method that a per-row
+loop calls should stay under 100 bytes of bytecode.
+
+A second finding misled at first: 10 s of samples had a C1 or interpreted frame on top. About half
+were native zstd calls, whose Java callers run too rarely to reach C2.
