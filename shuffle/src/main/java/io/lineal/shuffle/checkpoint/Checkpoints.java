@@ -42,7 +42,7 @@ public final class Checkpoints {
   }
 
   /**
-   * Verifies a segment and makes its copy durable.
+   * Makes a durable copy of a segment. After an exception the copy must not be used.
    *
    * @param cancellationCheck runs before each object
    * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt
@@ -50,7 +50,7 @@ public final class Checkpoints {
   public void writeCheckpoint(LocalSegment segment, Runnable cancellationCheck) {
     try (SegmentFile file = segment.openFile();
         Arena arena = Arena.ofShared()) {
-      SliceReader.verifySegment(file, segment.getId());
+
       MemorySegment content =
           file.channel().map(FileChannel.MapMode.READ_ONLY, 0, segment.getByteCount(), arena);
       for (long offset = 0; offset < content.byteSize(); offset += objectBytes) {
@@ -61,6 +61,8 @@ public final class Checkpoints {
                 .asByteBuffer();
         store.putObject(getObjectUri(segment.getId(), offset), List.of(part));
       }
+      // A check before the upload would miss damage that occurs during it.
+      SliceReader.verifySegment(file, segment.getId());
     } catch (IOException | CorruptFrameException e) {
       throw new LinealException(
           ErrorCode.SEGMENT_UNAVAILABLE,
