@@ -18,8 +18,12 @@
     <copy file="src/main/codegen/config.fmpp" todir="${work.directory}" overwrite="true"/>
     <!-- The template has no extension point for these productions. Each is renamed, so that ours replaces it. -->
     <replaceregexp file="${work.directory}/templates/Parser.jj" flags="gm" encoding="UTF-8"
-        match="^(\w+) (AddHint|AddSelectItem|BinaryRowOperator|Expression3|GroupBy|JoinOrCommaTable|OrderByLimitOpt|ParenthesizedExpression|TableRef3)\("
+        match="^(\w+) (AddHint|AddSelectItem|BinaryRowOperator|Expression3|GroupBy|JoinOrCommaTable|OrderByLimitOpt|ParenthesizedExpression|SqlSelectKeywords|TableRef3)\("
         replace="\1 Calcite\2("/>
+    <!-- Spark allows WHERE without FROM. -->
+    <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        match="E\(\) \{(\s+fromClause = null;)\s+where = null;"
+        replace="( where = Where() | { where = null; } ) {\1"/>
     <taskdef name="fmpp" classname="fmpp.tools.AntTask" classpathref="maven.plugin.classpath"/>
     <fmpp configuration="${work.directory}/config.fmpp"/>
     <java classname="org.javacc.parser.Main" classpathref="maven.plugin.classpath" fork="true"

@@ -136,6 +136,7 @@ SqlNode FunctionCall() :
     final List<SqlNode> arguments = new ArrayList<SqlNode>();
     boolean distinct = false;
     boolean ignoreNulls = false;
+    final SqlNodeList order;
     SqlNode filter = null;
     SqlNode window = null;
 }
@@ -143,12 +144,18 @@ SqlNode FunctionCall() :
     (
         <TRIM> { span = span(); } <LPAREN> name = TrimArguments(arguments)
     |
+        <POSITION> { span = span(); name = "position"; } <LPAREN> PositionArguments(arguments)
+    |
         name = Identifier() { span = span(); name = name.toLowerCase(Locale.ROOT); } <LPAREN>
         [ <DISTINCT> { distinct = true; } | <ALL> ]
         [ AddArgument(arguments) ( ( <COMMA> | <FROM> | <FOR> ) AddArgument(arguments) )* ]
         [ ignoreNulls = SparkNullTreatment() ]
     )
     <RPAREN>
+    [
+        <WITHIN> <GROUP> <LPAREN> order = OrderBy(true) <RPAREN>
+        { arguments.add(0, ScriptParser.getPercentileOperand(name, order)); }
+    ]
     [ <FILTER> <LPAREN> <WHERE> filter = Expression(ExprContext.ACCEPT_SUB_QUERY) <RPAREN> ]
     [ ignoreNulls = SparkNullTreatment() ]
     [ <OVER> ( window = SimpleIdentifier() | window = WindowSpecification() ) ]
@@ -186,11 +193,23 @@ String TrimArguments(List<SqlNode> arguments) :
     { return name; }
 }
 
+void PositionArguments(List<SqlNode> arguments) :
+{
+    final SqlNode substring;
+}
+{
+    (
+        LOOKAHEAD(Expression3(ExprContext.ACCEPT_SUB_QUERY) <IN>)
+        substring = Expression3(ExprContext.ACCEPT_SUB_QUERY) <IN> { arguments.add(substring); }
+    )?
+    AddArgument(arguments) ( <COMMA> AddArgument(arguments) )*
+}
+
 boolean SparkNullTreatment() : {}
 {
-    <IGNORE> expectWord("NULLS") { return true; }
+    <IGNORE> Word("NULLS") { return true; }
 |
-    <RESPECT> expectWord("NULLS") { return false; }
+    <RESPECT> Word("NULLS") { return false; }
 }
 
 DataType SparkType() :

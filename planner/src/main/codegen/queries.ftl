@@ -40,6 +40,12 @@ SqlNode ParenthesizedExpression(ExprContext context) :
     { return node; }
 }
 
+/** Calcite's is Java code, which ends a lookahead early and so makes JOIN (SELECT ...) fail. */
+void SqlSelectKeywords(List<SqlLiteral> keywords) : {}
+{
+    { }
+}
+
 void AddHint(List<SqlNode> hints) :
 {
     final SqlNode hint;
@@ -76,16 +82,20 @@ void AddSelectItem(List<SqlNode> items) :
 SqlNodeList GroupBy() :
 {
     SqlNodeList keys;
+    final List<SqlNode> sets;
     final SqlOperator operator;
 }
 {
     keys = CalciteGroupBy()
     [
+        <GROUPING> <SETS> <LPAREN> sets = GroupingElementList() <RPAREN>
+        { keys = SqlNodeList.of(SqlStdOperatorTable.GROUPING_SETS.createCall(getPos(), sets)); }
+    |
         <WITH>
         (
             LOOKAHEAD({ ScriptParser.isWord(getToken(1), "CUBE") }) <IDENTIFIER> { operator = SqlStdOperatorTable.CUBE; }
         |
-            expectWord("ROLLUP") { operator = SqlStdOperatorTable.ROLLUP; }
+            Word("ROLLUP") { operator = SqlStdOperatorTable.ROLLUP; }
         )
         { keys = SqlNodeList.of(operator.createCall(getPos(), keys.getList())); }
     ]
@@ -112,7 +122,7 @@ SqlNode JoinOrCommaTable(SqlNode input) :
     String column;
 }
 {
-    <LATERAL> { span = span(); } expectWord("VIEW") [ <OUTER> { outer = true; } ]
+    <LATERAL> { span = span(); } Word("VIEW") [ <OUTER> { outer = true; } ]
     generator = FunctionCall() [ alias = Identifier() ]
     [
         [ <AS> ] column = Identifier() { columns.add(column); }
@@ -122,6 +132,8 @@ SqlNode JoinOrCommaTable(SqlNode input) :
         return new SyntaxNode(
             new Syntax.LateralView(input, generator, outer, alias, columns), span.end(this));
     }
+|
+    input = SparkPivot(input) { return input; }
 |
     input = CalciteJoinOrCommaTable(input) { return input; }
 }
@@ -138,8 +150,11 @@ SqlNode TableRef3(ExprContext context, boolean lateral) :
     (
         LOOKAHEAD(3) [ <LATERAL> ] relation = FunctionCall()
     |
+        <LATERAL> relation = ParenthesizedExpression(ExprContext.ACCEPT_QUERY)
+        { relation = new SyntaxNode(new Syntax.LateralQuery(relation), relation.getParserPosition()); }
+    |
         name = CompoundIdentifier()
-        [ [ <FOR> ] <VERSION> <AS> expectWord("OF") version = Expression3(ExprContext.ACCEPT_NON_QUERY) ]
+        [ [ <FOR> ] <VERSION> <AS> Word("OF") version = Expression3(ExprContext.ACCEPT_NON_QUERY) ]
         { relation = new SyntaxNode(new Syntax.TableName(name, version), name.getParserPosition()); }
     |
         relation = ParenthesizedExpression(ExprContext.ACCEPT_QUERY_OR_JOIN)
@@ -147,6 +162,7 @@ SqlNode TableRef3(ExprContext context, boolean lateral) :
         relation = TableConstructor()
     )
     [ relation = Sample(relation) ]
+    [ relation = SparkPivot(relation) ]
     [
         [ <AS> ] alias = Identifier() [ columns = ParenthesizedSimpleIdentifierList() ] {
             relation = new SyntaxNode(new Syntax.AliasedRelation(relation, alias, Syntax.getNames(columns)),
@@ -155,6 +171,20 @@ SqlNode TableRef3(ExprContext context, boolean lateral) :
         [ relation = Sample(relation) ]
     ]
     { return relation; }
+}
+
+SqlNode SparkPivot(SqlNode relation) :
+{
+    final Span span;
+    final List<SqlNode> aggregates = new ArrayList<SqlNode>();
+    final SqlIdentifier column;
+    final List<SqlNode> values = new ArrayList<SqlNode>();
+}
+{
+    <PIVOT> { span = span(); } <LPAREN> AddSelectItem(aggregates) ( <COMMA> AddSelectItem(aggregates) )*
+    <FOR> column = CompoundIdentifier()
+    <IN> <LPAREN> AddSelectItem(values) ( <COMMA> AddSelectItem(values) )* <RPAREN> <RPAREN>
+    { return new SyntaxNode(new Syntax.Pivot(relation, aggregates, column, values), span.end(this)); }
 }
 
 SqlNode Sample(SqlNode relation) :
@@ -166,7 +196,7 @@ SqlNode Sample(SqlNode relation) :
 }
 {
     <TABLESAMPLE> { span = span(); } <LPAREN> amount = Expression(ExprContext.ACCEPT_NON_QUERY)
-    { percent = !ScriptParser.isWord(getToken(1), "ROWS"); expectWord(percent ? "PERCENT" : "ROWS"); } <RPAREN>
+    { percent = !ScriptParser.isWord(getToken(1), "ROWS"); Word(percent ? "PERCENT" : "ROWS"); } <RPAREN>
     [
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "REPEATABLE") }) <IDENTIFIER>
         <LPAREN> seed = Expression(ExprContext.ACCEPT_NON_QUERY) <RPAREN>

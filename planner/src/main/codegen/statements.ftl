@@ -1,10 +1,12 @@
 <#-- Statements. Their words are not keywords, so they remain usable as names. -->
 
-JAVACODE void expectWord(String word) {
-    if (!ScriptParser.isWord(getToken(1), word)) {
-        throw ScriptParser.createSyntaxError(getToken(1), "expected " + word);
+void Word(String word) : {}
+{
+    <IDENTIFIER> {
+        if (!ScriptParser.isWord(token, word)) {
+            throw ScriptParser.createSyntaxError(token, "expected " + word);
+        }
     }
-    getNextToken();
 }
 
 List<Statement> Script() :
@@ -51,7 +53,7 @@ Statement Insert(SqlNodeList withList) :
     final SqlNode query;
 }
 {
-    ( <INTO> { mode = WriteMode.APPEND; } | expectWord("OVERWRITE") { mode = WriteMode.OVERWRITE; } )
+    ( <INTO> { mode = WriteMode.APPEND; } | Word("OVERWRITE") { mode = WriteMode.OVERWRITE; } )
     [ <TABLE> ] table = CompoundIdentifier()
     [
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITION") }) <IDENTIFIER> {
@@ -64,7 +66,7 @@ Statement Insert(SqlNodeList withList) :
     [
         LOOKAHEAD(2) columns = ParenthesizedSimpleIdentifierList()
     |
-        <BY> expectWord("NAME") { byName = true; }
+        <BY> Word("NAME") { byName = true; }
     ]
     query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) {
         return new Statement.Write(table, mode, partitionColumns, partitionValues,
@@ -88,12 +90,12 @@ Statement Create() :
     final Statement statement;
 }
 {
-    [ <OR> expectWord("REPLACE") { replace = true; } ]
+    [ <OR> Word("REPLACE") { replace = true; } ]
     (
         <TABLE> statement = CreateTable(replace)
     |
-        ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "TEMP") }) <IDENTIFIER> | expectWord("TEMPORARY") )
-        expectWord("VIEW") statement = CreateView(replace)
+        ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "TEMP") }) <IDENTIFIER> | Word("TEMPORARY") )
+        Word("VIEW") statement = CreateView(replace)
     )
     { return statement; }
 }
@@ -108,7 +110,7 @@ Statement CreateTable(boolean replace) :
 {
     [ LOOKAHEAD(2) <IDENTIFIER> <NOT> <EXISTS> { ifNotExists = true; } ]
     table = CompoundIdentifier()
-    [ <USING> ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARQUET") }) <IDENTIFIER> | expectWord("ICEBERG") ) ]
+    [ <USING> ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARQUET") }) <IDENTIFIER> | Word("ICEBERG") ) ]
     [
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITIONED") }) <IDENTIFIER> <BY>
         partitionColumns = ParenthesizedSimpleIdentifierList()

@@ -26,7 +26,9 @@ record Clause(
         String name, Supplier<Optional<ColumnReference>> inputColumn, SqlNode node);
   }
 
+  static final Aliases INPUT_ONLY = (_, inputColumn, _) -> inputColumn.get().orElse(null);
+
   static Clause createPlain(String name) {
-    return new Clause(name, null, null, (_, inputColumn, _) -> inputColumn.get().orElse(null));
+    return new Clause(name, null, null, INPUT_ONLY);
   }
 }

@@ -74,6 +74,12 @@ final class Decorrelator {
         membership);
   }
 
+  /** Returns the inner join of the enclosing query with a LATERAL subquery. */
+  Join joinLateral(LogicalNode subquery) {
+    Decorrelated inner = decorrelate(subquery);
+    return new Join(JoinKind.INNER, outer, inner.plan(), inner.conditions());
+  }
+
   LogicalNode joinScalar(LogicalNode subquery) {
     if (isCorrelated(subquery) && isSingleRow(subquery)) {
       if (subquery instanceof Project project) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -166,15 +167,34 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
   Expression getFields(Expression struct, List<String> path, SqlNode node) {
     Expression value = struct;
     for (String name : path) {
+      boolean array = value.type().kind() == TypeKind.ARRAY;
+      DataType type = array ? value.type().getElementType() : value.type();
       List<Integer> indexes =
-          Lists.findIndexes(value.type().children(), field -> field.name().equalsIgnoreCase(name));
-      if (value.type().kind() != TypeKind.STRUCT || indexes.size() != 1) {
+          Lists.findIndexes(type.children(), field -> field.name().equalsIgnoreCase(name));
+      if (type.kind() != TypeKind.STRUCT || indexes.size() != 1) {
         throw SqlErrors.createInvalid(
             node, "Type %s has no single field '%s'".formatted(value.type(), name));
       }
-      value = getField(value, indexes.getFirst());
+      int index = indexes.getFirst();
+      value =
+          array
+              ? Expressions.createCall(
+                  "get_field",
+                  DataType.createArray(type.children().get(index).type()),
+                  value,
+                  Expressions.createInt(index))
+              : getField(value, index);
     }
     return value;
+  }
+
+  /** Returns the fields of a struct, and nothing for another type. */
+  static List<NamedValue> listFields(Expression struct) {
+    List<Field> fields =
+        struct.type().kind() == TypeKind.STRUCT ? struct.type().children() : List.of();
+    return IntStream.range(0, fields.size())
+        .mapToObj(i -> new NamedValue(fields.get(i).name(), getField(struct, i)))
+        .toList();
   }
 
   private static Expression getField(Expression struct, int index) {
@@ -196,12 +216,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
             Lists.filter(scope.columns(), column -> column.isVisibleWith(qualifier)),
             column -> new NamedValue(column.name(), column.column()));
     if (values.isEmpty() && qualifier != null) {
-      Expression struct = resolveNames(prefix, star);
-      List<Field> fields =
-          struct.type().kind() == TypeKind.STRUCT ? struct.type().children() : List.of();
-      for (int i = 0; i < fields.size(); i++) {
-        values.add(new NamedValue(fields.get(i).name(), getField(struct, i)));
-      }
+      values.addAll(listFields(resolveNames(prefix, star)));
     }
     for (SqlNode node : excluded) {
       boolean removed;

@@ -52,9 +52,20 @@ final class FromAnalyzer {
   Relation analyzeRelation(SqlNode node) {
     if (node instanceof SqlJoin join) {
       Relation left = analyzeRelation(join.getLeft());
-      return isGenerator(join.getRight())
-          ? joinGenerator(left, join)
-          : new JoinAnalyzer(join, context).joinRelations(left, analyzeRelation(join.getRight()));
+      SqlNode right =
+          Syntax.unwrap(join.getRight()) instanceof Syntax.AliasedRelation aliased
+              ? aliased.relation()
+              : join.getRight();
+      if (Generator.isCall(right)) {
+        return joinGenerator(left, join);
+      }
+      boolean lateral = Syntax.unwrap(right) instanceof Syntax.LateralQuery;
+      FromAnalyzer rightAnalyzer =
+          lateral
+              ? new FromAnalyzer(context.withOuter(context.createScope(left)), broadcastNames)
+              : this;
+      return JoinAnalyzer.joinRelations(
+          join, left, rightAnalyzer.analyzeRelation(join.getRight()), lateral, context);
     }
     return switch (Syntax.unwrap(node)) {
       case Syntax.TableName table -> applyHint(analyzeTable(table), table.name().names.getLast());
@@ -64,6 +75,9 @@ final class FromAnalyzer {
                   .withNames(aliased.columns(), node)
                   .withQualifier(aliased.alias()),
               aliased.alias());
+      case Syntax.LateralQuery lateral -> analyzeRelation(lateral.query());
+      case Syntax.Pivot pivot ->
+          PivotAnalyzer.analyzePivot(pivot, analyzeRelation(pivot.relation()), context);
       case Syntax.Sample sample -> analyzeSample(sample, node);
       case Syntax.LateralView view -> addLateralView(analyzeRelation(view.input()), view);
       case Syntax.FunctionCall call when call.name().equals("range") -> analyzeRange(call, node);
@@ -151,13 +165,6 @@ final class FromAnalyzer {
         new Range(start, step, rowCount.longValue(), (int) taskCount, column),
         List.of("id"),
         List.of(column));
-  }
-
-  private static boolean isGenerator(SqlNode node) {
-    return switch (Syntax.unwrap(node)) {
-      case Syntax.AliasedRelation aliased -> Generator.isCall(aliased.relation());
-      case null, default -> Generator.isCall(node);
-    };
   }
 
   /** Analyzes {@code t, LATERAL explode(t.a) e(x)} as a LATERAL VIEW. */

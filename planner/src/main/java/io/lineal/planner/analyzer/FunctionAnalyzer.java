@@ -143,9 +143,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     Grouping grouping = getGrouping();
     // An alias in an argument would denote the aggregate's own result, so input columns come first.
     Clause.Aliases aliases =
-        analyzer.clause().name().equals("SELECT")
-            ? analyzer.clause().aliases()
-            : Clause.createPlain("").aliases();
+        analyzer.clause().name().equals("SELECT") ? analyzer.clause().aliases() : Clause.INPUT_ONLY;
     ExpressionAnalyzer argumentAnalyzer =
         analyzer.withClause(new Clause("an aggregate function", null, null, aliases));
     List<Expression> arguments = analyzeArguments(argumentAnalyzer);

@@ -2,23 +2,34 @@ package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.analyzer.ExpressionAnalyzer.NamedValue;
 import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
-/** Analyzes {@code explode}, {@code posexplode} and their outer variants. */
-final class Generator {
+/** Analyzes a function that returns several rows or columns for one row. */
+record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean outer) {
   private static final Set<String> NAMES =
-      Set.of("explode", "explode_outer", "posexplode", "posexplode_outer");
-
-  private Generator() {}
+      Set.of(
+          "explode",
+          "explode_outer",
+          "posexplode",
+          "posexplode_outer",
+          "inline",
+          "inline_outer",
+          "json_tuple",
+          "stack");
 
   static boolean isCall(SqlNode node) {
     return Syntax.unwrap(node) instanceof Syntax.FunctionCall call && NAMES.contains(call.name());
@@ -33,34 +44,120 @@ final class Generator {
       ExpressionAnalyzer analyzer) {
     if (!(Syntax.unwrap(node) instanceof Syntax.FunctionCall call) || !isCall(node)) {
       throw SqlErrors.createUnsupported(
-          node, "A table function other than range, explode and posexplode");
+          node, "A table function other than range or " + new TreeSet<>(NAMES));
     }
-    List<Expression> arguments = Lists.map(call.arguments(), analyzer::analyzeExpression);
-    if (arguments.size() != 1 || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
-      throw SqlErrors.createInvalid(
-          node, call.name() + " takes one array, not " + Lists.map(arguments, Expression::type));
-    }
-    boolean hasIndex = call.name().startsWith("pos");
-    List<String> defaultNames = hasIndex ? List.of("pos", "col") : List.of("col");
-    List<String> names = aliases.isEmpty() ? defaultNames : aliases;
-    if (names.size() != defaultNames.size()) {
+    Generator generator =
+        new Generator(
+            analyzer,
+            node,
+            call.name().replace("_outer", ""),
+            outer || call.name().endsWith("_outer"));
+    List<NamedValue> values = generator.generateValues(call.arguments());
+    List<String> names = aliases.isEmpty() ? Lists.map(values, NamedValue::name) : aliases;
+    if (names.size() != values.size()) {
       throw SqlErrors.createInvalid(
           node,
-          "%s returns the columns %s, but is named %s".formatted(call.name(), defaultNames, names));
+          "%s returns %d columns, but is named %s".formatted(call.name(), values.size(), names));
     }
+    List<NamedColumn> columns = new ArrayList<>();
+    for (int i = 0; i < values.size(); i++) {
+      Expression value = values.get(i).expression();
+      ColumnReference column =
+          value instanceof ColumnReference generated
+              ? generated
+              : analyzer.builder().deferColumn(value);
+      columns.add(new NamedColumn(qualifier, names.get(i), column));
+    }
+    return columns;
+  }
+
+  private List<NamedValue> generateValues(List<SqlNode> nodes) {
+    List<Expression> arguments = Lists.map(nodes, analyzer::analyzeExpression);
+    if (name.equals("json_tuple") || name.equals("stack")) {
+      if (arguments.size() < 2) {
+        throw SqlErrors.createInvalid(node, name + " takes at least two arguments");
+      }
+      return name.equals("stack")
+          ? expandStructs(
+              stackRows(
+                  analyzer.context().evaluateCount(nodes.getFirst(), name),
+                  arguments.subList(1, arguments.size())))
+          : extractJsonFields(
+              analyzer.builder().evaluateOnce(arguments.getFirst()),
+              nodes.subList(1, nodes.size()));
+    }
+    if (arguments.size() != 1 || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
+      throw SqlErrors.createInvalid(
+          node, name + " takes one array, not " + Lists.map(arguments, Expression::type));
+    }
+    if (name.equals("inline")) {
+      return expandStructs(arguments.getFirst());
+    }
+    Deferred.Elements elements = explodeArray(arguments.getFirst());
+    NamedValue element = new NamedValue("col", elements.element());
+    return name.equals("posexplode")
+        ? List.of(new NamedValue("pos", elements.index()), element)
+        : List.of(element);
+  }
+
+  private Deferred.Elements explodeArray(Expression array) {
     ColumnRegistry registry = analyzer.context().registry();
-    ColumnReference index = registry.createColumn(names.getFirst(), DataType.INT, arguments);
-    ColumnReference element =
-        registry.createColumn(
-            names.getLast(), arguments.getFirst().type().getElementType(), arguments);
-    analyzer
-        .builder()
-        .defer(
-            new Deferred.Elements(
-                arguments.getFirst(), outer || call.name().endsWith("outer"), index, element));
-    NamedColumn namedElement = new NamedColumn(qualifier, names.getLast(), element);
-    return hasIndex
-        ? List.of(new NamedColumn(qualifier, names.getFirst(), index), namedElement)
-        : List.of(namedElement);
+    Deferred.Elements elements =
+        new Deferred.Elements(
+            array,
+            outer,
+            registry.createColumn("", DataType.INT, List.of(array)),
+            registry.createColumn("", array.type().getElementType(), List.of(array)));
+    analyzer.builder().defer(elements);
+    return elements;
+  }
+
+  private List<NamedValue> expandStructs(Expression array) {
+    if (array.type().getElementType().kind() != TypeKind.STRUCT) {
+      throw SqlErrors.createInvalid(node, name + " takes an array of structs, not " + array.type());
+    }
+    return ExpressionAnalyzer.listFields(explodeArray(array).element());
+  }
+
+  /** Returns an array of {@code rowCount} structs, filled row by row and padded with NULL. */
+  private Expression stackRows(long rowCount, List<Expression> values) {
+    if (rowCount < 1 || rowCount > values.size()) {
+      throw SqlErrors.createInvalid(
+          node, "stack needs a row count of 1 to %d, not %d".formatted(values.size(), rowCount));
+    }
+    int width = Math.ceilDiv(values.size(), (int) rowCount);
+    List<Expression> rows = new ArrayList<>();
+    for (int start = 0; rows.size() < rowCount; start += width) {
+      List<NamedValue> fields = new ArrayList<>();
+      for (int i = 0; i < width; i++) {
+        fields.add(
+            new NamedValue(
+                "col" + i,
+                start + i < values.size()
+                    ? values.get(start + i)
+                    : Expressions.createNull(DataType.NULL)));
+      }
+      rows.add(analyzer.createStruct(node, fields));
+    }
+    return analyzer.createCall(node, "array", rows);
+  }
+
+  private List<NamedValue> extractJsonFields(Expression json, List<SqlNode> keys) {
+    List<NamedValue> values = new ArrayList<>();
+    for (SqlNode keyNode : keys) {
+      String key = (String) analyzer.context().evaluateConstant(keyNode, DataType.STRING, name);
+      if (key.contains("'") || key.contains("?") || key.equals("*")) {
+        throw SqlErrors.createUnsupported(keyNode, "A json_tuple key with a quote or a wildcard");
+      }
+      values.add(
+          new NamedValue(
+              "c" + values.size(),
+              analyzer.createCall(
+                  node,
+                  "get_json_object",
+                  json,
+                  new Literal("$['" + key + "']", DataType.STRING))));
+    }
+    return values;
   }
 }

@@ -18,9 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlSelect;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the GROUP BY keys and aggregate calls of a SELECT, and creates its aggregation. */
@@ -47,6 +47,7 @@ final class Grouping {
   private final List<Indicator> indicators = new ArrayList<>();
   private List<List<Expression>> keySets = List.of(List.of());
   private List<Expression> keys = List.of();
+  private @Nullable Expression rowFilter;
 
   Grouping(QueryContext context, PlanBuilder builder) {
     this.context = context;
@@ -61,7 +62,30 @@ final class Grouping {
     return keys.contains(expression);
   }
 
-  ColumnReference addAggregate(AggregateValue value, SourcePosition position) {
+  /** Restricts the calls that are added from now on to the rows of one PIVOT value. */
+  void setRowFilter(Expression predicate) {
+    rowFilter = predicate;
+  }
+
+  /** Groups by those of {@code columns} that no call uses. */
+  List<ColumnReference> groupByUnusedColumns(List<ColumnReference> columns) {
+    Set<ColumnReference> used =
+        Expressions.getColumns(Lists.flatMap(results.keySet(), AggregateValue::getOperands));
+    List<ColumnReference> unused = Lists.filter(columns, column -> !used.contains(column));
+    keys = List.copyOf(unused);
+    keySets = List.of(keys);
+    return unused;
+  }
+
+  ColumnReference addAggregate(AggregateValue call, SourcePosition position) {
+    List<Expression> filters =
+        Stream.of(rowFilter, call.filter()).filter(Objects::nonNull).toList();
+    AggregateValue value =
+        new AggregateValue(
+            call.signature(),
+            call.arguments(),
+            filters.isEmpty() ? null : Expressions.combineConjuncts(filters),
+            call.distinct());
     return results
         .computeIfAbsent(
             value,
@@ -111,8 +135,7 @@ final class Grouping {
         && results.values().stream().noneMatch(result -> sources.contains(result.column()));
   }
 
-  void addAggregation(SqlSelect select) {
-    SqlNode node = Objects.requireNonNullElse(select.getGroup(), select);
+  void addAggregation(SqlNode node) {
     List<Expression> operands =
         Lists.removeDuplicates(Lists.flatMap(results.keySet(), AggregateValue::getOperands));
     List<ColumnReference> columns = builder.computeColumns(Lists.concat(keys, operands), node);

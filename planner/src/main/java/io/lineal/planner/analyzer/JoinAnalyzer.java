@@ -26,8 +26,12 @@ final class JoinAnalyzer {
   private final QueryContext context;
   private final JoinKind kind;
 
-  JoinAnalyzer(SqlJoin join, QueryContext context) {
+  /** The conditions that relate a LATERAL subquery to the left input. */
+  private final List<Expression> correlations;
+
+  private JoinAnalyzer(SqlJoin join, List<Expression> correlations, QueryContext context) {
     this.join = join;
+    this.correlations = correlations;
     this.context = context;
     this.kind = getKind(join);
   }
@@ -43,7 +47,21 @@ final class JoinAnalyzer {
     };
   }
 
-  Relation joinRelations(Relation left, Relation right) {
+  static Relation joinRelations(
+      SqlJoin join, Relation left, Relation right, boolean lateral, QueryContext context) {
+    if (!lateral) {
+      return new JoinAnalyzer(join, List.of(), context).joinRelations(left, right);
+    }
+    if (join.getJoinType() == JoinType.RIGHT || join.getJoinType() == JoinType.FULL) {
+      throw SqlErrors.createInvalid(join, "A LATERAL subquery cannot be in a RIGHT or FULL join");
+    }
+    Join decorrelated =
+        new Decorrelator(left.plan(), context.registry(), join).joinLateral(right.plan());
+    return new JoinAnalyzer(join, decorrelated.conditions(), context)
+        .joinRelations(left.withPlan(decorrelated.left()), right.withPlan(decorrelated.right()));
+  }
+
+  private Relation joinRelations(Relation left, Relation right) {
     if (join.isNatural()) {
       if (join.getConditionType() != JoinConditionType.NONE) {
         throw SqlErrors.createInvalid(join, "A NATURAL join takes no ON or USING");
@@ -68,7 +86,7 @@ final class JoinAnalyzer {
 
   private LogicalNode joinOn(LogicalNode left, LogicalNode right, SqlNode node, Scope scope) {
     PlanBuilder builder =
-        new PlanBuilder(new Join(JoinKind.INNER, left, right, List.of()), context);
+        new PlanBuilder(new Join(JoinKind.INNER, left, right, correlations), context);
     Expression condition =
         new ExpressionAnalyzer(context, scope, builder, Clause.createPlain("ON"))
             .analyzeFilter(node);
@@ -137,6 +155,6 @@ final class JoinAnalyzer {
   private Join createJoin(LogicalNode left, LogicalNode right, List<Expression> conditions) {
     return join.getJoinType() == JoinType.RIGHT
         ? new Join(kind, right, left, conditions)
-        : new Join(kind, left, right, conditions);
+        : new Join(kind, left, right, Lists.concat(correlations, conditions));
   }
 }

@@ -12,6 +12,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -123,13 +125,28 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
 
   private Expression analyzeLike(SqlCall call) {
     SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
-    Expression match =
-        callFunction(
-            call,
-            call.getKind() == SqlKind.RLIKE
-                ? "rlike"
-                : operator.isCaseSensitive() ? "like" : "ilike");
-    return operator.isNegated() ? negate(match) : match;
+    String function =
+        call.getKind() == SqlKind.RLIKE ? "rlike" : operator.isCaseSensitive() ? "like" : "ilike";
+    UnaryOperator<Expression> applyNegation = match -> operator.isNegated() ? negate(match) : match;
+    if (!(Syntax.unwrap(call.operand(1)) instanceof Syntax.FunctionCall quantifier)
+        || !Set.of("any", "some", "all").contains(quantifier.name())) {
+      return applyNegation.apply(callFunction(call, function));
+    }
+    if (quantifier.arguments().isEmpty() || call.operandCount() > 2) {
+      throw SqlErrors.createInvalid(
+          call, "LIKE with ANY or ALL takes at least one pattern and no ESCAPE");
+    }
+    Expression value = analyzer.builder().evaluateOnce(analyzer.analyzeExpression(call.operand(0)));
+    List<Expression> matches =
+        Lists.map(
+            quantifier.arguments(),
+            pattern ->
+                applyNegation.apply(
+                    analyzer.createCall(
+                        call, function, value, analyzer.analyzeExpression(pattern))));
+    return quantifier.name().equals("all")
+        ? Expressions.combineConjuncts(matches)
+        : Expressions.combineDisjuncts(matches);
   }
 
   private Expression analyzeIn(SqlCall call) {

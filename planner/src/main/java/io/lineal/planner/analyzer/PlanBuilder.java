@@ -59,9 +59,10 @@ final class PlanBuilder {
 
   /** Returns an expression that has the value of {@code expression} and may be used repeatedly. */
   Expression evaluateOnce(Expression expression) {
-    if (!Expressions.isVolatile(expression)) {
-      return expression;
-    }
+    return Expressions.isVolatile(expression) ? deferColumn(expression) : expression;
+  }
+
+  ColumnReference deferColumn(Expression expression) {
     ColumnReference column = context.registry().createColumn("", expression);
     defer(new Deferred.Computation(new Assignment(column, expression)));
     return column;

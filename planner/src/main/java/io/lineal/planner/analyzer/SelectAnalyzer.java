@@ -70,7 +70,7 @@ final class SelectAnalyzer {
     OrderAnalyzer order = new OrderAnalyzer(clauses, selectList.getColumns(), orderAnalyzer);
 
     if (group != null || select.getHaving() != null || grouping.hasCalls()) {
-      grouping.addAggregation(select);
+      grouping.addAggregation(group != null ? group : select);
     }
     builder.addFilter(having, Objects.requireNonNullElse(select.getHaving(), select));
     selectList.addProjection();

@@ -16,6 +16,7 @@ import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -274,15 +275,38 @@ final class WindowAnalyzer {
     return Expressions.createInt((int) value);
   }
 
-  private Signature resolveAggregate(List<Expression> arguments) {
+  /** Makes the operands of rejected rows NULL, which aggregates skip. Constant options stay. */
+  private static List<Expression> applyFilter(List<Expression> arguments, Expression filter) {
+    List<Expression> result = new ArrayList<>();
+    for (Expression argument : arguments.isEmpty() ? List.of(Expressions.TRUE) : arguments) {
+      result.add(
+          argument instanceof Literal && !result.isEmpty()
+              ? argument
+              : Expressions.createCall(
+                  "case",
+                  argument.type(),
+                  filter,
+                  argument,
+                  Expressions.createNull(argument.type())));
+    }
+    return result;
+  }
+
+  private Signature resolveAggregate(List<Expression> unfiltered) {
     ExpressionFactory factory = analyzer.context().factory();
     if (!factory.getFunctions().isAggregate(call.name())) {
       throw SqlErrors.createInvalid(node, call.name() + " is not a window or aggregate function");
     }
-    if (call.filter() != null || call.ignoreNulls()) {
+    if (call.ignoreNulls() || (call.filter() != null && call.name().equals("any_value"))) {
       throw SqlErrors.createUnsupported(
-          node, "FILTER or IGNORE NULLS on an aggregate over a window");
+          node, "FILTER or IGNORE NULLS on " + call.name() + " over a window");
     }
+    List<Expression> arguments =
+        call.filter() == null
+            ? unfiltered
+            : applyFilter(
+                unfiltered,
+                analyzer.builder().evaluateOnce(analyzer.analyzeBoolean(call.filter())));
     Functions.Signature signature = functionAnalyzer.resolveAggregate(arguments);
     return new Signature(
         signature.name(),

@@ -102,7 +102,9 @@ public final class ColumnRegistry {
                 .anyMatch(call -> origin.equals(call.volatilePosition()))
             || Expressions.getColumns(definition.sources()).stream()
                 .anyMatch(source -> searchPath(source, origin, visited, path));
-    if (found && !definition.name().isEmpty() && !definition.name().equals(path.peekFirst())) {
+    // A select item without an alias is named after its text, which the origin already shows.
+    boolean named = !definition.name().isEmpty() && !definition.name().endsWith(")");
+    if (found && named && !definition.name().equals(path.peekFirst())) {
       path.addFirst(definition.name());
     }
     return found;

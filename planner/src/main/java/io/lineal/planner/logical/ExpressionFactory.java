@@ -13,14 +13,18 @@ import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates typed expressions by the function registry's rules, and folds constants. */
 public final class ExpressionFactory {
   private static final Page SINGLE_ROW = new Page(1, new Column[0]);
+  private static final Set<String> COMPARISONS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "in");
   private static final int MAX_FOLDED_LENGTH = 1 << 16;
 
   private final Functions functions;
@@ -100,7 +104,31 @@ public final class ExpressionFactory {
       return expression;
     }
     Expression folded = foldConstants(call);
-    return folded instanceof Call remaining ? Simplifications.simplifyCall(remaining) : folded;
+    return folded instanceof Call remaining
+        ? Simplifications.simplifyCall(unwrapCast(remaining))
+        : folded;
+  }
+
+  /** Compares with constants in the operand's own type, in which statistics can prune files. */
+  private Call unwrapCast(Call call) {
+    List<Expression> variables =
+        Lists.filter(call.arguments(), argument -> !(argument instanceof Literal));
+    if (!COMPARISONS.contains(call.function())
+        || variables.size() != 1
+        || !Casts.isLossless(variables.getFirst())) {
+      return call;
+    }
+    Expression operand = Expressions.getArguments(variables.getFirst()).getFirst();
+    List<Expression> arguments = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      Expression narrowed =
+          argument instanceof Literal ? createCast(argument, operand.type()) : operand;
+      if (!createCast(narrowed, argument.type()).equals(argument)) {
+        return call;
+      }
+      arguments.add(narrowed);
+    }
+    return new Call(call.function(), arguments, call.type(), null);
   }
 
   private Expression foldConstants(Call call) {

@@ -60,7 +60,7 @@ record FilterPushdown(ExpressionFactory factory) {
       case Sort _, Repartition _, BroadcastHint _, Explode _, Expand _ ->
           pushOnColumns(plan, conjuncts, plan.getInputs().getFirst().getColumns());
       case Scan _, Values _, Range _, SharedRead _, Limit _, TopN _ ->
-          pushOnColumns(plan, conjuncts, List.of());
+          pushOnColumns(plan, Predicates.orderByCost(conjuncts), List.of());
     };
   }
 

@@ -50,6 +50,8 @@ public final class Optimizer {
 
   private LogicalNode optimizeJoins(LogicalNode plan, Estimator estimator) {
     LogicalNode ordered = new JoinReordering(estimator, broadcastThreshold).reorderJoins(plan);
-    return Plans.rewriteBottomUp(ordered, new ProjectMerging(factory)::rewrite);
+    LogicalNode merged = Plans.rewriteBottomUp(ordered, new ProjectMerging(factory)::rewrite);
+    return Plans.rewriteBottomUp(
+        merged, new SemiJoinReduction(registry, estimator, broadcastThreshold)::rewrite);
   }
 }

@@ -4,9 +4,9 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.type.DataType;
-import io.lineal.core.type.TypeKind;
+import io.lineal.core.type.Layout;
 import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Casts;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
@@ -75,20 +75,20 @@ final class Predicates {
   /** Returns whether the predicate may be evaluated on rows that the query would not give to it. */
   static boolean isInfallible(Expression expression) {
     return !(expression instanceof Call call)
-        || ((INFALLIBLE.contains(call.function()) || isWideningCast(call))
+        || ((INFALLIBLE.contains(call.function()) || Casts.isLossless(call))
             && call.arguments().stream().allMatch(Predicates::isInfallible));
   }
 
-  private static boolean isWideningCast(Call call) {
-    if (!call.function().equals("cast")) {
-      return false;
-    }
-    DataType source = call.arguments().getFirst().type();
-    DataType target = call.type();
-    return (source.isIntegral()
-            && target.isIntegral()
-            && source.kind().compareTo(target.kind()) < 0)
-        || (source.isNumeric() && target.kind() == TypeKind.DOUBLE);
+  /** Moves the cheap comparisons to the front, so that the other conjuncts see fewer rows. */
+  static List<Expression> orderByCost(List<Expression> conjuncts) {
+    List<Expression> cheap =
+        Lists.filter(
+            conjuncts,
+            conjunct ->
+                isInfallible(conjunct)
+                    && Expressions.getColumns(conjunct).stream()
+                        .allMatch(column -> column.type().getLayout() == Layout.LONG));
+    return Lists.removeDuplicates(Lists.concat(cheap, conjuncts));
   }
 
   /** Splits a predicate, and factors {@code (a AND b) OR (a AND c)} into {@code a, b OR c}. */

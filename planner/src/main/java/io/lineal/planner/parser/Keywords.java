@@ -105,7 +105,9 @@ final class Keywords implements SparkGrammarConstants {
       return false;
     }
     return switch (kind) {
-      case GROUP, ORDER, PARTITION, SORT, CLUSTER, DISTRIBUTE -> next == BY;
+      case GROUP -> next == BY || previous == WITHIN;
+      case WITHIN -> next == GROUP && getKind(index + 2) == LPAREN;
+      case ORDER, PARTITION, SORT, CLUSTER, DISTRIBUTE -> next == BY;
       case LEFT, RIGHT, FULL -> isAnyOf(next, JOIN, OUTER, SEMI, ANTI);
       case SEMI, ANTI -> next == JOIN;
       case NULLS -> isAnyOf(next, FIRST, LAST);
@@ -115,13 +117,13 @@ final class Keywords implements SparkGrammarConstants {
       case ROW -> previous == CURRENT;
       case GROUPING -> next == SETS;
       case SETS -> previous == GROUPING;
-      case CAST, TRY_CAST, TRIM, ROLLUP, CUBE -> next == LPAREN;
+      case CAST, TRY_CAST, TRIM, POSITION, PIVOT, ROLLUP, CUBE -> next == LPAREN;
       case FILTER -> next == LPAREN && getKind(index + 2) == WHERE;
       case VERSION -> next == AS && getKind(index + 2) == OF;
       case WINDOW -> getKind(index + 2) == AS && getKind(index + 3) == LPAREN;
       case RECURSIVE -> previous == WITH && next != AS;
       case UNKNOWN -> previous == IS || (previous == NOT && getKind(index - 2) == IS);
-      case ALL -> previous != BY && !isAnyOf(next, COMMA, FROM);
+      case ALL -> !isAnyOf(previous, BY, LIKE, ILIKE) && !isAnyOf(next, COMMA, FROM);
       case END -> caseDepth > 0;
       case ASC, DESC -> endsOperand(index - 1);
       case DIV -> endsOperand(index - 1) && !isAnyOf(next, COMMA, FROM);
@@ -146,7 +148,7 @@ final class Keywords implements SparkGrammarConstants {
         || isAnyOf(
             getKind(index),
             IDENTIFIER,
-            BIG_QUERY_BACK_QUOTED_IDENTIFIER,
+            BACK_QUOTED_IDENTIFIER,
             RPAREN,
             RBRACKET,
             END,

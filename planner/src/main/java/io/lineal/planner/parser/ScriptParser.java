@@ -6,10 +6,13 @@ import io.lineal.core.plan.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 
@@ -45,6 +48,19 @@ public final class ScriptParser {
               e.getPosLine(), e.getPosColumn(), e.getEndPosLine(), e.getEndPosColumn()),
           String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
     }
+  }
+
+  /** Returns the operand in the WITHIN GROUP clause of a percentile function. */
+  static SqlNode getPercentileOperand(String function, SqlNodeList order) {
+    SqlNode key = order.getFirst();
+    if (!function.startsWith("percentile_")
+        || order.size() > 1
+        || key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
+      throw SqlErrors.createUnsupported(
+          order,
+          "WITHIN GROUP, other than with one ascending key for percentile_cont or percentile_disc,");
+    }
+    return key;
   }
 
   static boolean isWord(Token token, String word) {

@@ -53,6 +53,13 @@ public sealed interface Syntax {
       SqlNode input, SqlNode generator, boolean outer, @Nullable String alias, List<String> columns)
       implements Syntax {}
 
+  record LateralQuery(SqlNode query) implements Syntax {}
+
+  /** PIVOT; {@code aggregates} and {@code values} are select items. */
+  record Pivot(
+      SqlNode relation, List<SqlNode> aggregates, SqlIdentifier column, List<SqlNode> values)
+      implements Syntax {}
+
   record OrderedQuery(
       SqlNode query,
       List<SqlNode> orderBy,

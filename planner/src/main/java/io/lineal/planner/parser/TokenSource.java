@@ -69,6 +69,11 @@ final class TokenSource extends SparkGrammarTokenManager {
       case QUOTE, DOUBLE_QUOTE ->
           throw ScriptParser.createError(ErrorCode.SQL_SYNTAX, token, "The string is not closed");
       case REGEXP -> token.kind = RLIKE;
+      case EXCLAMATION_MARK -> {
+        token.kind = NOT;
+        token.image = "NOT";
+      }
+      case QUOTED_NAME, BIG_QUERY_BACK_QUOTED_IDENTIFIER -> token.kind = BACK_QUOTED_IDENTIFIER;
       default -> {}
     }
     if (Keywords.isWord(token) && followsDirectly(token, tokens.size())) {
@@ -93,7 +98,7 @@ final class TokenSource extends SparkGrammarTokenManager {
   private boolean followsName(Token token, int index) {
     return followsDirectly(token, index)
         && (Keywords.isWord(tokens.get(index - 1))
-            || tokens.get(index - 1).kind == BIG_QUERY_BACK_QUOTED_IDENTIFIER);
+            || tokens.get(index - 1).kind == BACK_QUOTED_IDENTIFIER);
   }
 
   private void bindParameter(Token token) {
@@ -105,7 +110,7 @@ final class TokenSource extends SparkGrammarTokenManager {
       token.kind = Boolean.parseBoolean(value) ? TRUE : FALSE;
       token.image = value;
     } else if (NAME.matcher(value).matches()) {
-      token.kind = BIG_QUERY_BACK_QUOTED_IDENTIFIER;
+      token.kind = BACK_QUOTED_IDENTIFIER;
       token.image = "`" + value + "`";
     } else {
       setString(token, value);

@@ -86,8 +86,15 @@ record Fragment(
   }
 
   Fragment addFilter(Expression predicate) {
+    Expression bound = bindExpression(predicate, columns);
     return withRoot(
-        new PlanNode.Filter(root, bindExpression(predicate, columns), root.outputTypes()), columns);
+        root instanceof PlanNode.Filter filter
+            ? new PlanNode.Filter(
+                filter.input(),
+                Expressions.createPredicate("and", filter.predicate(), bound),
+                root.outputTypes())
+            : new PlanNode.Filter(root, bound, root.outputTypes()),
+        columns);
   }
 
   Fragment addColumns(List<Assignment> assignments) {

@@ -27,7 +27,7 @@ final class JoinPlanner {
 
   /** An input with a column for each join key. */
   private record Side(
-      LogicalNode plan, List<ColumnReference> keys, List<Assignment> computedKeys) {}
+      boolean left, LogicalNode plan, List<ColumnReference> keys, List<Assignment> computedKeys) {}
 
   private final StageContext context;
   private final Join join;
@@ -55,8 +55,8 @@ final class JoinPlanner {
         Lists.concat(
             equalities,
             Stream.ofNullable(join.membership()).map(JoinPlanner::convertMembership).toList());
-    Side left = createSide(join.left(), Lists.map(keys, EquiCondition::left));
-    Side right = createSide(join.right(), Lists.map(keys, EquiCondition::right));
+    Side left = createSide(true, Lists.map(keys, EquiCondition::left));
+    Side right = createSide(false, Lists.map(keys, EquiCondition::right));
     Side build = leftIsBuilt ? left : right;
     Side probe = leftIsBuilt ? right : left;
     boolean tiny = findTinyInput() != null;
@@ -130,10 +130,11 @@ final class JoinPlanner {
     return context.estimate(plan).getByteCount();
   }
 
-  private Side createSide(LogicalNode plan, List<Expression> keys) {
+  private Side createSide(boolean left, List<Expression> keys) {
     List<Assignment> computedKeys = new ArrayList<>();
     return new Side(
-        plan,
+        left,
+        left ? join.left() : join.right(),
         Lists.map(keys, key -> context.registry().assignColumn(key, computedKeys)),
         computedKeys);
   }
@@ -194,7 +195,27 @@ final class JoinPlanner {
       taskCount.merge(input.taskCount());
       return input;
     }
-    return context.graph().shuffleByHash(input, keys, taskCount, context.estimate(side.plan()), "");
+    return context
+        .graph()
+        .shuffleByHash(
+            removeNullKeys(side, input), keys, taskCount, context.estimate(side.plan()), "");
+  }
+
+  /** Rows with a NULL key match nothing, and would all go to one task. */
+  private Fragment removeNullKeys(Side side, Fragment input) {
+    boolean keepsUnmatchedRows =
+        switch (join.kind()) {
+          case INNER, SEMI -> false;
+          case FULL -> true;
+          case LEFT, ANTI, SINGLE, MARK -> side.left();
+        };
+    List<ColumnReference> keys =
+        Lists.select(side.keys(), Lists.findIndexes(equalities, key -> !key.nullSafe()));
+    return keepsUnmatchedRows || keys.isEmpty()
+        ? input
+        : input.addFilter(
+            Expressions.combineConjuncts(
+                Lists.map(keys, key -> Expressions.createPredicate("is_not_null", key))));
   }
 
   private Fragment createJoin(

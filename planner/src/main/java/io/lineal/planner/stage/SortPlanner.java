@@ -12,6 +12,8 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Range;
+import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.Ordering;
@@ -24,6 +26,7 @@ record SortPlanner(StageContext context) {
   /** Up to this size, one task sorts faster than the stages of a range partitioning start. */
   private static final long MAX_SINGLE_TASK_BYTE_COUNT = 32 << 20;
 
+  private static final long MAX_SEQUENTIAL_SCAN_ROW_COUNT = 100_000;
   private static final int SAMPLE_ROWS_PER_PARTITION = 50;
   private static final int MIN_SAMPLE_ROW_COUNT = 2000;
   private static final int MAX_SAMPLE_ROW_COUNT = 200_000;
@@ -42,7 +45,7 @@ record SortPlanner(StageContext context) {
   Fragment planSort(Sort sort) {
     Fragment input = context.planInput(sort.input(), List.of());
     Estimate size = context.estimate(sort);
-    if (sort.global() && !input.isSingleTask()) {
+    if (sort.global() && !context.graph().tryPinSingleTask(input)) {
       boolean distributed =
           size.getByteCount() > MAX_SINGLE_TASK_BYTE_COUNT
               || context.graph().hasExactPartitionCount();
@@ -127,7 +130,16 @@ record SortPlanner(StageContext context) {
       return addLimit(input, limit.offset(), limit.limit());
     }
     String clause = limit.offset() + limit.limit() == Long.MAX_VALUE ? "OFFSET " : "LIMIT ";
-    if (!input.isSingleTask()) {
+    if (isPlainScan(source) && limit.offset() + limit.limit() <= MAX_SEQUENTIAL_SCAN_ROW_COUNT) {
+      // One task stops after the first rows, while many would each open a file.
+      input =
+          new Fragment(
+              input.root(),
+              input.columns(),
+              input.distribution(),
+              TaskCount.createForScan(1),
+              input.traits());
+    } else if (!input.isSingleTask()) {
       input =
           gather(
               addLimit(input, 0, limit.offset() + limit.limit())
@@ -142,6 +154,12 @@ record SortPlanner(StageContext context) {
     return input.isSingleTask()
         ? input
         : context.graph().shuffleByHash(input, List.of(), context.estimate(plan));
+  }
+
+  private static boolean isPlainScan(LogicalNode plan) {
+    return plan instanceof Project project
+        ? isPlainScan(project.input())
+        : plan instanceof Scan || plan instanceof Range;
   }
 
   private static boolean isTotallyOrdered(LogicalNode plan) {

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 /** Collects stages, and connects each to its consumer by a shuffle or a broadcast. */
 final class StageGraph {
   private static final int MAX_STAGE_COUNT = 2000;
+  private static final int MAX_TRUSTED_REDUCTION = 32;
   private static final int MAX_STEP_COUNT = 5;
 
   private record Draft(
@@ -45,6 +46,12 @@ final class StageGraph {
 
   boolean hasExactPartitionCount() {
     return settings.getValue(Settings.SHUFFLE_PARTITIONS) > 1;
+  }
+
+  /** Returns whether {@code fragment} runs as one task, and if so keeps it that way. */
+  boolean tryPinSingleTask(Fragment fragment) {
+    fragment.taskCount().pinIfSingle(settings);
+    return fragment.isSingleTask();
   }
 
   void addOutputStage(Fragment fragment, StageOutput output) {
@@ -94,6 +101,13 @@ final class StageGraph {
             commitGroup));
     double byteCount = size.rowCount() * size.getRowWidth(producer.columns());
     taskCount.raiseEstimate(sizing.countForInput(byteCount));
+    if (!(producer.root() instanceof PlanNode.Aggregate
+        || producer.root() instanceof PlanNode.TopN)) {
+      // If filters and joins keep far more rows than estimated, the consumer still runs in
+      // parallel.
+      taskCount.raiseEstimate(
+          sizing.countForParallelism(producer.traits().inputBytes() / MAX_TRUSTED_REDUCTION));
+    }
     List<ColumnReference> columns = producer.columns();
     PlanNode read =
         new PlanNode.ShuffleRead(

@@ -48,6 +48,13 @@ final class TaskCount {
     findRepresentative().estimatedCount = Math.max(getEstimatedCount(), count);
   }
 
+  /** Fixes a count that would be 1 anyway, which lets the stage do the work of a single task. */
+  void pinIfSingle(Settings settings) {
+    if (resolveCount(settings) == 1) {
+      findRepresentative().pinnedCount = 1;
+    }
+  }
+
   boolean canMerge(TaskCount other) {
     return getPinnedCount() == other.getPinnedCount()
         || Math.min(getPinnedCount(), other.getPinnedCount()) == 0;

@@ -96,7 +96,9 @@ record WindowPlanner(StageContext context) {
     Estimate size = context.estimate(top);
     List<Ordering> orderings = breakTies(top.orderings(), top.partitionKeys(), source.columns());
     Fragment input = source;
-    if (!source.isGroupedBy(top.partitionKeys())) {
+    if (top.partitionKeys().isEmpty()
+        ? !context.graph().tryPinSingleTask(source)
+        : !source.isGroupedBy(top.partitionKeys())) {
       input =
           context
               .graph()

@@ -5,12 +5,12 @@ import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Casts;
 import io.lineal.planner.logical.Lists;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The estimated size of a relation. It steers the plan, and never decides a result (F24). */
 public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> columns) {
@@ -82,9 +82,7 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
 
   private ColumnEstimate deriveColumn(Call call, double width) {
     List<Expression> arguments = call.arguments();
-    if (call.function().equals("cast")
-        && call.type().isIntegral()
-        && arguments.getFirst().type().isIntegral()) {
+    if (Casts.isLossless(call) && call.type().scale() == arguments.getFirst().type().scale()) {
       return getColumn(arguments.getFirst());
     }
     List<ColumnEstimate> inputs = Lists.map(arguments, this::getColumn);
@@ -94,16 +92,7 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
       domainSize *= input.domainSize();
       tableRowCount = Math.max(tableRowCount, input.tableRowCount());
     }
-    if (call.function().equals("case")) {
-      domainSize = inputs.getLast().domainSize();
-      for (int i = 1; i < inputs.size(); i += 2) {
-        domainSize += inputs.get(i).domainSize();
-      }
-    } else if (Set.of("%", "pmod").contains(call.function())
-        && call.type().isIntegral()
-        && ColumnEstimate.toNumber(arguments.getLast()) > 0) {
-      domainSize = Math.min(domainSize, ColumnEstimate.toNumber(arguments.getLast()));
-    }
+    domainSize = Math.min(domainSize, FunctionDomains.findUpperBound(call, inputs));
     tableRowCount = Math.max(tableRowCount, rowCount);
     return new ColumnEstimate(
         Math.min(domainSize, tableRowCount), false, tableRowCount, width, Double.NaN, Double.NaN);

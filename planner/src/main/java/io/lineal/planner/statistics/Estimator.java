@@ -3,6 +3,7 @@ package io.lineal.planner.statistics;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
@@ -26,10 +27,12 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /** Derives and caches the estimate of each plan node from the catalog's statistics. */
 public final class Estimator {
   private static final double ARRAY_LENGTH = 4;
+  private static final double OUTLIER_SELECTIVITY = 0.1;
   private static final double ANTI_JOIN_SELECTIVITY = 0.75;
 
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
@@ -50,8 +53,7 @@ public final class Estimator {
       case Range range -> estimateRange(range);
       case SharedRead read ->
           estimate(read.source().getPlan()).project(read.columns(), read.sourceColumns());
-      case Filter filter ->
-          FilterEstimator.applyConjuncts(estimate(filter.input()), filter.conjuncts());
+      case Filter filter -> estimateFilter(filter);
       case Project project ->
           estimate(project.input()).project(project.getColumns(), project.getExpressions());
       case Join join -> withOutputs(estimateJoin(join), join);
@@ -70,8 +72,25 @@ public final class Estimator {
     };
   }
 
-  private Estimate resize(
-      LogicalNode node, java.util.function.ToDoubleFunction<Estimate> rowCount) {
+  private Estimate estimateFilter(Filter filter) {
+    Estimate input = estimate(filter.input());
+    Estimate result = FilterEstimator.applyConjuncts(input, filter.conjuncts());
+    // HAVING with a threshold usually looks for outliers.
+    boolean threshold =
+        filter.input() instanceof Aggregate aggregate
+            && filter.conjuncts().stream()
+                .anyMatch(
+                    conjunct ->
+                        Expressions.isCall(conjunct, ">")
+                            && Expressions.usesOnly(conjunct, aggregate.getDefinedColumns())
+                            && ColumnEstimate.toNumber(Expressions.getArguments(conjunct).getLast())
+                                > 1);
+    return threshold
+        ? result.withRowCount(Math.min(result.rowCount(), input.rowCount() * OUTLIER_SELECTIVITY))
+        : result;
+  }
+
+  private Estimate resize(LogicalNode node, ToDoubleFunction<Estimate> rowCount) {
     Estimate input = estimate(node.getInputs().getFirst());
     return withOutputs(input.withRowCount(rowCount.applyAsDouble(input)), node);
   }
@@ -186,13 +205,35 @@ public final class Estimator {
       case FULL ->
           inner.withRowCount(Math.max(inner.rowCount(), left.rowCount() + right.rowCount()));
       case SEMI ->
-          left.withRowCount(
-              Math.min(
-                  inner.rowCount(),
-                  left.rowCount() * Math.min(1, right.countGroups(rightKeys) / domainSize)));
+          narrowKeys(left, leftKeys, right.countGroups(rightKeys))
+              .withRowCount(
+                  Math.min(
+                      inner.rowCount(),
+                      left.rowCount() * Math.min(1, right.countGroups(rightKeys) / domainSize)));
       case ANTI -> left.withRowCount(left.rowCount() * ANTI_JOIN_SELECTIVITY);
       case SINGLE, MARK -> inner.withRowCount(left.rowCount());
     };
+  }
+
+  /** Keeps a later join on the same keys from applying a semi join's selectivity again. */
+  private static Estimate narrowKeys(Estimate input, List<Expression> keys, double keyCount) {
+    Estimate result = input;
+    for (Expression key : keys) {
+      if (key instanceof ColumnReference reference && keyCount < input.getJoinDomainSize(keys)) {
+        ColumnEstimate column = input.getColumn(key);
+        result =
+            result.withColumn(
+                reference,
+                new ColumnEstimate(
+                    Math.min(column.domainSize(), keyCount),
+                    false,
+                    keyCount,
+                    column.byteWidth(),
+                    column.minimum(),
+                    column.maximum()));
+      }
+    }
+    return result;
   }
 
   private static boolean mayBeUnique(ColumnEstimate column) {

@@ -13,16 +13,23 @@ final class FilterEstimator {
   private static final double PATTERN_SELECTIVITY = 0.1;
   private static final double RANGE_SELECTIVITY = 0.33;
   private static final double FLAG_SELECTIVITY = 0.8;
+  private static final double MIN_FURTHER_SELECTIVITY = 0.05;
   private static final double DEFAULT_SELECTIVITY = 0.5;
 
   private FilterEstimator() {}
 
   static Estimate applyConjuncts(Estimate input, List<Expression> conjuncts) {
     Estimate result = input;
+    double smallestSelectivity = 1;
     for (Expression conjunct : conjuncts) {
-      result = applyPredicate(result, conjunct);
+      Estimate next = applyPredicate(result, conjunct);
+      smallestSelectivity = Math.min(smallestSelectivity, next.rowCount() / result.rowCount());
+      result = next;
     }
-    return result;
+    // Conjuncts are often correlated, so all but the strongest have a bounded effect.
+    return result.withRowCount(
+        Math.max(
+            result.rowCount(), input.rowCount() * smallestSelectivity * MIN_FURTHER_SELECTIVITY));
   }
 
   private static Estimate applyPredicate(Estimate input, Expression predicate) {

@@ -294,8 +294,7 @@ final class RandomQueries {
       List<Value> columns =
           Stream.concat(from.columns().stream(), right.columns().stream()).toList();
       String kind =
-          expressions.chooseText(
-              "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI");
+          expressions.chooseText("", "", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI");
       String condition = generateComparison(from.columns(), right.columns());
       while (expressions.drawChance(35)) {
         condition +=

@@ -1,0 +1,78 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.functions.Functions;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.sql.SqlNode;
+
+/** Converts PIVOT to an aggregation with one filtered call per value and aggregate. */
+final class PivotAnalyzer {
+  private PivotAnalyzer() {}
+
+  static Relation analyzePivot(Syntax.Pivot pivot, Relation input, QueryContext context) {
+    SqlNode node = pivot.column();
+    PlanBuilder builder = new PlanBuilder(input.plan(), context);
+    Grouping grouping = new Grouping(context, builder);
+    ExpressionAnalyzer analyzer =
+        new ExpressionAnalyzer(
+            context,
+            context.createScope(input),
+            builder,
+            new Clause("PIVOT", grouping, null, Clause.INPUT_ONLY));
+    Expression pivotColumn = analyzer.analyzeExpression(node);
+    Functions.Signature count =
+        context.factory().getFunctions().resolveFunction("count", List.of());
+    List<String> names = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    for (SqlNode valueItem : pivot.values()) {
+      Expression value =
+          ExpressionAnalyzer.analyzeConstant(context, getItem(valueItem).expression(), "PIVOT");
+      grouping.setRowFilter(analyzer.createCall(valueItem, "<=>", pivotColumn, value));
+      // A combination without rows is NULL, even for COUNT.
+      Expression rowCount =
+          grouping.addAggregate(
+              new Grouping.AggregateValue(count, List.of(), null, false),
+              SqlErrors.getPosition(node));
+      Expression present = Expressions.createPredicate(">", rowCount, Expressions.createBigint(0));
+      String valueName = getName(valueItem, value, context);
+      for (SqlNode aggregateItem : pivot.aggregates()) {
+        Expression result = analyzer.analyzeExpression(getItem(aggregateItem).expression());
+        results.add(
+            Expressions.createCall(
+                "case", result.type(), present, result, Expressions.createNull(result.type())));
+        names.add(
+            pivot.aggregates().size() == 1
+                ? valueName
+                : valueName + "_" + getName(aggregateItem, result, context));
+      }
+    }
+    List<ColumnReference> keys = grouping.groupByUnusedColumns(input.getColumns());
+    grouping.addAggregation(node);
+    List<ColumnReference> columns = builder.computeColumns(Lists.concat(keys, results), node);
+    List<String> keyNames =
+        Lists.select(input.getNames(), Lists.findIndexes(input.getColumns(), keys::contains));
+    return Relation.create(builder.getPlan(), Lists.concat(keyNames, names), columns);
+  }
+
+  private static Syntax.SelectItem getItem(SqlNode node) {
+    return (Syntax.SelectItem) Objects.requireNonNull(Syntax.unwrap(node));
+  }
+
+  private static String getName(SqlNode item, Expression value, QueryContext context) {
+    if (!getItem(item).aliases().isEmpty()) {
+      return getItem(item).aliases().getFirst();
+    }
+    return value instanceof Literal literal
+        ? String.valueOf(JavaValues.getValue(literal))
+        : context.source().getText(SqlErrors.getPosition(item));
+  }
+}

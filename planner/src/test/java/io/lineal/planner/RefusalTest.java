@@ -1,0 +1,116 @@
+package io.lineal.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Invalid and unsupported SQL is refused with its position. */
+class RefusalTest {
+  private final TestCatalog catalog = TestCatalog.create(1000);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELEC 1                                           | SQL_SYNTAX      | 1  | a statement is a query
+          DELETE FROM t                                     | SQL_SYNTAX      | 1  | a statement is a query
+          SELECT a FROM t WHERE                             | SQL_SYNTAX      | 21 | end of input
+          SELECT a,, b FROM t                               | SQL_SYNTAX      | 10 | Unexpected ','
+          SELECT 'open                                      | SQL_SYNTAX      | 8  | not closed
+          SELECT 1 /* open                                  | SQL_SYNTAX      | 10 | not closed
+          SELECT 12abc                                      | SQL_SYNTAX      | 10 | separator
+          SELECT transform(items, x -> x) FROM t            | SQL_SYNTAX      | 27 | '->'
+          SELECT 300Y                                       | SQL_INVALID     | 8  | out of range
+          SELECT INTERVAL 1 MONTH 2 DAYS                    | SQL_INVALID     | 8  | either years and months
+          SELECT :missing                                   | SQL_INVALID     | 8  | Parameter 'missing' has no value
+          SELECT a FROM absent                              | TABLE_NOT_FOUND | 15 | --table absent=PATH
+          SELECT z FROM u                                   | SQL_INVALID     | 8  | the columns are [u.a, u.e, u.f]
+          SELECT a FROM t, u                                | SQL_INVALID     | 8  | ambiguous
+          SELECT a, b FROM t GROUP BY a                     | SQL_INVALID     | 11 | 'b' must appear in GROUP BY
+          SELECT a FROM t WHERE sum(b) > 1                  | SQL_INVALID     | 23 | not allowed in WHERE
+          SELECT sum(sum(b)) FROM t                         | SQL_INVALID     | 12 | not allowed in an aggregate
+          SELECT sum(b) s FROM t GROUP BY s                 | SQL_INVALID     | 24 | not allowed here
+          SELECT a FROM t WHERE rank() OVER (ORDER BY a) = 1| SQL_INVALID     | 23 | not allowed in WHERE
+          SELECT row_number() FROM t                        | SQL_INVALID     | 8  | needs an OVER clause
+          SELECT rank() OVER () FROM t                      | SQL_INVALID     | 8  | needs ORDER BY
+          SELECT DISTINCT a FROM t ORDER BY b               | SQL_INVALID     | 35 | SELECT DISTINCT
+          SELECT a FROM t ORDER BY 2                        | SQL_INVALID     | 26 | outside the select list
+          SELECT a FROM t LIMIT 1.5                         | SQL_INVALID     | 23 | constant of type BIGINT
+          SELECT a FROM t WHERE b                           | SQL_INVALID     | 23 | must be BOOLEAN
+          SELECT nosuch(a) FROM t                           | SQL_INVALID     | 8  | nosuch
+          SELECT CAST(items AS INT) FROM t                  | SQL_INVALID     | 8  | cannot be cast
+          SELECT (SELECT a, e FROM u) FROM t                | SQL_INVALID     | 9  | returns 2 columns
+          SELECT a FROM t UNION SELECT a, e FROM u          | SQL_INVALID     | 1  | different column counts
+          SELECT 1; SELECT 2                                | SQL_INVALID     | 1  | Only the last statement
+          INSERT INTO u SELECT 1                            | SQL_INVALID     | 13 | The query has 1 columns
+          INSERT INTO u (a, z) SELECT 1, 2                  | SQL_INVALID     | 13 | no column [z]
+          SELECT * FROM range(1, 9, 0)                      | SQL_INVALID     | 15 | step other than 0
+          SELECT CAST(a AS MAP) FROM t                      | SQL_UNSUPPORTED | 18 | Type MAP
+          WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r    | SQL_UNSUPPORTED | 16 | WITH RECURSIVE
+          SELECT count(DISTINCT a) OVER () FROM t           | SQL_UNSUPPORTED | 8  | DISTINCT in a window
+          SELECT a FROM t WHERE a > ALL (SELECT a FROM u)   | SQL_UNSUPPORTED | 23 | Operator
+          SELECT (SELECT max(t.b) FROM u) FROM t            | SQL_UNSUPPORTED | 16 | enclosing query
+          """)
+  void namesTheCauseAndPosition(String sql, ErrorCode code, int column, String message) {
+    assertThatThrownBy(() -> catalog.planJob("-- comment\n" + sql))
+        .hasMessageStartingWith("line 2, column " + column + ":")
+        .hasMessageContaining(message)
+        .hasFieldOrPropertyWithValue("code", code);
+  }
+
+  static Stream<String> listOversizedScripts() {
+    return Stream.of(
+        "SELECT " + "(".repeat(5000) + "1" + ")".repeat(5000),
+        "SELECT a" + " + b".repeat(1000) + " FROM t",
+        "SELECT " + "NOT ".repeat(2000) + "a > 1 FROM t",
+        "SELECT 1 -- " + "x".repeat(5 << 20),
+        "SELECT count(*) FROM t GROUP BY CUBE (" + "a, ".repeat(40) + "b)");
+  }
+
+  @ParameterizedTest(name = "[{index}]")
+  @MethodSource("listOversizedScripts")
+  void refusesOversizedScripts(String sql) {
+    assertThatThrownBy(() -> catalog.planJob(sql))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SQL_UNSUPPORTED);
+  }
+
+  static Stream<String> listGeneratedScripts() {
+    return Stream.of(
+        "SELECT " + "(".repeat(90) + "a" + ")".repeat(90) + " FROM t",
+        "SELECT a FROM t WHERE a IN (" + repeatNumbered("%d", ", ", 20_000) + ")",
+        "SELECT a FROM t WHERE " + repeatNumbered("(a = %1$d AND b > %1$d)", " OR ", 1000),
+        "SELECT CASE " + repeatNumbered("WHEN a = %1$d THEN %1$d", " ", 3000) + " END FROM t",
+        "SELECT " + repeatNumbered("sum(a + %1$d) AS c%1$d", ", ", 2000) + " FROM t GROUP BY b",
+        "SELECT * FROM VALUES " + repeatNumbered("(%d, 'x')", ", ", 10_000),
+        repeatNumbered("SELECT a, %d FROM t", " UNION ALL ", 500),
+        "WITH w0 AS (SELECT a FROM t), "
+            + IntStream.range(0, 40)
+                .mapToObj(
+                    i ->
+                        "w%d AS (SELECT a FROM w%2$d UNION ALL SELECT a + 1 FROM w%2$d)"
+                            .formatted(i + 1, i))
+                .collect(Collectors.joining(", "))
+            + " SELECT * FROM w40");
+  }
+
+  @ParameterizedTest(name = "[{index}]")
+  @MethodSource("listGeneratedScripts")
+  void plansLargeGeneratedScripts(String sql) {
+    assertThat(catalog.planJob(sql).stages()).hasSizeBetween(1, 50);
+  }
+
+  private static String repeatNumbered(String template, String separator, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> template.formatted(i))
+        .collect(Collectors.joining(separator));
+  }
+}

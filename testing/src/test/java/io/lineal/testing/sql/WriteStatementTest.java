@@ -1,0 +1,159 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.cli.launch.Engine;
+import io.lineal.cli.launch.ScratchDirectory;
+import io.lineal.cli.launch.StandaloneEngine;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs INSERT and CREATE TABLE statements through the coordinator, a worker and Iceberg commits.
+ */
+class WriteStatementTest {
+  @TempDir static Path directory;
+  private static Engine engine;
+  private static String warehouse;
+
+  @BeforeAll
+  static void startEngine() throws IOException {
+    warehouse = Uris.convertToUri(directory.resolve("warehouse"));
+    engine = StandaloneEngine.startInProcess(warehouse, ScratchDirectory.create(directory), 2);
+  }
+
+  @AfterAll
+  static void stopEngine() throws IOException {
+    engine.close();
+  }
+
+  private static JobStatus runJob(String sql) {
+    JobService service = engine.getJobService();
+    JobStatus status =
+        service.followJob(
+            service.submitJob(new JobRequest(sql, Map.of(), warehouse)).jobId(),
+            Duration.ofSeconds(1),
+            _ -> {});
+    assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
+    return status;
+  }
+
+  private static List<String> readRows(String sql) {
+    List<List<Object>> rows = new ArrayList<>();
+    engine.getJobService().readResult(runJob(sql).jobId(), 0, rows::add);
+    return ReferenceDatabase.formatRows(rows).stream().sorted().toList();
+  }
+
+  @Test
+  void appendsByPositionByListAndByName() {
+    runJob("CREATE TABLE people AS SELECT 1L AS id, 'a' AS name");
+    runJob("INSERT INTO people VALUES (2, 'b')");
+    runJob("INSERT INTO TABLE people (name) SELECT 'c'");
+    runJob(
+        "WITH added AS (SELECT 'd' AS NAME, 4 AS id) INSERT INTO people BY NAME SELECT * FROM added");
+
+    assertThat(readRows("TABLE people")).containsExactly("1|a", "2|b", "4|d", "null|c");
+  }
+
+  @Test
+  void createsATableOnlyOnce() {
+    runJob("CREATE TABLE single USING iceberg AS SELECT 1 AS x");
+
+    assertThatThrownBy(() -> runJob("CREATE TABLE single AS SELECT 2 AS x"))
+        .hasMessageContaining("exists");
+    runJob("CREATE TABLE IF NOT EXISTS single AS SELECT 3 AS x");
+    assertThat(readRows("TABLE single")).containsExactly("1");
+    runJob("CREATE OR REPLACE TABLE single AS SELECT 'new' AS y");
+    assertThat(readRows("SELECT y FROM single")).containsExactly("new");
+  }
+
+  @Test
+  void overwritesOnlyTheWrittenPartitions() {
+    runJob(
+        "CREATE TABLE daily PARTITIONED BY (day) AS SELECT DATE '2026-01-01' + int(id) AS day, id FROM range(6)");
+    runJob("INSERT OVERWRITE daily PARTITION (day = '2026-01-02') SELECT 10");
+    runJob(
+        "INSERT OVERWRITE TABLE daily PARTITION (day) SELECT day, id * 10 FROM daily WHERE id BETWEEN 2 AND 4");
+
+    assertThat(readRows("SELECT day(day), id FROM daily"))
+        .containsExactly("1|0", "2|10", "3|20", "4|30", "5|40", "6|5");
+  }
+
+  @Test
+  void readsAnEarlierSnapshot() {
+    long snapshotId =
+        runJob("INSERT OVERWRITE versions SELECT 'old' AS x").outputs().getFirst().snapshotId();
+    runJob("INSERT OVERWRITE versions SELECT 'new' AS x");
+
+    assertThat(
+            readRows(
+                "SELECT v.x, versions.x FROM versions VERSION AS OF "
+                    + snapshotId
+                    + " v, versions"))
+        .containsExactly("old|new");
+  }
+
+  @Test
+  void seesTheWritesOfEarlierStatements() {
+    runJob("CREATE TABLE events PARTITIONED BY (part) AS SELECT id, id % 2 AS part FROM range(4)");
+
+    List<String> rows =
+        readRows(
+            """
+            CREATE TEMPORARY VIEW total AS SELECT sum(id) AS total FROM events;
+            INSERT OVERWRITE totals TABLE total;
+            INSERT INTO events VALUES (10, 0);
+            INSERT INTO totals TABLE total;
+            COMMIT;
+            INSERT OVERWRITE events PARTITION (part = 1) VALUES (100);
+            INSERT INTO totals TABLE total;
+            TABLE totals""");
+
+    assertThat(rows).containsExactly("112", "16", "6");
+    assertThat(readRows("TABLE totals")).isEqualTo(rows);
+    assertThat(readRows("SELECT id FROM events")).containsExactly("0", "10", "100", "2");
+  }
+
+  @Test
+  void writesTheSameRandomRowsToTwoTables() {
+    runJob(
+        "INSERT OVERWRITE draws SELECT id, rand() AS r FROM range(1000); INSERT OVERWRITE copies SELECT * FROM draws");
+
+    assertThat(readRows("SELECT count(*) FROM draws JOIN copies USING (id, r)"))
+        .containsExactly("1000");
+  }
+
+  @Test
+  void marksOnlyRealReadsOfTheTargetAsConflicts() {
+    runJob("CREATE TABLE counters AS SELECT 1 AS x");
+
+    assertThat(planTarget("INSERT INTO counters VALUES (2)").readByJob()).isFalse();
+    assertThat(planTarget("INSERT INTO counters SELECT x + 1 FROM Counters").readByJob()).isTrue();
+    assertThat(planTarget("INSERT OVERWRITE counters SELECT x + 1 AS x FROM counters").readByJob())
+        .isTrue();
+  }
+
+  private static TableTarget planTarget(String sql) {
+    JobPlan plan =
+        PlanRunner.planQuery(
+            sql, PlanRunner.createCatalog(directory.resolve("warehouse")), Map.of());
+    return ((StageOutput.TableWrite) plan.stages().getLast().output()).target();
+  }
+}
