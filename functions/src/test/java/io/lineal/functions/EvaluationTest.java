@@ -131,6 +131,14 @@ class EvaluationTest {
   }
 
   @Test
+  void fieldOfConstantArrayOfStructsIsAnArray() {
+    assertThat(
+            evaluateValues(parseExpression("get_field(array(struct(1, 'a'), NULL), 1)"), DIVISORS))
+        .hasSize(4)
+        .containsOnly(Arrays.asList("a", null));
+  }
+
+  @Test
   void emptyPageEvaluatesNothing() {
     assertThat(evaluateValues(parseExpression("x + 1 div 0", BIGINT), createColumn(BIGINT)))
         .isEmpty();

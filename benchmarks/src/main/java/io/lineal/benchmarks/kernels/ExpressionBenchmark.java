@@ -43,7 +43,9 @@ import org.openjdk.jmh.annotations.Warmup;
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
 @OperationsPerInvocation(Page.TARGET_ROW_COUNT)
-@Fork(value = 1, jvmArgs = "-XX:+UseParallelGC")
+@Fork(
+    value = 1,
+    jvmArgs = {"-XX:+UseParallelGC", "-Xms1g", "-XX:+AlwaysPreTouch"})
 @Warmup(iterations = 2, time = 1)
 @Measurement(iterations = 3, time = 1)
 public class ExpressionBenchmark {

@@ -5,6 +5,7 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.error.ErrorCode;
@@ -149,13 +150,15 @@ public final class NestedFunctions {
     return switch (column) {
       case DictionaryColumn encoded ->
           selectField(encoded.dictionary(), index).gatherRows(encoded.ids(), 0, encoded.rowCount());
+      case ConstantColumn constant ->
+          new ConstantColumn(constant.rowCount(), selectField(constant.value(), index).flatten());
       case ArrayColumn array ->
           new ArrayColumn(
               array.rowCount(),
               selectField(array.elements(), index),
               array.offsets(),
               array.nulls());
-      default -> ((StructColumn) column.flatten()).fields().get(index);
+      default -> ((StructColumn) column).fields().get(index);
     };
   }
 }
