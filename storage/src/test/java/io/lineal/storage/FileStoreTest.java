@@ -64,6 +64,17 @@ class FileStoreTest extends StoreContract {
   }
 
   @Test
+  void brokenLinkIsListedAndCannotBeRead() throws IOException {
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("missing"));
+
+    assertThat(store.listObjects(root))
+        .extracting(Store.ObjectInfo::uri)
+        .containsExactly(root + "/link");
+    assertThatThrownBy(() -> store.readRange(root + "/link", null, 0, ByteBuffer.allocate(1)))
+        .isInstanceOf(ObjectChangedException.class);
+  }
+
+  @Test
   void writeBelowAFileIsAUsageError() {
     store.putObject(root + "/file", wrapText("x"));
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what an ended job wrote and no commit names. It looks only at the job's own directories,
@@ -36,8 +37,12 @@ public final class JobCleaner {
     // Names are unique within a job and, unlike URIs, have one spelling.
     Set<String> committedNames = new HashSet<>();
     for (TableCommit commit : commits) {
-      collectCommittedUris(commit, targets)
-          .forEach(uri -> committedNames.add(Uris.getFileName(uri)));
+      Set<String> uris = findCommittedUris(commit, targets);
+      if (uris == null) {
+        // The table was dropped or renamed, and nothing proves that a file is uncommitted.
+        return 0;
+      }
+      uris.forEach(uri -> committedNames.add(Uris.getFileName(uri)));
     }
     int deletedCount = 0;
     for (TableTarget target : targets) {
@@ -57,10 +62,14 @@ public final class JobCleaner {
   }
 
   /** The record decides, not the current table, so later commits cannot affect the answer. */
-  private Set<String> collectCommittedUris(TableCommit commit, List<TableTarget> targets) {
+  private @Nullable Set<String> findCommittedUris(TableCommit commit, List<TableTarget> targets) {
     byte[] content = store.readObject(commit.recordUri());
     if (content == null) {
-      return collectReachableUris(targets);
+      return findReachableUris(
+          targets.stream()
+              .filter(target -> target.name().equals(commit.tableName()))
+              .findFirst()
+              .orElseThrow());
     }
     Set<String> uris =
         new HashSet<>(ConsistencyRecord.decodeRecord(commit.recordUri(), content).listUris());
@@ -70,15 +79,11 @@ public final class JobCleaner {
   }
 
   /** Without a record, which expiry deletes, whatever any snapshot names is kept. */
-  private Set<String> collectReachableUris(List<TableTarget> targets) {
-    Set<String> uris = new HashSet<>();
-    for (TableTarget target : targets) {
-      TableMetadata metadata = MetadataCatalog.openForTarget(store, target).loadMetadata();
-      if (metadata != null) {
-        uris.addAll(new Manifests(store, metadata).collectReachableUris(metadata.snapshots()));
-      }
-    }
-    return uris;
+  private @Nullable Set<String> findReachableUris(TableTarget target) {
+    TableMetadata metadata = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    return metadata == null
+        ? null
+        : new Manifests(store, metadata).collectReachableUris(metadata.snapshots());
   }
 
   /** Repairs what a kill during a publication leaves: a temporary file or a stale hint. */

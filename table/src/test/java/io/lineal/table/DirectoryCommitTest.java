@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -47,6 +48,19 @@ class DirectoryCommitTest extends CommitContract {
         .cleanTables("b", List.of(warehouse.planWrite(APPEND)), List.of(commit));
     assertThat(hintFile).hasContent("2");
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void cleanupDeletesNothingWithoutTheRecordAndTheTable() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    TableCommit commit = warehouse.commitFiles(target, "a", file);
+    warehouse.store.deleteObjects(
+        List.of(commit.recordUri(), target.location() + "/metadata/v1.metadata.json"));
+
+    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit)))
+        .isZero();
+    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
 
   @Test

@@ -109,9 +109,13 @@ public final class FileStore implements Store {
     List<String> directoryUris = new ArrayList<>();
     for (Path child : listChildren(Uris.convertToPath(directoryUri))) {
       BasicFileAttributes attributes = findAttributes(child);
+      if (attributes == null) {
+        // A broken link is listed, so that a job fails on it instead of omitting its rows.
+        attributes = findAttributes(child, LinkOption.NOFOLLOW_LINKS);
+      }
       if (attributes != null && attributes.isDirectory()) {
         directoryUris.add(Uris.FILE_PREFIX + child);
-      } else if (attributes != null && attributes.isRegularFile()) {
+      } else if (attributes != null && !attributes.isOther()) {
         objects.add(createObjectInfo(Uris.FILE_PREFIX + child, attributes));
       }
     }
@@ -189,9 +193,9 @@ public final class FileStore implements Store {
     return children;
   }
 
-  private static @Nullable BasicFileAttributes findAttributes(Path path) {
+  private static @Nullable BasicFileAttributes findAttributes(Path path, LinkOption... options) {
     try {
-      return Files.readAttributes(path, BasicFileAttributes.class);
+      return Files.readAttributes(path, BasicFileAttributes.class, options);
     } catch (IOException e) {
       if (FileErrors.isMissing(e)) {
         return null;
