@@ -28,15 +28,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows of one batch to Parquet files. A file is built in memory and stored with one PUT,
- * so a killed writer leaves no partial upload.
+ * so a killed writer leaves no partial upload. The files in memory may use the whole budget; past
+ * it, the largest is stored.
  */
 public final class DataFileWriter implements PageSink, AutoCloseable {
   private static final long TARGET_FILE_BYTES = 128 << 20;
 
-  /** The files in memory use at most a quarter of the batch's budget, within these limits. */
+  /** A smaller budget is exceeded, because it would give only tiny files. */
   private static final long MIN_BUFFER_BYTES = 16 << 20;
-
-  private static final long MAX_BUFFER_BYTES = 512 << 20;
 
   private final UploadQueue uploads;
   private final FileSchema schema;
@@ -61,8 +60,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.splitter = splitter;
     this.uriPrefix = Uris.resolveUri(directoryUri, execution.toString());
     this.budget = budget;
-    this.bufferLimitBytes =
-        Math.clamp(budget.getLimitBytes() / 4, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    this.bufferLimitBytes = Math.max(budget.getLimitBytes(), MIN_BUFFER_BYTES);
   }
 
   /** Creates a writer of files named {@code directoryUri/EXECUTION-SEQUENCE.parquet}. */

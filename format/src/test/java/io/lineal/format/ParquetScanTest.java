@@ -198,6 +198,23 @@ class ParquetScanTest {
   }
 
   @Test
+  void reusesALargeFooterOnlyForItsVersion() {
+    Path path =
+        writeWithDuckDb(
+            directory.resolve("a.parquet"),
+            "SELECT range AS id FROM range(2000000)",
+            "ROW_GROUP_SIZE 2048");
+    TableScan scan = createParquetScan(ID_SCHEMA, Map.of(), List.of(pinFile(path)), null);
+    RecordingStore store = new RecordingStore();
+    readLastColumn(store, scan, 500, 0);
+    store.getReadLengths().clear();
+
+    assertThat(readLastColumn(store, scan, 500, 499)).endsWith(1_999_999);
+    assertThat(store.getReadLengths()).allMatch(length -> length < 20_000);
+    assertThat(readLastColumn(store, planScan(writeIds("a", 7, 9)), 1, 0)).containsExactly(7, 8);
+  }
+
+  @Test
   void refusesTruncatedAndEmptyFiles() throws IOException {
     Path valid = writeIds("a", 0, 100);
     byte[] content = Files.readAllBytes(valid);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * requests to a remote store overlap with each other and with decoding.
  */
 public final class PinnedFile {
+  /** Equal identities have equal content. A file without a version is immutable. */
+  public record Identity(Store store, String uri, long size, @Nullable String version) {}
+
   private record Prefetch(int length, CompletableFuture<ByteBuffer> content) {}
 
   private final Store store;
@@ -23,6 +26,10 @@ public final class PinnedFile {
   public PinnedFile(Store store, InputFile file) {
     this.store = store;
     this.file = file;
+  }
+
+  public Identity getIdentity() {
+    return new Identity(store, file.uri(), file.size(), file.version());
   }
 
   public String getUri() {

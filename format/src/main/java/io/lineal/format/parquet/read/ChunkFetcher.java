@@ -24,7 +24,7 @@ final class ChunkFetcher {
   private static final int MAX_FETCH_BYTES = 32 << 20;
 
   private static final int MAX_PREFETCH_REQUESTS = 16;
-  private static final int MIN_WINDOW_BYTES = 256 << 10;
+  private static final int MIN_WINDOW_BYTES = 64 << 10;
 
   /** Unused bytes between two chunks cost less than another request up to this size. */
   private static final int MAX_GAP_BYTES = 256 << 10;

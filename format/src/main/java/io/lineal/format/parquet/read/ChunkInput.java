@@ -73,8 +73,9 @@ final class ChunkInput extends InputStream {
     int fetchedLength =
         (int) Math.min(Math.max(length - window.remaining(), windowBytes), endOffset - nextOffset);
     int size = window.remaining() + fetchedLength;
+    boolean isReusable = size <= window.capacity() && size >= window.capacity() / 2;
     window =
-        size <= window.capacity()
+        isReusable
             ? window.compact()
             : ByteBuffer.allocate(size + Math.min(size / 4, windowBytes)).put(window);
     file.readRange(nextOffset, window.limit(size));

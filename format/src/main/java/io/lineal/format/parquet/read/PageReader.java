@@ -58,11 +58,15 @@ final class PageReader {
       }
     }
     int size = header.getUncompressed_page_size();
-    if (pageBytes.length - ByteInput.PADDING < size) {
+    byte[] bytes = pageBytes;
+    if (bytes.length - ByteInput.PADDING < size) {
       // The margin avoids a new array for each slightly larger page.
-      pageBytes = new byte[Math.addExact(size, Math.min(size / 8, 1 << 20) + ByteInput.PADDING)];
+      bytes = new byte[Math.addExact(size, Math.min(size / 8, 1 << 20) + ByteInput.PADDING)];
+      // A dictionary is often the largest page, and a wide table cannot afford a buffer of its size
+      // per column.
+      pageBytes = header.isSetDictionary_page_header() ? pageBytes : bytes;
     }
-    ByteBuffer target = ByteBuffer.wrap(pageBytes, 0, size);
+    ByteBuffer target = ByteBuffer.wrap(bytes, 0, size);
     boolean isCompressed = true;
     if (header.isSetData_page_header_v2()) {
       DataPageHeaderV2 details = header.getData_page_header_v2();
@@ -74,6 +78,6 @@ final class PageReader {
     }
     decompressor.decompressPage(
         isCompressed ? codec : CompressionCodec.UNCOMPRESSED, source, target);
-    return new ByteInput(pageBytes, 0, size);
+    return new ByteInput(bytes, 0, size);
   }
 }

@@ -21,6 +21,8 @@ final class ParquetFile {
   private static final int TRAILER_BYTES = 8;
   private static final int MIN_FILE_BYTES = 12;
 
+  private static final FooterCache FOOTERS = new FooterCache();
+
   private final PinnedFile file;
   private final FileMetaData metadata;
   private final List<FileField> fields;
@@ -28,7 +30,8 @@ final class ParquetFile {
   ParquetFile(PinnedFile file) {
     this.file = file;
     try {
-      metadata = readFooter();
+      FileMetaData cached = FOOTERS.findFooter(file);
+      metadata = cached != null ? cached : readFooter();
       fields = SchemaConverter.convertSchema(metadata.getSchema());
       checkRowGroups();
     } catch (IOException | RuntimeException e) {
@@ -87,8 +90,11 @@ final class ParquetFile {
     if (footerBytes > tail.length - TRAILER_BYTES) {
       tail = readTail(footerBytes + TRAILER_BYTES);
     }
-    return Util.readFileMetaData(
-        new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - footerBytes, footerBytes));
+    FileMetaData footer =
+        Util.readFileMetaData(
+            new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - footerBytes, footerBytes));
+    FOOTERS.addFooter(file, footer, footerBytes);
+    return footer;
   }
 
   private byte[] readTail(int length) {

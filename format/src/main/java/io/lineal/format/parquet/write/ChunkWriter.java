@@ -12,12 +12,9 @@ import java.util.Set;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageEncodingStats;
-import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.PageType;
 
@@ -137,14 +134,12 @@ final class ChunkWriter {
     repetitions.writePage(content);
     definitions.writePage(content);
     Encoding encoding = encoder.writePage(content);
-    PageHeader header =
-        new PageHeader()
-            .setType(PageType.DATA_PAGE)
-            .setData_page_header(
-                new DataPageHeader(pageEntryCount, encoding, Encoding.RLE, Encoding.RLE));
+
     boolean isNewEncoding = pageCounts.merge(encoding, 1, Integer::sum) == 1;
     boolean isCompressed = isNewEncoding || remainingCopiedPages-- <= 0;
-    StoredPage page = finishPage(header, isCompressed);
+    StoredPage page =
+        countBytes(
+            compressor.finishPage(PageType.DATA_PAGE, encoding, pageEntryCount, isCompressed));
     if (isCompressed) {
       // A tiny page, such as a run of nulls, says nothing about the following ones.
       boolean isIncompressible =
@@ -158,15 +153,10 @@ final class ChunkWriter {
 
   private StoredPage writeDictionaryPage() {
     int size = encoder.writeDictionary(compressor.startPage());
-    return finishPage(
-        new PageHeader()
-            .setType(PageType.DICTIONARY_PAGE)
-            .setDictionary_page_header(new DictionaryPageHeader(size, Encoding.PLAIN)),
-        true);
+    return countBytes(compressor.finishPage(PageType.DICTIONARY_PAGE, Encoding.PLAIN, size, true));
   }
 
-  private StoredPage finishPage(PageHeader header, boolean isCompressible) {
-    StoredPage page = compressor.finishPage(header, isCompressible);
+  private StoredPage countBytes(StoredPage page) {
     compressedBytes += page.bytes().length;
     uncompressedBytes += page.headerBytes() + page.uncompressedBytes();
     return page;

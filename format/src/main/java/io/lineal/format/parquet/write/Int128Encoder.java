@@ -4,25 +4,24 @@ import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Int128Column;
-import io.lineal.core.type.DataType;
 import org.apache.parquet.format.Encoding;
 
 /** Encodes wide decimals as plain big-endian values; compression removes their sign extension. */
 final class Int128Encoder implements ValueEncoder {
-  private final DataType type;
+
   private final int valueBytes;
   private final ByteWriter plainValues = new ByteWriter();
-  private ValueBounds bounds = ValueBounds.EMPTY;
+  private final NumberBounds bounds;
 
   Int128Encoder(LeafColumn column) {
-    type = column.type();
+    bounds = new NumberBounds(column.type());
     valueBytes = column.element().getType_length();
   }
 
   @Override
   public void addValues(Column column) {
     Int128Column values = (Int128Column) column.flatten();
-    bounds = bounds.mergeBounds(ValueBounds.measureInt128s(type, values));
+    bounds.addInt128s(values);
     int offset = plainValues.allocateBytes(values.rowCount() * valueBytes);
     byte[] bytes = plainValues.getBytes();
     int highBytes = valueBytes - Long.BYTES;
@@ -52,7 +51,7 @@ final class Int128Encoder implements ValueEncoder {
 
   @Override
   public ValueBounds getBounds() {
-    return bounds;
+    return bounds.getBounds();
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.LongColumn;
-import io.lineal.core.type.DataType;
 import io.lineal.format.parquet.encoding.DeltaEncoder;
 import io.lineal.format.parquet.encoding.HybridEncoder;
 import java.nio.ByteBuffer;
@@ -28,13 +27,12 @@ final class LongEncoder implements ValueEncoder {
 
   private static final int EARLY_PAGE_COUNT = 8;
 
-  private final DataType type;
   private final Type physicalType;
   private final int valueBytes;
   private long[] values = new long[0];
   private int[] ids = new int[HybridEncoder.PADDING];
   private int count;
-  private ValueBounds bounds = ValueBounds.EMPTY;
+  private final NumberBounds bounds;
 
   private @Nullable Encoding directEncoding;
   private double directBytesPerValue;
@@ -47,7 +45,7 @@ final class LongEncoder implements ValueEncoder {
   private int dictionaryPageCount;
 
   LongEncoder(LeafColumn column) {
-    type = column.type();
+    bounds = new NumberBounds(column.type());
     physicalType = column.element().getType();
     valueBytes =
         physicalType == Type.INT64 || physicalType == Type.DOUBLE ? Long.BYTES : Integer.BYTES;
@@ -73,7 +71,7 @@ final class LongEncoder implements ValueEncoder {
 
   @Override
   public Encoding writePage(ByteWriter output) {
-    bounds = bounds.mergeBounds(ValueBounds.measureLongs(type, values, count));
+    bounds.addLongs(values, count);
     if (directEncoding == null && count > 0) {
       directEncoding = chooseDirectEncoding(output);
     }
@@ -98,7 +96,7 @@ final class LongEncoder implements ValueEncoder {
 
   @Override
   public ValueBounds getBounds() {
-    return bounds;
+    return bounds.getBounds();
   }
 
   @Override

@@ -5,8 +5,8 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import io.lineal.core.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.zip.CRC32;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageType;
 
 /**
  * Compresses and checksums pages. The files of one thread share its buffers and its zstd context.
@@ -35,8 +35,8 @@ public final class PageCompressor implements AutoCloseable {
     return content;
   }
 
-  /** Completes {@code header} with the sizes and the CRC of the content. */
-  StoredPage finishPage(PageHeader header, boolean isCompressible) {
+  /** Returns the content as a page of {@code valueCount} entries. */
+  StoredPage finishPage(PageType type, Encoding encoding, int valueCount, boolean isCompressible) {
     int size = content.getSize();
     byte[] target = compressed.reserveBytes(Zstd.compressBound(size));
     zstd.setLevel(isCompressible ? LEVEL : COPY_LEVEL);
@@ -44,14 +44,12 @@ public final class PageCompressor implements AutoCloseable {
         zstd.compressByteArray(target, 0, target.length, content.getBytes(), 0, size);
     crc.reset();
     crc.update(target, 0, compressedSize);
-    header
-        .setUncompressed_page_size(size)
-        .setCompressed_page_size(compressedSize)
-        .setCrc((int) crc.getValue());
-    byte[] headerBytes = Thrift.serializeStructure(output -> Util.writePageHeader(header, output));
-    byte[] bytes = Arrays.copyOf(headerBytes, headerBytes.length + compressedSize);
-    System.arraycopy(target, 0, bytes, headerBytes.length, compressedSize);
-    return new StoredPage(bytes, headerBytes.length, size);
+    ByteWriter header = new ByteWriter();
+    PageHeaders.writeHeader(
+        type, encoding, valueCount, size, compressedSize, (int) crc.getValue(), header);
+    byte[] bytes = Arrays.copyOf(header.getBytes(), header.getSize() + compressedSize);
+    System.arraycopy(target, 0, bytes, header.getSize(), compressedSize);
+    return new StoredPage(bytes, header.getSize(), size);
   }
 
   @Override

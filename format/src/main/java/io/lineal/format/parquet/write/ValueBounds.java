@@ -1,9 +1,6 @@
 package io.lineal.format.parquet.write;
 
-import io.lineal.core.column.Int128Column;
-import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.pruning.Literals;
@@ -26,41 +23,6 @@ import org.jspecify.annotations.Nullable;
 record ValueBounds(
     boolean hasValues, @Nullable Literal lower, @Nullable Literal upper, long nanCount) {
   static final ValueBounds EMPTY = new ValueBounds(false, null, null, 0);
-
-  static ValueBounds measureLongs(DataType type, long[] values, int count) {
-    if (type.isFloatingPoint()) {
-      return measureDoubles(type, values, count);
-    }
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      minimum = Math.min(minimum, values[i]);
-      maximum = Math.max(maximum, values[i]);
-    }
-    return count == 0
-        ? EMPTY
-        : new ValueBounds(
-            true,
-            new Literal(Long.toString(minimum), type),
-            new Literal(Long.toString(maximum), type),
-            0);
-  }
-
-  static ValueBounds measureInt128s(DataType type, Int128Column values) {
-    int minimumRow = 0;
-    int maximumRow = 0;
-    for (int row = 1; row < values.rowCount(); row++) {
-      minimumRow = isLess(values, row, minimumRow) ? row : minimumRow;
-      maximumRow = isLess(values, maximumRow, row) ? row : maximumRow;
-    }
-    return values.rowCount() == 0
-        ? EMPTY
-        : new ValueBounds(
-            true,
-            Literals.convertValue(type, values, minimumRow),
-            Literals.convertValue(type, values, maximumRow),
-            0);
-  }
 
   ValueBounds mergeBounds(ValueBounds other) {
     long totalNanCount = nanCount + other.nanCount;
@@ -86,34 +48,6 @@ record ValueBounds(
       statistics.setIs_min_value_exact(isExact).setIs_max_value_exact(isExact);
     }
     return statistics;
-  }
-
-  private static ValueBounds measureDoubles(DataType type, long[] values, int count) {
-    double minimum = Double.POSITIVE_INFINITY;
-    double maximum = Double.NEGATIVE_INFINITY;
-    int nanCount = 0;
-    for (int i = 0; i < count; i++) {
-      double value = Double.longBitsToDouble(values[i]);
-      minimum = value < minimum ? value : minimum;
-      maximum = value > maximum ? value : maximum;
-      nanCount += Double.isNaN(value) ? 1 : 0;
-    }
-    if (nanCount == count) {
-      return new ValueBounds(false, null, null, nanCount);
-    }
-    // The format requires that a bound of zero covers both of its signs.
-    return new ValueBounds(
-        true,
-        JavaValues.createLiteral(type, minimum == 0 ? -0.0 : minimum),
-        JavaValues.createLiteral(type, maximum == 0 ? 0.0 : maximum),
-        nanCount);
-  }
-
-  private static boolean isLess(Int128Column values, int left, int right) {
-    long[] highs = values.high();
-    return highs[left] != highs[right]
-        ? highs[left] < highs[right]
-        : Long.compareUnsigned(values.low()[left], values.low()[right]) < 0;
   }
 
   private static @Nullable Literal selectBound(
