@@ -30,7 +30,7 @@ public final class AttributionWorkload {
             "visitor_count",
             Long.toString(Math.max(clickCount / 20, 2000)),
             "seed",
-            "CAST('" + seed + "' AS BIGINT)");
+            seed + "L");
     return new JobRequest(
         TextFiles.readResource("generate.sql"),
         Map.of(),

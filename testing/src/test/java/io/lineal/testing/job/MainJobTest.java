@@ -110,8 +110,8 @@ class MainJobTest {
                 .valueStream()
                 .filter(stage -> !stage.get("determinism").asText().equals("DETERMINISTIC"))
                 .map(stage -> stage.get("id") + " " + stage.get("determinism").asText()))
-        .containsExactly("2 RANDOM");
-    assertThat(text).contains("salt <- draw <- RAND() at 11:64, stage 2");
+        .containsExactly("3 RANDOM");
+    assertThat(text).contains("salt <- draw <- RAND() at 11:64, stage 3");
   }
 
   @Test
