@@ -3,6 +3,8 @@ package io.lineal.simulator;
 import io.lineal.simulator.engine.EventLoop;
 import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
+import io.lineal.simulator.timed.LeaderBenchmark;
+import io.lineal.simulator.timed.PreemptionStudy;
 import java.util.EnumSet;
 import java.util.NavigableMap;
 
@@ -12,7 +14,9 @@ public final class SimulatorMain {
       """
       Usage: schedules FIRST_SEED SEED_COUNT THREAD_COUNT
              trace SEED [REMOVED_PROTECTION]
-             protections SEED_COUNT THREAD_COUNT""";
+             protections SEED_COUNT THREAD_COUNT
+             preemption LINK_BYTES_PER_SECOND STORE_BYTES_PER_SECOND STORE_REQUESTS_PER_SECOND SEED_COUNT
+             leader""";
 
   private static final int MAX_PRINTED_FAILURE_COUNT = 10;
 
@@ -32,6 +36,18 @@ public final class SimulatorMain {
               printTrace(Long.parseLong(arguments[1]), RemovedProtection.valueOf(arguments[2]));
           case "protections/2" ->
               removeProtections(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
+          case "preemption/4" -> {
+            PreemptionStudy.printStudy(
+                Double.parseDouble(arguments[1]),
+                Double.parseDouble(arguments[2]),
+                Double.parseDouble(arguments[3]),
+                Integer.parseInt(arguments[4]));
+            yield true;
+          }
+          case "leader/0" -> {
+            LeaderBenchmark.printMeasurements();
+            yield true;
+          }
           default -> {
             System.err.println(USAGE);
             yield false;

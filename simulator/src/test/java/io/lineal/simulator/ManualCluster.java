@@ -95,7 +95,7 @@ final class ManualCluster {
             new WorkerAddress("w" + workerId, "test", 0),
             0,
             2,
-            0,
+            4L << 30,
             0,
             false,
             held.isEmpty() && running.isEmpty() ? List.of() : List.of(JOB_ID),

@@ -1,17 +1,20 @@
 package io.lineal.worker;
 
+import io.lineal.core.error.LinealException;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.shuffle.checkpoint.Checkpoints;
 import io.lineal.shuffle.network.SegmentCopier;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /**
- * Downloads other workers' segments in the background, for {@code checkpoint.target=peer}.
- * Thread-safe.
+ * Downloads segments in the background, from another worker or from their checkpoint. Thread-safe.
  */
 final class PeerCopies {
+  private static final System.Logger LOG = System.getLogger(PeerCopies.class.getName());
   private static final int MAX_DOWNLOAD_COUNT = 3;
 
   /** The leader uses the store after a failure, so a stalled source is not worth a long wait. */
@@ -26,7 +29,10 @@ final class PeerCopies {
 
   /** Runs {@code listener} when the download has ended, whatever its outcome. */
   void startCopy(
-      CoordinatorMessage.CopySegment command, BooleanSupplier isCancelled, Runnable listener) {
+      CoordinatorMessage.CopySegment command,
+      Checkpoints checkpoints,
+      BooleanSupplier isCancelled,
+      Runnable listener) {
     Thread.ofVirtual()
         .name("peer-copy")
         .start(
@@ -34,18 +40,30 @@ final class PeerCopies {
               permits.acquireUninterruptibly();
               try {
                 if (!isCancelled.getAsBoolean()) {
-                  SegmentCopier.copySegments(
-                      resources.client(),
-                      resources.segments(),
-                      command.source(),
-                      List.of(command.segment()),
-                      null,
-                      () -> STALL_TIMEOUT);
+                  downloadSegment(command, checkpoints);
                 }
               } finally {
                 permits.release();
                 listener.run();
               }
             });
+  }
+
+  private void downloadSegment(CoordinatorMessage.CopySegment command, Checkpoints checkpoints) {
+    if (command.source() != null) {
+      SegmentCopier.copySegments(
+          resources.client(),
+          resources.segments(),
+          command.source(),
+          List.of(command.segment()),
+          null,
+          () -> STALL_TIMEOUT);
+      return;
+    }
+    try {
+      checkpoints.restoreSegment(command.segment(), resources.segments());
+    } catch (IOException | LinealException e) {
+      LOG.log(System.Logger.Level.INFO, "Cannot restore " + command.segment() + ": " + e);
+    }
   }
 }

@@ -211,7 +211,8 @@ final class WorkerState {
   private void startPeerCopy(CopySegment copy) {
     BatchId id = copy.segment();
     SegmentList list = getJob(id.stage()).getSegmentList(id.stage());
-    peerCopies.startCopy(copy, list::isDropped, () -> finishPeerCopy(id, list));
+    peerCopies.startCopy(
+        copy, getJob(id.stage()).getCheckpoints(), list::isDropped, () -> finishPeerCopy(id, list));
   }
 
   private synchronized void finishPeerCopy(BatchId id, SegmentList list) {

@@ -187,6 +187,21 @@ class WorkerTest {
   }
 
   @Test
+  void restoresASegmentFromItsCheckpoint() throws Exception {
+    BatchId segment = runProducer();
+    checkpointSegment(segment);
+    leader.sendMessage(new CoordinatorMessage.FreeSegments(List.of(segment)));
+    BatchId missing = new BatchId(segment.stage(), new ExecutionId(1, 99), segment.tasks());
+    for (BatchId id : List.of(missing, segment)) {
+      leader.sendMessage(new CoordinatorMessage.CopySegment(null, id));
+      assertThat(leader.receiveMessage(WorkerMessage.CopyFinished.class))
+          .isEqualTo(new WorkerMessage.CopyFinished(id, id.equals(segment)));
+    }
+    // A checkpoint verifies every frame of the local file.
+    checkpointSegment(segment);
+  }
+
+  @Test
   void keepsCopyingWhileItDrains() throws Exception {
     BatchId segment = runProducer();
     Thread drain = Thread.ofPlatform().start(worker::drainAndClose);

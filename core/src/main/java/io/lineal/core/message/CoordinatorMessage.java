@@ -87,8 +87,11 @@ public sealed interface CoordinatorMessage {
   /**
    * Fetches a whole segment from a peer, in the background, and answers with CopyFinished. The
    * worker then holds it like its own: it serves it, registers it and frees it.
+   *
+   * @param source null to restore the segment from its checkpoint
    */
-  record CopySegment(WorkerAddress source, BatchId segment) implements CoordinatorMessage {}
+  record CopySegment(@Nullable WorkerAddress source, BatchId segment)
+      implements CoordinatorMessage {}
 
   /** Deletes local segments. Their checkpoints stay. */
   record FreeSegments(List<BatchId> segments) implements CoordinatorMessage {}

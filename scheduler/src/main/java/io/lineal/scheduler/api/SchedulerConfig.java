@@ -15,6 +15,8 @@ import java.util.Set;
  * @param minSliceBytes the intended least size of what one batch reads from one segment, which
  *     bounds the number of batches of a stage
  * @param minSkewSplitBytes the size below which a partition is never split
+ * @param minRestoreSlotCount the cluster size from which a lost worker's checkpoints are restored
+ *     onto other workers, because direct reads would exceed the store's request rate
  * @param disabledProtections empty, except in tests
  */
 public record SchedulerConfig(
@@ -27,6 +29,7 @@ public record SchedulerConfig(
     long resultRetentionMillis,
     long minSliceBytes,
     long minSkewSplitBytes,
+    int minRestoreSlotCount,
     CheckpointScope checkpointScope,
     Set<Protection> disabledProtections) {
   public static final long TICK_INTERVAL_MILLIS = 50;
@@ -42,6 +45,7 @@ public record SchedulerConfig(
           600_000,
           16 << 10,
           16 << 20,
+          64,
           CheckpointScope.ALL_STAGES,
           Set.of());
 
@@ -53,6 +57,23 @@ public record SchedulerConfig(
 
   /** Returns this configuration without some protections, for tests. */
   public SchedulerConfig disableProtections(Set<Protection> protections) {
+    return copyWith(minSliceBytes, minRestoreSlotCount, checkpointScope, protections);
+  }
+
+  public SchedulerConfig withMinSliceBytes(long bytes) {
+    return copyWith(bytes, minRestoreSlotCount, checkpointScope, disabledProtections);
+  }
+
+  public SchedulerConfig withMinRestoreSlotCount(int slotCount) {
+    return copyWith(minSliceBytes, slotCount, checkpointScope, disabledProtections);
+  }
+
+  public SchedulerConfig withCheckpointScope(CheckpointScope scope) {
+    return copyWith(minSliceBytes, minRestoreSlotCount, scope, disabledProtections);
+  }
+
+  private SchedulerConfig copyWith(
+      long sliceBytes, int restoreSlotCount, CheckpointScope scope, Set<Protection> protections) {
     return new SchedulerConfig(
         heartbeatIntervalMillis,
         suspicionTimeoutMillis,
@@ -61,9 +82,10 @@ public record SchedulerConfig(
         registrationTimeoutMillis,
         speculationDelayMillis,
         resultRetentionMillis,
-        minSliceBytes,
+        sliceBytes,
         minSkewSplitBytes,
-        checkpointScope,
+        restoreSlotCount,
+        scope,
         Set.copyOf(protections));
   }
 

@@ -1,13 +1,20 @@
 package io.lineal.scheduler.batching;
 
+import io.lineal.scheduler.cluster.WorkerPool;
+
 /**
  * Chooses batch weights by guided self-scheduling: each batch takes a fixed share of the pending
  * work, so batches shrink toward the end of a stage and all slots finish together. See
  * journal/batch-size.md.
+ *
+ * @param fetchesInput whether a batch reads a shuffle, which it fetches whole before it computes
  */
-public record BatchSizer(long totalWeight, long minSliceBytes) {
-  /** Bounds the work that one lost batch costs, where fragmentation permits. */
-  private static final long MAX_BATCH_BYTES = 256L << 20;
+public record BatchSizer(long totalWeight, long minSliceBytes, boolean fetchesInput) {
+  /** Bounds the work that one lost scan batch costs, where fragmentation permits. */
+  private static final long MAX_SCAN_BYTES = 1L << 30;
+
+  /** Workers buffer fetched input in a tenth of their memory, prefetched batches included. */
+  private static final int FETCH_MEMORY_DIVISOR = 16;
 
   /** Few bytes can still be much CPU time, so a small cluster always gets several waves. */
   private static final int MIN_WAVE_COUNT = 4;
@@ -28,18 +35,18 @@ public record BatchSizer(long totalWeight, long minSliceBytes) {
   }
 
   /**
-   * Returns the weight of the next batch.
+   * Returns the weight of the next batch. A small remainder is spread over the idle slots.
    *
-   * @param freeSlotCount the idle slots, over which a small remainder is spread
    * @param repair whether consumers wait for this work, so that it is spread over all slots
    */
-  public long getTargetWeight(
-      long pendingWeight, int slotCount, int freeSlotCount, boolean repair) {
+  public long getTargetWeight(long pendingWeight, WorkerPool workers, boolean repair) {
+    int slotCount = Math.max(1, workers.getSlotCount());
     long minWeight = getMinWeight(slotCount);
-    long guidedWeight =
-        Math.clamp(
-            pendingWeight / (2L * slotCount), minWeight, Math.max(MAX_BATCH_BYTES, minWeight));
-    long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, freeSlotCount));
+    long maxWeight =
+        fetchesInput ? workers.getSlotMemoryBytes() / FETCH_MEMORY_DIVISOR : MAX_SCAN_BYTES;
+    long guidedWeight = Math.max(minWeight, Math.min(pendingWeight / (2L * slotCount), maxWeight));
+    long spreadWeight =
+        pendingWeight / (repair ? slotCount : Math.max(1, workers.getFreeSlotCount()));
     return Math.min(guidedWeight, Math.max(spreadWeight, minWeight / 4));
   }
 }

@@ -40,6 +40,7 @@ public final class Worker {
   private final WorkerAddress address;
   private final long pid;
   private final int slotCount;
+  final long memoryBytes;
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private final Set<BatchId> segments = new LinkedHashSet<>();
   private final Set<BatchId> pendingCopies = new HashSet<>();
@@ -50,6 +51,7 @@ public final class Worker {
   public Worker(long connectionId, WorkerMessage.Register registration) {
     this.connectionId = connectionId;
     this.address = registration.address();
+    this.memoryBytes = registration.memoryBytes();
     this.pid = registration.pid();
     this.slotCount = Math.max(1, registration.slotCount());
   }

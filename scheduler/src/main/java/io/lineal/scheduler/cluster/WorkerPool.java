@@ -30,6 +30,7 @@ public final class WorkerPool {
   private final NavigableMap<Rank, Worker> eligibleWorkers = new TreeMap<>();
   private final Set<Worker> immediateWorkers = new LinkedHashSet<>();
   private long nextSequence;
+  private long memoryBytes;
   private int slotCount;
   private int freeSlotCount;
 
@@ -37,6 +38,7 @@ public final class WorkerPool {
     workersById.put(worker.getId(), worker);
     workersByConnection.put(worker.getConnectionId(), worker);
     slotCount += worker.getSlotCount();
+    memoryBytes += worker.memoryBytes;
     updateRank(worker);
   }
 
@@ -44,6 +46,7 @@ public final class WorkerPool {
   public void disconnectWorker(Worker worker) {
     workersByConnection.remove(worker.getConnectionId());
     slotCount -= worker.getSlotCount();
+    memoryBytes -= worker.memoryBytes;
     setCondition(worker, Worker.Condition.DISCONNECTED, true);
   }
 
@@ -159,6 +162,11 @@ public final class WorkerPool {
   /** Returns the slots of all connected workers. */
   public int getSlotCount() {
     return slotCount;
+  }
+
+  /** Returns the mean memory per slot of the connected workers. */
+  public long getSlotMemoryBytes() {
+    return memoryBytes / Math.max(1, slotCount);
   }
 
   public int getFreeSlotCount() {

@@ -75,7 +75,10 @@ final class BatchAcceptance {
       return;
     }
     Consumer<Segment> addPeer = segment -> run.locations.addHolder(segment, copy.target());
-    Execution execution = copy.source().getExecutions().get(copy.segment().executionId());
+    Execution execution =
+        copy.source() == null
+            ? null
+            : copy.source().getExecutions().get(copy.segment().executionId());
     WorkerMessage.BatchSucceeded report = execution == null ? null : execution.findReport();
     Segment accepted = run.locations.findAcceptedSegment(copy.segment());
     if (execution != null && report != null) {

@@ -86,25 +86,45 @@ final class Checkpoints {
   }
 
   /** Copies again those of a lost worker's segments that survive on one peer. */
-  void restoreCopies(List<BatchId> ids) {
+  void repeatCopies(List<BatchId> ids) {
     for (BatchId id : ids) {
       StageRun run = context.getHeldRun(id);
       copyIfRequired(run, Objects.requireNonNull(run.locations.findAcceptedSegment(id)));
     }
   }
 
+  /**
+   * Restores the needed checkpoints of a worker that has stopped serving onto the other workers.
+   * Until then every reading batch sends its own requests to the store, for each of the segments.
+   */
+  void restoreSegments(Worker worker) {
+    if (context.getSlotCount() < context.config.minRestoreSlotCount()) {
+      return;
+    }
+    for (BatchId id : worker.getSegments()) {
+      StageRun run = context.getHeldRun(id);
+      Segment segment = Objects.requireNonNull(run.locations.findAcceptedSegment(id));
+      if (run.needed
+          && segment.checkpointed()
+          && run.locations.getHolders(segment).stream()
+              .noneMatch(holder -> holder.isServing() && !holder.equals(worker))) {
+        peerCopies.startRestore(run, id, worker);
+      }
+    }
+  }
+
   /** Uses the store for a segment whose copy to a peer failed, if its source still has it. */
   void copyToStoreInstead(PeerCopies.Copy copy) {
     StageRun run = context.findCurrentRun(copy.segment().stage());
-    if (run == null) {
+    Worker source = copy.source();
+    if (run == null || source == null) {
       return;
     }
     Segment segment = run.locations.findAcceptedSegment(copy.segment());
-    if (segment == null
-        && copy.source().getExecutions().containsKey(copy.segment().executionId())) {
-      sendRequest(run, copy.segment(), copy.source());
-    } else if (segment != null && copy.source().getSegments().contains(segment.id())) {
-      requestCopy(run, segment, copy.source());
+    if (segment == null && source.getExecutions().containsKey(copy.segment().executionId())) {
+      sendRequest(run, copy.segment(), source);
+    } else if (segment != null && source.getSegments().contains(segment.id())) {
+      requestCopy(run, segment, source);
     }
   }
 

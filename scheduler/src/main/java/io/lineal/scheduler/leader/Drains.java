@@ -45,6 +45,7 @@ final class Drains {
           && worker.getSegments().stream().allMatch(this::isCheckpointed)) {
         drainingWorkers.remove(worker);
         context.workers.setCondition(worker, Worker.Condition.DRAINED, true);
+        checkpoints.restoreSegments(worker);
         membership.removeHolder(worker);
         context.timers.scheduleAction(
             SHUTDOWN_DELAY_MILLIS,

@@ -97,7 +97,14 @@ final class Membership {
   /** Changes a condition that decides whether the worker's segments are readable. */
   void setCondition(Worker worker, Worker.Condition condition, boolean present) {
     context.workers.setCondition(worker, condition, present);
+    updateSegments(worker);
+  }
+
+  private void updateSegments(Worker worker) {
     forEachSegment(worker, SegmentLocations::updateAvailability);
+    if (!worker.isServing()) {
+      checkpoints.restoreSegments(worker);
+    }
   }
 
   void forEachSegment(Worker worker, BiConsumer<SegmentLocations, Segment> action) {
@@ -124,7 +131,7 @@ final class Membership {
     silentSinceMillis.remove(worker);
     disconnections.put(worker, new Disconnection(context.getNowMillis(), interruptedBatches));
     context.workers.disconnectWorker(worker);
-    forEachSegment(worker, SegmentLocations::updateAvailability);
+    updateSegments(worker);
   }
 
   private void closeConnection(Worker worker) {
@@ -155,7 +162,7 @@ final class Membership {
     worker.getSegments().forEach(id -> segmentCounts.merge(id.stage().jobId(), 1, Integer::sum));
     List<BatchId> segmentIds = List.copyOf(worker.getSegments());
     List<BatchId> interruptedBatches = removeWorker(worker);
-    checkpoints.restoreCopies(segmentIds);
+    checkpoints.repeatCopies(segmentIds);
     if (worker.hasCondition(Worker.Condition.DRAINED)) {
       return;
     }

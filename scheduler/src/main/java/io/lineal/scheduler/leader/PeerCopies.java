@@ -6,16 +6,19 @@ import io.lineal.scheduler.cluster.Worker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The copies of segments to a second worker that are in flight, for {@code checkpoint.target=peer}.
- */
+/** The copies of segments onto workers that are in flight, from a peer or from the store. */
 final class PeerCopies {
-  record Copy(BatchId segment, Worker source, Worker target) {}
+  /** {@code source} is null for a copy from the checkpoint. */
+  record Copy(BatchId segment, @Nullable Worker source, Worker target) {}
 
   private final LeaderContext context;
   private final Map<BatchId, Copy> copies = new LinkedHashMap<>();
+
+  private @Nullable Worker lastRestoreTarget;
 
   PeerCopies(LeaderContext context) {
     this.context = context;
@@ -30,11 +33,27 @@ final class PeerCopies {
     if (target == null) {
       return false;
     }
-    copies.put(segment, new Copy(segment, source, target));
-    run.job.addWorker(target);
-    run.job.channel.sendMessage(
-        target, new CoordinatorMessage.CopySegment(source.getAddress(), segment));
+    startCopy(run, new Copy(segment, source, target));
     return true;
+  }
+
+  /** Has a checkpoint downloaded by the next worker in turn, so that all links share the work. */
+  void startRestore(StageRun run, BatchId segment, Worker formerHolder) {
+    Worker target =
+        context.workers.findNeighbour(Objects.requireNonNullElse(lastRestoreTarget, formerHolder));
+    if (target != null && !copies.containsKey(segment)) {
+      lastRestoreTarget = target;
+      startCopy(run, new Copy(segment, null, target));
+    }
+  }
+
+  private void startCopy(StageRun run, Copy copy) {
+    copies.put(copy.segment(), copy);
+    run.job.addWorker(copy.target());
+    run.job.channel.sendMessage(
+        copy.target(),
+        new CoordinatorMessage.CopySegment(
+            copy.source() == null ? null : copy.source().getAddress(), copy.segment()));
   }
 
   /** Ends the copy that a worker has answered for, unless the answer is repeated or too late. */

@@ -26,24 +26,34 @@ final class Speculator {
         continue;
       }
       for (TaskClaims.Claim claim : run.claims.getClaims()) {
-        List<Execution> healthy =
-            claim.executions().stream()
-                .filter(execution -> execution.getWorker().isServing())
-                .toList();
-        if (healthy.isEmpty()) {
-          duplicateClaim(run, claim, "is suspected");
-        } else if (healthy.size() == 1 && isStraggler(run, healthy.getFirst())) {
-          duplicateClaim(run, claim, "is slow");
-        }
+        reviewClaim(run, claim);
       }
     }
   }
 
+  private void reviewClaim(StageRun run, TaskClaims.Claim claim) {
+    Execution healthy = null;
+    for (Execution execution : claim.executions()) {
+      if (execution.getWorker().isServing()) {
+        if (healthy != null) {
+          return;
+        }
+        healthy = execution;
+      }
+    }
+    if (healthy == null || isStraggler(run, healthy)) {
+      duplicateClaim(run, claim, healthy == null ? "is suspected" : "is slow");
+    }
+  }
+
   private boolean isStraggler(StageRun run, Execution execution) {
-    long expectedMillis = run.estimateMillis(execution.getBatch().tasks());
+
     long ageMillis = context.getNowMillis() - execution.getAssignTimeMillis();
-    return execution.findReport() == null
-        && expectedMillis >= 0
+    if (ageMillis <= context.config.speculationDelayMillis() || execution.findReport() != null) {
+      return false;
+    }
+    long expectedMillis = run.estimateMillis(execution.getBatch().tasks());
+    return expectedMillis >= 0
         && ageMillis > context.config.speculationDelayMillis() + SLOWDOWN_FACTOR * expectedMillis;
   }
 

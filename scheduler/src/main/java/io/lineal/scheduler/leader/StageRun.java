@@ -54,7 +54,11 @@ final class StageRun {
     this.stage = stage;
     this.attempt = stage.getAttempt();
     this.weights = TaskWeights.estimateWeights(job.state, stage);
-    this.sizer = new BatchSizer(weights.getTotalWeight(), context.config.minSliceBytes());
+    this.sizer =
+        new BatchSizer(
+            weights.getTotalWeight(),
+            context.config.minSliceBytes(),
+            stage.getPlan().inputs().stream().anyMatch(input -> !input.broadcast()));
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.claims = new TaskClaims(context, job, attempt, weights);
@@ -108,8 +112,7 @@ final class StageRun {
       return new TaskRange(heavyTask, heavyTask + 1);
     }
     long targetWeight =
-        sizer.getTargetWeight(
-            pending.getWeight(), slotCount, context.workers.getFreeSlotCount(), attempt.isSealed());
+        sizer.getTargetWeight(pending.getWeight(), context.workers, attempt.isSealed());
     int start = pending.getFirstTask();
     // Halving after repeated failures narrows down the task that causes them.
     int halvingCount = failureCounts.getCount(start) + Math.max(0, crashCounts.getCount(start) - 1);

@@ -5,6 +5,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.shuffle.segment.LocalSegment;
+import io.lineal.shuffle.segment.LocalSegments;
 import io.lineal.shuffle.segment.SegmentBytes;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SegmentIndex;
@@ -17,7 +18,10 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of one job's segments in the store. A copy has the bytes of the segment's file, cut
@@ -25,6 +29,7 @@ import java.util.List;
  */
 public final class Checkpoints {
   private static final int DEFAULT_OBJECT_BYTES = 32 << 20;
+  private static final int DOWNLOAD_BYTES = 8 << 20;
   private static final int READ_BYTES = 2 << 20;
 
   private final Store store;
@@ -68,6 +73,40 @@ public final class Checkpoints {
           ErrorCode.SEGMENT_UNAVAILABLE,
           "Cannot checkpoint segment " + SegmentIndex.formatId(segment.getId()) + ": " + e,
           e);
+    }
+  }
+
+  /**
+   * Downloads a checkpoint as a copy in {@code segments}, unless that has the segment. A failure
+   * leaves the segment absent.
+   */
+  public void restoreSegment(BatchId id, LocalSegments segments) throws IOException {
+    CompletableFuture<@Nullable LocalSegment> copy = segments.beginCopy(id);
+    if (copy == null) {
+      segments.awaitCopy(id);
+      return;
+    }
+    try {
+      copy.complete(downloadSegment(id, segments.allocatePath(".segment")));
+    } finally {
+      copy.complete(null);
+    }
+  }
+
+  private LocalSegment downloadSegment(BatchId id, Path path) throws IOException {
+    try (SegmentFile file = SegmentFile.createFile(path)) {
+      long byteCount = SegmentIndex.readByteCount(openCheckpoint(id));
+      byte[] buffer = new byte[(int) Math.min(byteCount, DOWNLOAD_BYTES)];
+      for (long offset = 0; offset < byteCount; offset += buffer.length) {
+        int length = (int) Math.min(buffer.length, byteCount - offset);
+        readRange(id, offset, ByteBuffer.wrap(buffer, 0, length));
+        file.writeBytes(offset, buffer, 0, length);
+      }
+      SliceReader.verifySegment(file, id);
+      return new LocalSegment(id, path, byteCount, SegmentIndex.readIndex(file, id));
+    } catch (IOException | RuntimeException e) {
+      LocalSegments.deleteFile(path);
+      throw e;
     }
   }
 

@@ -40,6 +40,13 @@ public record SegmentIndex(int columnCount, List<RunIndex> runs) {
     return new SegmentIndex(columnCount, List.of(runs));
   }
 
+  /** Returns the size of a segment, whose last frame is the index. */
+  public static long readByteCount(SegmentBytes source) throws IOException {
+    ByteReader locator = readFrame(source, 0, LOCATOR_BYTES);
+    return LittleEndian.getLong(locator.getBytes(), locator.skipBytes(Long.BYTES))
+        + locator.readInt();
+  }
+
   /** Returns a name that is unique to the segment, for files and error messages. */
   public static String formatId(BatchId id) {
     return String.join(

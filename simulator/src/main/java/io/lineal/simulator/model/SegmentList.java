@@ -13,13 +13,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's copy of the segment list of one stage attempt. */
-final class SegmentList {
-  record Entry(BatchId id, @Nullable WorkerAddress worker, boolean checkpointed) {}
+public final class SegmentList {
+  public record Entry(BatchId id, @Nullable WorkerAddress worker, boolean checkpointed) {}
 
   private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
   private int taskCount;
 
-  void applyUpdate(CoordinatorMessage.UpdateSegments update) {
+  public void applyUpdate(CoordinatorMessage.UpdateSegments update) {
     taskCount = update.taskCount();
     if (update.complete()) {
       entries.clear();
@@ -42,12 +42,12 @@ final class SegmentList {
     }
   }
 
-  TaskRange getAllTasks() {
+  public TaskRange getAllTasks() {
     return new TaskRange(0, taskCount);
   }
 
   /** Returns the entries of a range, and checks that they cover each of its tasks once. */
-  Collection<Entry> getEntries(TaskRange range) {
+  public Collection<Entry> getEntries(TaskRange range) {
     Collection<Entry> selected = entries.subMap(range.start(), range.end()).values();
     int nextTask = range.start();
     for (Entry entry : selected) {

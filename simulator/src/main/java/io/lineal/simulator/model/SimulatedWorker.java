@@ -75,7 +75,7 @@ public final class SimulatedWorker {
             address,
             0,
             slotCount,
-            0,
+            1L << 30,
             highestEpoch,
             draining,
             List.copyOf(jobIds),
@@ -202,15 +202,22 @@ public final class SimulatedWorker {
   }
 
   private void copySegment(CoordinatorMessage.CopySegment copy) {
-    SimulatedWorker source = world.findWorker(copy.source().workerId());
+
     boolean possible = jobIds.contains(copy.segment().stage().jobId()) && !isDiskFull();
-    BatchOutput output =
-        possible && source != null && canReach(source) ? source.findSegment(copy.segment()) : null;
+    BatchOutput output = possible ? downloadSegment(copy) : null;
     if (output != null) {
       addSegment(output);
-      world.countEvent(Counter.PEER_COPY);
+      world.countEvent(copy.source() == null ? Counter.RESTORED_CHECKPOINT : Counter.PEER_COPY);
     }
     sendMessage(new WorkerMessage.CopyFinished(copy.segment(), output != null));
+  }
+
+  private @Nullable BatchOutput downloadSegment(CoordinatorMessage.CopySegment copy) {
+    if (copy.source() == null) {
+      return world.warehouse.findCheckpoint(copy.segment());
+    }
+    SimulatedWorker source = world.findWorker(copy.source().workerId());
+    return source != null && canReach(source) ? source.findSegment(copy.segment()) : null;
   }
 
   boolean isDiskFull() {

@@ -50,6 +50,7 @@ public final class World {
             2_000,
             16 << 10,
             1,
+            6,
             SchedulerConfig.CheckpointScope.values()[random.nextInt(2)],
             removedProtection.getSchedulerProtections());
     this.warehouse = new Warehouse(this);

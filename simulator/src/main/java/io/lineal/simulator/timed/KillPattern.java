@@ -1,0 +1,25 @@
+package io.lineal.simulator.timed;
+
+/** When machines vanish, without notice or connection reset. Each is replaced after 60 s. */
+public enum KillPattern {
+  NONE,
+  /** 5% of the workers at once, every 10 minutes. */
+  BURSTS,
+  /** 5% of the workers every 10 minutes, at even intervals. */
+  SPREAD,
+  /** 3% of the workers per hour, at even intervals. */
+  HOURLY;
+
+  int getKillCount(int workerCount) {
+    return this == BURSTS ? Math.ceilDiv(workerCount, 20) : 1;
+  }
+
+  long getIntervalMillis(int workerCount) {
+    return switch (this) {
+      case NONE -> Long.MAX_VALUE / 2;
+      case BURSTS -> 600_000;
+      case SPREAD -> 600_000L * 20 / workerCount;
+      case HOURLY -> (long) (3_600_000 / 0.03 / workerCount);
+    };
+  }
+}

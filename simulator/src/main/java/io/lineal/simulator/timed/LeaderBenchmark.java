@@ -1,0 +1,47 @@
+package io.lineal.simulator.timed;
+
+import io.lineal.scheduler.api.SchedulerConfig;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Measures the scheduler's real throughput and heap for 6 x 60,000 tasks on 1,000 workers. */
+public final class LeaderBenchmark {
+  private static final int TASK_COUNT = 60_000;
+  private static final int RUN_COUNT = 3;
+
+  private LeaderBenchmark() {}
+
+  public static void printMeasurements() {
+    Hardware hardware = new Hardware(1000, 1, 125e6, 20e9, 50e3);
+    // Near-infinite hardware keeps heartbeats from outnumbering the completions.
+    Hardware fastHardware = new Hardware(1000, 16, 1e12, 1e15, 1e9);
+    for (int run = 0; run < RUN_COUNT; run++) {
+      printRun("2 billion clicks", new Workload(20, TASK_COUNT), hardware);
+      printRun("one task per batch", new Workload(50_000, TASK_COUNT), fastHardware);
+    }
+  }
+
+  private static void printRun(String name, Workload workload, Hardware hardware) {
+    TimedCluster cluster = new TimedCluster(workload, hardware, SchedulerConfig.DEFAULT, 0);
+    AtomicLong heapBytes = new AtomicLong();
+    cluster.setCommitListener(
+        () -> {
+          System.gc();
+          heapBytes.set(Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+        });
+    TimedCluster.Result result =
+        cluster.runJob(Map.of("checkpoint", "always"), KillPattern.NONE, Integer.MAX_VALUE);
+    double seconds = result.schedulerNanos() / 1e9;
+    System.out.printf(
+        Locale.ROOT,
+        "%-18s %s: %,d batches, %.2f s in the scheduler, %,.0f tasks/s, heap %d MiB, %.1f simulated s%n",
+        name,
+        result.status().state(),
+        result.batchCount(),
+        seconds,
+        6 * TASK_COUNT / seconds,
+        heapBytes.get() >> 20,
+        result.status().wallSeconds());
+  }
+}

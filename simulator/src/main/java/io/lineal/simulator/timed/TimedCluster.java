@@ -1,0 +1,168 @@
+package io.lineal.simulator.timed;
+
+import io.lineal.client.JobStatus;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableCommit;
+import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.simulator.engine.EventLoop;
+import io.lineal.simulator.engine.PausableExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/** Runs one job on the production scheduler in virtual time, to predict how long it takes. */
+public final class TimedCluster {
+  /**
+   * The outcome of a run.
+   *
+   * @param deliveryCount the leader's messages, counted once per recipient
+   * @param schedulerNanos the real time spent in the scheduler
+   */
+  public record Result(
+      JobStatus status,
+      long batchCount,
+      long deliveryCount,
+      double storeBytes,
+      double storeRequestCount,
+      long schedulerNanos) {}
+
+  private static final String JOB_ID = "job";
+  private static final long MESSAGE_MILLIS = 1;
+  private static final long LOG_WRITE_MILLIS = 30;
+  private static final long REPLACEMENT_MILLIS = 60_000;
+
+  final EventLoop loop = new EventLoop();
+  final SharedSegmentLists segmentLists = new SharedSegmentLists();
+  final Workload workload;
+  final Hardware hardware;
+  final SplittableRandom random;
+  final Bandwidth storeBytes;
+  final Bandwidth storeRequests;
+
+  private final SchedulerConfig config;
+  private final Scheduler scheduler;
+  private final List<TimedWorker> workersByConnection = new ArrayList<>();
+  private final List<TimedWorker> liveWorkers = new ArrayList<>();
+  private Runnable commitListener = () -> {};
+  private long recordCount;
+  private long batchCount;
+  private long deliveryCount;
+  private long schedulerNanos;
+  private boolean ended;
+
+  public TimedCluster(Workload workload, Hardware hardware, SchedulerConfig config, long seed) {
+    this.workload = workload;
+    this.hardware = hardware;
+    this.config = config;
+    this.random = new SplittableRandom(seed);
+    this.storeBytes = new Bandwidth(loop, hardware.storeBytesPerSecond());
+    this.storeRequests = new Bandwidth(loop, hardware.storeRequestsPerSecond());
+    this.scheduler = new Scheduler(config);
+  }
+
+  /** Runs the listener before the commit, when the leader's state is at its largest. */
+  public void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  /** Runs the job until it ends, or until the timeout, after which its state is not terminal. */
+  public Result runJob(Map<String, String> settings, KillPattern kills, long timeoutMillis) {
+    scheduler.becomeLeader(1, 0);
+    for (int index = 0; index < hardware.workerCount(); index++) {
+      addWorker();
+    }
+    new PausableExecutor(loop)
+        .repeatAction(SchedulerConfig.TICK_INTERVAL_MILLIS, () -> handleEvent(new Event.Tick()));
+    loop.scheduleAction(
+        random.nextLong(kills.getIntervalMillis(hardware.workerCount())), () -> killWorkers(kills));
+    handleEvent(
+        new Event.SubmitJob(0, workload.createPlan(settings).createSubmission(JOB_ID, null, 0)));
+    loop.runUntil(() -> ended, timeoutMillis);
+    return new Result(
+        Objects.requireNonNull(scheduler.findJobStatus(JOB_ID, loop.getNowMillis())),
+        batchCount,
+        deliveryCount,
+        storeBytes.getTotalUnits(),
+        storeRequests.getTotalUnits(),
+        schedulerNanos);
+  }
+
+  private void addWorker() {
+    TimedWorker worker = new TimedWorker(this, workersByConnection.size());
+    workersByConnection.add(worker);
+    liveWorkers.add(worker);
+    worker.startProcess(config.heartbeatIntervalMillis());
+  }
+
+  TimedWorker getWorker(String workerId) {
+    return workersByConnection.get(Integer.parseInt(workerId));
+  }
+
+  private void killWorkers(KillPattern kills) {
+    for (int index = 0; index < kills.getKillCount(hardware.workerCount()); index++) {
+      TimedWorker victim = liveWorkers.remove(random.nextInt(liveWorkers.size()));
+      victim.process.stopForever();
+      segmentLists.markDead(victim.getId());
+      loop.scheduleAction(REPLACEMENT_MILLIS, this::addWorker);
+    }
+    liveWorkers.forEach(TimedWorker::checkAllInputs);
+    loop.scheduleAction(kills.getIntervalMillis(hardware.workerCount()), () -> killWorkers(kills));
+  }
+
+  void handleEvent(Event event) {
+    long startNanos = System.nanoTime();
+    scheduler.handleEvent(event, loop.getNowMillis());
+    List<LogRecord> records = scheduler.takeLogRecords();
+    List<Command> commands = scheduler.takeCommands();
+    schedulerNanos += System.nanoTime() - startNanos;
+    if (!records.isEmpty()) {
+      recordCount += records.size();
+      postEvent(new Event.LogDurable(recordCount));
+    }
+    commands.forEach(this::executeCommand);
+  }
+
+  /** Delivers an event after one write to the store. */
+  private void postEvent(Event event) {
+    loop.scheduleAction(LOG_WRITE_MILLIS, () -> handleEvent(event));
+  }
+
+  private void executeCommand(Command command) {
+    switch (command) {
+      case Command.SendMessage send -> sendMessage(send);
+      case Command.PrepareCommit prepare -> {
+        commitListener.run();
+        TableCommit commit = new TableCommit(prepare.target().name(), 1, 0, "");
+        postEvent(
+            new Event.CommitPrepared(
+                JOB_ID, prepare.requestId(), new CommitIntent(commit, "", new byte[0])));
+      }
+      case Command.PublishCommit publish ->
+          postEvent(new Event.CommitResolved(JOB_ID, publish.requestId(), true));
+      case Command.AnnounceJobEnd _ -> ended = true;
+      case Command.CloseConnection _, Command.Reply _, Command.CleanJob _ -> {}
+    }
+  }
+
+  private void sendMessage(Command.SendMessage send) {
+    deliveryCount += send.connectionIds().size();
+    if (send.message() instanceof CoordinatorMessage.UpdateSegments update) {
+      segmentLists.applyUpdate(update);
+      return;
+    }
+    if (send.message() instanceof CoordinatorMessage.RunBatch) {
+      batchCount++;
+    }
+    for (long connectionId : send.connectionIds()) {
+      TimedWorker worker = workersByConnection.get((int) connectionId);
+      worker.process.scheduleAction(MESSAGE_MILLIS, () -> worker.applyMessage(send.message()));
+    }
+  }
+}

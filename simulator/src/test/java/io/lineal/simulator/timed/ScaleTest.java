@@ -1,0 +1,65 @@
+package io.lineal.simulator.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.scheduler.api.SchedulerConfig;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Large clusters in virtual time. All bounds are on counts and on simulated time. */
+class ScaleTest {
+  private static final long TIMEOUT_MILLIS = 3_600_000;
+
+  @Test
+  void messagesGrowLinearlyOn10000Workers() {
+    Hardware hardware = new Hardware(10_000, 1, 125e6, 1e12, 1e6);
+
+    TimedCluster.Result result =
+        new TimedCluster(new Workload(200, 60_000), hardware, SchedulerConfig.DEFAULT, 1)
+            .runJob(Map.of("checkpoint", "always"), KillPattern.SPREAD, TIMEOUT_MILLIS);
+
+    assertThat(result.status().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(result.status().rollbackCount()).isZero();
+    assertThat(result.status().timeline()).anyMatch(event -> event.kind().equals("WORKER_LOST"));
+    assertThat(result.batchCount()).isLessThan(6 * 3 * hardware.workerCount());
+    // Each list goes to each worker at most a few times per second, however many segments change.
+    assertThat((double) result.deliveryCount())
+        .isLessThan(
+            3 * result.batchCount() + 10 * hardware.workerCount() * result.status().wallSeconds());
+  }
+
+  private static TimedCluster.Result runOn40Workers(
+      SchedulerConfig config, String checkpointMode, KillPattern kills) {
+    return new TimedCluster(
+            Workload.createForInput(3e12, 6000), new Hardware(40, 16, 240e6, 20e9, 500), config, 1)
+        .runJob(Map.of("checkpoint", checkpointMode), kills, TIMEOUT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BURSTS", "SPREAD"})
+  void defaultSettingsKeepPromiseP5(KillPattern kills) {
+    double baseSeconds =
+        runOn40Workers(SchedulerConfig.DEFAULT, "never", KillPattern.NONE).status().wallSeconds();
+
+    JobStatus status = runOn40Workers(SchedulerConfig.DEFAULT, "auto", kills).status();
+
+    assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(status.wallSeconds()).isBetween(baseSeconds, 1.5 * baseSeconds);
+  }
+
+  @Test
+  void restoringCheckpointsSparesTheStoresRequestRate() {
+    SchedulerConfig directReads =
+        SchedulerConfig.DEFAULT.withMinRestoreSlotCount(Integer.MAX_VALUE);
+
+    assertThat(
+            runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.SPREAD)
+                .storeRequestCount())
+        .isLessThan(
+            runOn40Workers(directReads, "always", KillPattern.SPREAD).storeRequestCount() / 5);
+  }
+}
