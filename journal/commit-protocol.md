@@ -19,7 +19,7 @@ The format is Iceberg, and the library writes the manifests. It never commits: w
 
 **An intent is one key and its exact bytes**, logged before the write. Publishing is put-if-absent and a read-back, so publishing, retrying and resolving after a failover are the same call. There is no "check whether it committed" step: a missing object proves nothing while a request is in flight, but after our own put-if-absent the key has its final content. Losing the version takes a new intent, and the conflict checks run again. The log uses the same function.
 
-**Cleanup follows ownership.** A job writes only into directories with its id, and cleanup deletes what is there and not in the commit's consistency record. The first design read the snapshot's manifests instead. That fails when a later expiry has deleted those manifests while the data files live on in merged ones. The record is ours, so no other engine's expiry touches it. If it is missing anyway, everything that any snapshot reaches is kept.
+**Cleanup follows ownership.** A job writes only into directories with its id, and cleanup deletes what is there and not in the commit's consistency record. Reading the snapshot's manifests instead would fail when a later expiry has deleted those manifests while the data files live on in merged ones. The record is ours, so no other engine's expiry touches it. If it is missing anyway, everything that any snapshot reaches is kept.
 
 The record is a separate file because 60,000 checksums do not belong in a summary that every later metadata version repeats.
 
