@@ -31,5 +31,7 @@
       <arg value="-OUTPUT_DIRECTORY=${package.directory}"/>
       <arg file="${work.directory}/output/javacc/Parser.jj"/>
     </java>
+    <!-- JavaCC 4.0, the version that the template needs, emits this tag without its annotation. -->
+    <replace file="${package.directory}/SimpleCharStream.java" token="@deprecated" value="Deprecated."/>
   </target>
 </project>

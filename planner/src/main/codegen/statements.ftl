@@ -28,6 +28,9 @@ void AddStatement(List<Statement> statements) :
     (
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "COMMIT") }) <IDENTIFIER> { statement = new Statement.Commit(); }
     |
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "CACHE") || ScriptParser.isWord(getToken(1), "UNCACHE") })
+        <IDENTIFIER> Cache(statements) { return; }
+    |
         <INSERT> statement = Insert(null)
     |
         <CREATE> statement = Create()
@@ -104,21 +107,60 @@ Statement CreateTable(boolean replace) :
 {
     boolean ifNotExists = false;
     final SqlIdentifier table;
-    SqlNodeList partitionColumns = SqlNodeList.EMPTY;
-    final SqlNode query;
+    final List<Field> fields = new ArrayList<Field>();
+    final List<String> partitionColumns = new ArrayList<String>();
+    SqlNode query = null;
 }
 {
     [ LOOKAHEAD(2) <IDENTIFIER> <NOT> <EXISTS> { ifNotExists = true; } ]
     table = CompoundIdentifier()
+        [ <LPAREN> AddColumn(fields) ( <COMMA> AddColumn(fields) )* <RPAREN> ]
     [ <USING> ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARQUET") }) <IDENTIFIER> | Word("ICEBERG") ) ]
     [
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITIONED") }) <IDENTIFIER> <BY>
-        partitionColumns = ParenthesizedSimpleIdentifierList()
+        <LPAREN> AddPartitionColumn(partitionColumns, fields)
+        ( <COMMA> AddPartitionColumn(partitionColumns, fields) )* <RPAREN>
     ]
-    <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) {
+    [ <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) ]
+    {
+        if (fields.isEmpty() == (query == null)) {
+            throw ScriptParser.createSyntaxError(getToken(1), "CREATE TABLE takes either column definitions or AS and a query");
+        }
+        if (query == null) {
+            query = new SyntaxNode(new Syntax.EmptyRelation(fields), table.getParserPosition());
+        }
         return new Statement.Write(table, replace ? WriteMode.OVERWRITE : WriteMode.CREATE,
-            Syntax.getNames(partitionColumns), Map.of(), List.of(), false, ifNotExists, query);
+            partitionColumns, Map.of(), List.of(), false, ifNotExists, query);
     }
+}
+
+void AddColumn(List<Field> fields) : {}
+{
+    AddField(fields) [ Word("COMMENT") <STRING_VALUE> ]
+}
+
+/** As in Hive, a partition column with a type is appended to the table's columns. */
+void AddPartitionColumn(List<String> columns, List<Field> fields) :
+{
+    final String name;
+    final DataType type;
+}
+{
+    name = Identifier() { columns.add(name); } [ type = SparkType() { fields.add(new Field(name, type)); } ]
+}
+
+/** A view that several statements read is evaluated once anyway, so caching it has no effect. */
+void Cache(List<Statement> statements) :
+{
+    final SqlIdentifier name;
+    final SqlNode query;
+}
+{
+    [ Word("LAZY") ] <TABLE> name = CompoundIdentifier()
+    [
+        <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
+        { statements.add(new Statement.CreateView(name, List.of(), false, query)); }
+    ]
 }
 
 Statement CreateView(boolean replace) :

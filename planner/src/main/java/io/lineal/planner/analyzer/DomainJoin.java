@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -25,7 +24,6 @@ import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 
 /**
@@ -73,7 +71,7 @@ final class DomainJoin {
   Decorrelator.Decorrelated decorrelate(LogicalNode subquery) {
     Evaluated result = evaluate(subquery);
     return new Decorrelator.Decorrelated(
-        result.plan(), matchColumns(correlatedColumns, result.domainColumns()));
+        result.plan(), Expressions.matchNullSafely(correlatedColumns, result.domainColumns()));
   }
 
   private Evaluated readDomain() {
@@ -137,7 +135,11 @@ final class DomainJoin {
             new Aggregate(aggregate.input(), keys, aggregate.aggregations()), registry);
     Evaluated values = readDomain();
     Join join =
-        new Join(JoinKind.LEFT, values.plan(), grouped, matchColumns(values.domainColumns(), keys));
+        new Join(
+            JoinKind.LEFT,
+            values.plan(),
+            grouped,
+            Expressions.matchNullSafely(values.domainColumns(), keys));
     return new Evaluated(
         Decorrelator.fillEmptyResults(join, grouped, aggregate), values.domainColumns());
   }
@@ -158,7 +160,8 @@ final class DomainJoin {
               left.plan(),
               right.plan(),
               Lists.concat(
-                  matchColumns(left.domainColumns(), right.domainColumns()), join.conditions()));
+                  Expressions.matchNullSafely(left.domainColumns(), right.domainColumns()),
+                  join.conditions()));
     }
     return new Evaluated(
         PlanCopy.replaceInNode(result, Lists.zipToMap(correlatedColumns, left.domainColumns())),
@@ -197,12 +200,5 @@ final class DomainJoin {
                 ">",
                 rowNumber.column(),
                 Expressions.createInt(Math.clamp(limit.offset(), 0, Integer.MAX_VALUE)))));
-  }
-
-  private static List<Expression> matchColumns(
-      List<ColumnReference> left, List<ColumnReference> right) {
-    return IntStream.range(0, left.size())
-        .<Expression>mapToObj(i -> Expressions.createPredicate("<=>", left.get(i), right.get(i)))
-        .toList();
   }
 }

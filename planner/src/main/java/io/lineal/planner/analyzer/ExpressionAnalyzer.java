@@ -141,6 +141,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
    */
   private Expression resolveNames(List<String> names, SqlNode node) {
     String first = names.getFirst();
+    Clause.Aliases aliases = clause.aliases();
     for (Scope level = scope; level != null; level = level.outer()) {
       Scope current = level;
       Expression value = names.size() > 1 ? level.findColumn(first, names.get(1), node) : null;
@@ -148,12 +149,9 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
         return getFields(value, names.subList(2, names.size()), node);
       }
       value =
-          level == scope
-              ? clause
-                  .aliases()
-                  .resolveName(
-                      first, () -> Optional.ofNullable(current.findColumn(null, first, node)), node)
-              : level.findColumn(null, first, node);
+          aliases.resolveName(
+              first, () -> Optional.ofNullable(current.findColumn(null, first, node)), node);
+      aliases = Clause.INPUT_ONLY;
       if (value != null && (names.size() == 1 || !value.type().children().isEmpty())) {
         return getFields(value, names.subList(1, names.size()), node);
       }

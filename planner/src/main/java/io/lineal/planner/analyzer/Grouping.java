@@ -1,6 +1,7 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.SourcePosition;
@@ -81,11 +82,7 @@ final class Grouping {
     List<Expression> filters =
         Stream.of(rowFilter, call.filter()).filter(Objects::nonNull).toList();
     AggregateValue value =
-        new AggregateValue(
-            call.signature(),
-            call.arguments(),
-            filters.isEmpty() ? null : Expressions.combineConjuncts(filters),
-            call.distinct());
+        filters.isEmpty() ? call : applyFilter(call, Expressions.combineConjuncts(filters));
     return results
         .computeIfAbsent(
             value,
@@ -97,6 +94,17 @@ final class Grouping {
                             value.signature().resultType(), value.getOperands(), position),
                     position))
         .column();
+  }
+
+  /** Guards computed arguments too, because they may fail on the rows that the filter rejects. */
+  private AggregateValue applyFilter(AggregateValue call, Expression predicate) {
+    Expression filter = builder.evaluateOnce(predicate);
+    List<Expression> arguments =
+        Lists.map(
+            call.arguments(),
+            argument ->
+                argument instanceof Call ? Expressions.createIf(filter, argument) : argument);
+    return new AggregateValue(call.signature(), arguments, filter, call.distinct());
   }
 
   ColumnReference addIndicator(List<Expression> arguments, DataType type, SqlNode node) {

@@ -46,9 +46,7 @@ final class PivotAnalyzer {
       String valueName = getName(valueItem, value, context);
       for (SqlNode aggregateItem : pivot.aggregates()) {
         Expression result = analyzer.analyzeExpression(getItem(aggregateItem).expression());
-        results.add(
-            Expressions.createCall(
-                "case", result.type(), present, result, Expressions.createNull(result.type())));
+        results.add(Expressions.createIf(present, result));
         names.add(
             pivot.aggregates().size() == 1
                 ? valueName

@@ -3,6 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Values;
@@ -36,6 +37,14 @@ final class QueryAnalyzer {
       SqlNode body, Syntax.OrderedQuery clauses, QueryContext context) {
     if (body instanceof SqlWith with) {
       return analyzeQuery(with.body, clauses, addCommonTables(with, context));
+    }
+    if (Syntax.unwrap(body) instanceof Syntax.EmptyRelation(List<Field> fields)) {
+      List<ColumnReference> columns =
+          Lists.map(
+              fields,
+              field -> context.registry().createColumn(field.name(), field.type(), List.of()));
+      return Relation.create(
+          new Values(List.of(), columns), Lists.map(fields, Field::name), columns);
     }
     if (body instanceof SqlSelect select) {
       return new SelectAnalyzer(select, context).analyzeSelect(clauses);

@@ -11,6 +11,7 @@ import io.lineal.planner.parser.SqlErrors;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.calcite.sql.SqlNode;
 
 /**
@@ -53,8 +54,8 @@ record QueryContext(
     if (!truncates
         && factory.getFunctions().canCast(expression.type(), type)
         && factory.createCast(expression, type) instanceof Literal literal
-        && JavaValues.getValue(literal) instanceof Object value) {
-      return value;
+        && literal.value() != null) {
+      return Objects.requireNonNull(JavaValues.getValue(literal));
     }
     throw SqlErrors.createInvalid(node, clause + " needs a constant of type " + type);
   }

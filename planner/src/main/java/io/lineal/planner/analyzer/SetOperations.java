@@ -41,11 +41,8 @@ final class SetOperations {
             : removeDuplicates(inputs.getFirst());
     Relation right =
         keepsDuplicates ? numberDuplicates(inputs.getLast(), call, context) : inputs.getLast();
-    List<Expression> conditions = new ArrayList<>();
-    for (int i = 0; i < left.getColumns().size(); i++) {
-      conditions.add(
-          Expressions.createPredicate("<=>", left.getColumns().get(i), right.getColumns().get(i)));
-    }
+    List<Expression> conditions =
+        Expressions.matchNullSafely(left.getColumns(), right.getColumns());
     JoinKind kind = call.getKind() == SqlKind.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;
     return inputs.getFirst().withPlan(new Join(kind, left.plan(), right.plan(), conditions));
   }

@@ -3,7 +3,9 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
@@ -56,7 +58,19 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
     List<Expression> equalities = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
       Expression value = analyzer.builder().evaluateOnce(analyzer.analyzeExpression(values.get(i)));
-      equalities.add(analyzer.createCall(call, "=", value, relation.getColumns().get(i)));
+      ExpressionFactory factory = analyzer.context().factory();
+      List<Expression> operands =
+          Expressions.getArguments(
+              analyzer.createCall(call, "=", value, relation.getColumns().get(i)));
+      // A hash key needs one type, which = does not always require.
+      DataType type =
+          SqlErrors.callAt(
+              call, () -> factory.findCommonType(Lists.map(operands, Expression::type)));
+      equalities.add(
+          Expressions.createPredicate(
+              "=",
+              factory.createCast(operands.getFirst(), type),
+              factory.createCast(operands.getLast(), type)));
     }
     boolean negated = call.getKind() == SqlKind.NOT_IN;
     boolean threeValued = values.size() == 1 && (negated || !inFilter);

@@ -282,12 +282,7 @@ final class WindowAnalyzer {
       result.add(
           argument instanceof Literal && !result.isEmpty()
               ? argument
-              : Expressions.createCall(
-                  "case",
-                  argument.type(),
-                  filter,
-                  argument,
-                  Expressions.createNull(argument.type())));
+              : Expressions.createIf(filter, argument));
     }
     return result;
   }

@@ -225,14 +225,24 @@ final class WriteAnalyzer {
     Relation kept = content;
     if (target.mode() == WriteMode.OVERWRITE_PARTITIONS) {
       Relation replacing = rows.createRead(context.registry());
-      List<Expression> conditions =
+      List<ColumnReference> keys = Lists.select(content.getColumns(), target.partitionColumns());
+      List<Expression> notCleared =
           Lists.map(
-              target.partitionColumns(),
-              i ->
+              target.clearedPartitions(),
+              values ->
                   Expressions.createPredicate(
-                      "<=>", content.getColumns().get(i), replacing.getColumns().get(i)));
+                      "not",
+                      Expressions.combineConjuncts(Expressions.matchNullSafely(keys, values))));
+      List<Expression> conditions =
+          Expressions.matchNullSafely(
+              keys, Lists.select(replacing.getColumns(), target.partitionColumns()));
       kept =
-          content.withPlan(new Join(JoinKind.ANTI, content.plan(), replacing.plan(), conditions));
+          content.withPlan(
+              new Join(
+                  JoinKind.ANTI,
+                  Plans.addFilter(content.plan(), notCleared),
+                  replacing.plan(),
+                  conditions));
       for (List<Expression.Literal> partition : target.clearedPartitions()) {
         List<ColumnReference> columns =
             Lists.select(content.getColumns(), target.partitionColumns());

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Structural operations on expressions, which need no type resolution. */
 public final class Expressions {
@@ -28,6 +29,11 @@ public final class Expressions {
 
   public static Call createPredicate(String function, Expression... arguments) {
     return createCall(function, DataType.BOOLEAN, arguments);
+  }
+
+  /** Returns {@code value} where {@code condition} is true, and NULL elsewhere. */
+  public static Call createIf(Expression condition, Expression value) {
+    return createCall("case", value.type(), condition, value, createNull(value.type()));
   }
 
   public static Literal createInt(int value) {
@@ -52,6 +58,14 @@ public final class Expressions {
 
   public static List<Expression> getArguments(Expression expression) {
     return expression instanceof Call call ? call.arguments() : List.of();
+  }
+
+  /** Returns {@code left[i] <=> right[i]} for each index. */
+  public static List<Expression> matchNullSafely(
+      List<? extends Expression> left, List<? extends Expression> right) {
+    return IntStream.range(0, left.size())
+        .<Expression>mapToObj(i -> createPredicate("<=>", left.get(i), right.get(i)))
+        .toList();
   }
 
   public static Expression combineConjuncts(List<Expression> conjuncts) {

@@ -49,7 +49,12 @@ public final class Optimizer {
   }
 
   private LogicalNode optimizeJoins(LogicalNode plan, Estimator estimator) {
-    LogicalNode ordered = new JoinReordering(estimator, broadcastThreshold).reorderJoins(plan);
+    LogicalNode partitionable =
+        Plans.rewriteBottomUp(
+            plan,
+            new LargeMembershipTests(registry, factory, estimator, broadcastThreshold)::rewrite);
+    LogicalNode ordered =
+        new JoinReordering(estimator, broadcastThreshold).reorderJoins(partitionable);
     LogicalNode merged = Plans.rewriteBottomUp(ordered, new ProjectMerging(factory)::rewrite);
     return Plans.rewriteBottomUp(
         merged, new SemiJoinReduction(registry, estimator, broadcastThreshold)::rewrite);

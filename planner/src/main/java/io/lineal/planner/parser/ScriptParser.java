@@ -76,7 +76,9 @@ public final class ScriptParser {
   static LinealException createStatementError(Token token) {
     return createSyntaxError(
         token,
-        "a statement is a query, INSERT, CREATE TABLE ... AS, CREATE TEMPORARY VIEW or COMMIT");
+        isWord(token, "SET")
+            ? "a script cannot change settings; pass them with --set, and parameters with --param"
+            : "a statement is a query, INSERT, CREATE TABLE, CREATE TEMPORARY VIEW or COMMIT");
   }
 
   static LinealException createError(ErrorCode code, Token token, String message) {

@@ -2,6 +2,7 @@ package io.lineal.planner.parser;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import java.util.List;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -52,6 +53,9 @@ public sealed interface Syntax {
   record LateralView(
       SqlNode input, SqlNode generator, boolean outer, @Nullable String alias, List<String> columns)
       implements Syntax {}
+
+  /** The content of a table that CREATE TABLE defines by its columns. */
+  record EmptyRelation(List<Field> fields) implements Syntax {}
 
   record LateralQuery(SqlNode query) implements Syntax {}
 

@@ -102,7 +102,8 @@ final class TokenSource extends SparkGrammarTokenManager {
   }
 
   private void bindParameter(Token token) {
-    String value = getParameter(token, token.image.substring(2, token.image.length() - 1));
+    String value = bindEmbeddedParameters(token, token.image);
+    boolean wholeToken = EMBEDDED_PARAMETER.matcher(token.image).matches();
     if (NUMBER.matcher(value).matches()) {
       token.kind = DECIMAL_NUMERIC_LITERAL;
       token.image = value;
@@ -112,8 +113,11 @@ final class TokenSource extends SparkGrammarTokenManager {
     } else if (NAME.matcher(value).matches()) {
       token.kind = BACK_QUOTED_IDENTIFIER;
       token.image = "`" + value + "`";
-    } else {
+    } else if (wholeToken) {
       setString(token, value);
+    } else {
+      throw ScriptParser.createSyntaxError(
+          token, "it expands to '" + value + "', which is not a name");
     }
   }
 

@@ -97,6 +97,20 @@ class WriteStatementTest {
   }
 
   @Test
+  void rerunsANightlyScriptThatDeclaresItsTable() {
+    String script =
+        """
+        CREATE TABLE IF NOT EXISTS nightly (id BIGINT COMMENT 'key', tags ARRAY<STRING>) USING parquet PARTITIONED BY (day STRING);
+        INSERT OVERWRITE nightly PARTITION (day = '%s') SELECT id, array('x') FROM range(%d);
+        SELECT day, count(*) FROM nightly GROUP BY day""";
+
+    assertThat(readRows(script.formatted("monday", 2))).containsExactly("monday|2");
+    assertThat(readRows(script.formatted("tuesday", 3))).containsExactly("monday|2", "tuesday|3");
+    assertThat(readRows(script.formatted("monday", 0))).containsExactly("tuesday|3");
+    assertThat(readRows("SELECT count(*) FROM nightly")).containsExactly("3");
+  }
+
+  @Test
   void readsAnEarlierSnapshot() {
     long snapshotId =
         runJob("INSERT OVERWRITE versions SELECT 'old' AS x").outputs().getFirst().snapshotId();
