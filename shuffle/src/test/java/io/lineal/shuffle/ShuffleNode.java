@@ -35,7 +35,7 @@ final class ShuffleNode implements AutoCloseable {
             address,
             segments,
             new ShuffleClient(TransportSecurity.NONE),
-            new BlockPool(16 << 20),
+            new BlockPool(),
             budget,
             failures::add);
   }

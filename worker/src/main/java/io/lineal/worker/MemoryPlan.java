@@ -20,14 +20,13 @@ final class MemoryPlan {
   private final int slotCount;
   private final MemoryBudget broadcastBudget;
   private final MemoryBudget fetchBudget;
-  private final BlockPool blockPool;
+  private final BlockPool blockPool = new BlockPool();
 
   MemoryPlan(long memoryBytes, int slotCount) {
     this.memoryBytes = memoryBytes;
     this.slotCount = slotCount;
     broadcastBudget = new MemoryBudget(getShare(BROADCAST_PERCENT));
     fetchBudget = new MemoryBudget(getShare(FETCH_PERCENT));
-    blockPool = new BlockPool(getShare(OUTPUT_PERCENT + FETCH_PERCENT));
   }
 
   MemoryBudget getBroadcastBudget() {

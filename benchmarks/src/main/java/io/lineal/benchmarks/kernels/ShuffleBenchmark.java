@@ -72,7 +72,7 @@ public class ShuffleBenchmark {
   private final List<Page> pages =
       ClickPages.createTasks(1, 1, DISTINCT_PAGE_COUNT * Page.TARGET_ROW_COUNT, 1_000_000)
           .getFirst();
-  private final BlockPool pool = new BlockPool(MEMORY_BYTES);
+  private final BlockPool pool = new BlockPool();
   private final SegmentList segmentList = new SegmentList();
   private LocalSegments segments;
   private ShuffleOutput output;

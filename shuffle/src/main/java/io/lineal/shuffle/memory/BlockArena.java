@@ -41,8 +41,9 @@ public final class BlockArena {
         blocks.get((int) (address >>> Integer.SIZE)), (int) address, target, targetOffset, length);
   }
 
-  public long getRetainedBytes() {
-    return retainedBytes;
+  /** Returns the size of all blocks, less the free end of the last. */
+  public long getUsedBytes() {
+    return retainedBytes - (currentBlock.length - position);
   }
 
   /** Invalidates all ranges and addresses. The arena can be used again. */

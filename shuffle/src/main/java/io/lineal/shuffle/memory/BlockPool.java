@@ -1,45 +1,46 @@
 package io.lineal.shuffle.memory;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recycles the large arrays that buffer shuffle data. They live for a whole batch, so the garbage
- * collector would otherwise copy each of them at least once. Thread-safe.
+ * collector would otherwise copy each of them at least once. Free arrays are softly referenced, so
+ * they yield to stages that need the memory for something else. Thread-safe.
  */
 public final class BlockPool {
-  public static final int BLOCK_BYTES = 1 << 20;
+  static final int BLOCK_BYTES = 1 << 20;
 
-  private final Deque<byte[]> freeBlocks = new ArrayDeque<>();
-  private final Deque<SortArrays> freeSortArrays = new ArrayDeque<>();
-  private final long maxFreeBlockCount;
+  private final Deque<SoftReference<byte[]>> freeBlocks = new ArrayDeque<>();
+  private final Deque<SoftReference<SortArrays>> freeSortArrays = new ArrayDeque<>();
 
-  public BlockPool(long maxFreeBytes) {
-    maxFreeBlockCount = maxFreeBytes / BLOCK_BYTES;
-  }
-
-  public synchronized SortArrays takeSortArrays() {
-    return freeSortArrays.isEmpty() ? new SortArrays() : freeSortArrays.pop();
+  public SortArrays takeSortArrays() {
+    return Objects.requireNonNullElseGet(pollValue(freeSortArrays), SortArrays::new);
   }
 
   public synchronized void returnSortArrays(SortArrays arrays) {
-    freeSortArrays.push(arrays);
+    freeSortArrays.push(new SoftReference<>(arrays));
   }
 
   /** Returns a block with arbitrary content. */
   byte[] takeBlock() {
-    byte[] block = pollFreeBlock();
-    return block != null ? block : new byte[BLOCK_BYTES];
+    return Objects.requireNonNullElseGet(pollValue(freeBlocks), () -> new byte[BLOCK_BYTES]);
   }
 
   synchronized void returnBlock(byte[] block) {
-    if (block.length == BLOCK_BYTES && freeBlocks.size() < maxFreeBlockCount) {
-      freeBlocks.push(block);
+    if (block.length == BLOCK_BYTES) {
+      freeBlocks.push(new SoftReference<>(block));
     }
   }
 
-  private synchronized byte @Nullable [] pollFreeBlock() {
-    return freeBlocks.poll();
+  private synchronized <T> @Nullable T pollValue(Deque<SoftReference<T>> references) {
+    T value = null;
+    while (value == null && !references.isEmpty()) {
+      value = references.pop().get();
+    }
+    return value;
   }
 }

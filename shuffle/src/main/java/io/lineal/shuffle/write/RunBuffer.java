@@ -87,7 +87,7 @@ final class RunBuffer {
   }
 
   private long getBufferedBytes() {
-    long byteCount = arena.getRetainedBytes();
+    long byteCount = arena.getUsedBytes();
     for (ColumnEncoder encoder : encoders) {
       byteCount += encoder.getRetainedBytes();
     }

@@ -11,7 +11,7 @@ record RunGeometry(int readerCount, int partitionCount) {
   static final int MIN_READER_COUNT = 64;
 
   private static final int PAGES_PER_READER = 16;
-  private static final int MIN_PAGE_ROWS = 48;
+  private static final int MIN_PAGE_BYTES = 4 << 10;
   private static final int MAX_PAGE_BYTES = 128 << 10;
   private static final int MIN_HEADER_BYTES = 256;
   private static final int RUN_ROWS_PER_READER = 2048;
@@ -30,11 +30,15 @@ record RunGeometry(int readerCount, int partitionCount) {
     return Math.clamp(rowCount, MIN_RUN_ROWS, MAX_RUN_ROWS);
   }
 
+  /**
+   * The byte bounds of a page apply to its size in the buffer, which is about twice its stored
+   * size.
+   */
   int getTargetPageRows(int runRowCount, long runByteCount) {
-    int rowCount =
-        Math.clamp(
-            runRowCount / readerCount / PAGES_PER_READER, MIN_PAGE_ROWS, Page.TARGET_ROW_COUNT / 2);
-    return Math.clamp((long) MAX_PAGE_BYTES * runRowCount / Math.max(1, runByteCount), 1, rowCount);
+    long pageBytes =
+        Math.clamp(runByteCount / readerCount / PAGES_PER_READER, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    return Math.clamp(
+        pageBytes * runRowCount / Math.max(1, runByteCount), 1, Page.TARGET_ROW_COUNT / 2);
   }
 
   /** All readers together fetch at most about one byte of dictionary per row. */
