@@ -190,6 +190,11 @@ class CsvReaderTest {
         "t.csv, line 4, column 5",
         "3 fields");
     assertFailure(
+        () -> planText("a,b\n1,x;y\n2,x;y,z\n3,x;y\n4;y\n5,x;y\n", Map.of()),
+        ErrorCode.CORRUPT_INPUT,
+        "line 3",
+        "separated by ','");
+    assertFailure(
         () -> planText("a,b\n1,2\n3\n", Map.of()),
         ErrorCode.CORRUPT_INPUT,
         "line 3, column 2",

@@ -21,7 +21,8 @@ import java.util.regex.Pattern;
  * @param path a file, directory, glob, comma-separated list of those, or Iceberg REST catalog URL
  */
 public record TableDefinition(String path, Map<String, String> options) {
-  private static final Pattern OPTIONS_START = Pattern.compile("\\?[A-Za-z_]+=");
+  private static final Pattern OPTIONS_START =
+      Pattern.compile("\\?(?:[A-Za-z_]+|format\\.[^/=]+)=");
   private static final Pattern CATALOG_URL = Pattern.compile("(?i)https?://.*");
 
   public static TableDefinition parseDefinition(String text) {

@@ -3,6 +3,7 @@ package io.lineal.format.csv;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -21,8 +22,14 @@ final class DialectDetector {
    *
    * @param fieldCount the most frequent number of fields in a row
    * @param consistency the share of the rows that have it
+   * @param includesFirstRow whether the first row, usually the header, has it
    */
-  record Fit(CsvDialect dialect, int fieldCount, double consistency) {}
+  record Fit(CsvDialect dialect, int fieldCount, double consistency, boolean includesFirstRow) {}
+
+  private static final Comparator<Fit> FIT_ORDER =
+      Comparator.comparing(Fit::includesFirstRow)
+          .thenComparingDouble(Fit::consistency)
+          .thenComparingInt(Fit::fieldCount);
 
   private DialectDetector() {}
 
@@ -48,18 +55,12 @@ final class DialectDetector {
                 : first;
         if (fit.fieldCount() > 1
             && fit.consistency() >= MIN_CONSISTENCY
-            && (best == null || isBetter(fit, best))) {
+            && (best == null || FIT_ORDER.compare(fit, best) > 0)) {
           best = fit;
         }
       }
     }
     return Objects.requireNonNullElse(best, Objects.requireNonNull(first));
-  }
-
-  private static boolean isBetter(Fit fit, Fit best) {
-    return fit.consistency() != best.consistency()
-        ? fit.consistency() > best.consistency()
-        : fit.fieldCount() > best.fieldCount();
   }
 
   /** Returns whether the first line has delimiters, each with a space after it. */
@@ -99,7 +100,11 @@ final class DialectDetector {
         frequency = entry.getValue();
       }
     }
+    double consistency = (double) frequency / Math.max(recordCount + (hasError ? 1 : 0), 1);
     return new Fit(
-        dialect, fieldCount, (double) frequency / Math.max(recordCount + (hasError ? 1 : 0), 1));
+        dialect,
+        fieldCount,
+        consistency,
+        frequencies.keySet().stream().findFirst().orElse(0) == fieldCount);
   }
 }

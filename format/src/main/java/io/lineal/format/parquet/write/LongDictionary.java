@@ -28,24 +28,6 @@ final class LongDictionary {
     return 4L * slots.length + 8L * keys.length;
   }
 
-  /** Stores the id of each of {@code values[0 .. count)} in {@code ids}. */
-  void addKeys(long[] values, int count, int[] ids) {
-    // The first pass has no branch, so its cache misses overlap; it is right for most known keys.
-    int[] table = slots;
-    long[] knownKeys = keys;
-    for (int i = 0; i < count; i++) {
-      int id = Math.max(table[getFirstSlot(values[i], table.length)] - 1, 0);
-      long difference = knownKeys[id] ^ values[i];
-      ids[i] = id | (int) ((difference | -difference) >> 63);
-    }
-    boolean wasEmpty = size == 0;
-    for (int i = 0; i < count; i++) {
-      if (wasEmpty || ids[i] < 0) {
-        ids[i] = addKey(values[i]);
-      }
-    }
-  }
-
   /** Returns the key's id, which is the previous size if the key is new. */
   int addKey(long key) {
     int[] table = slots;

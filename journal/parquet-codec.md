@@ -1,0 +1,111 @@
+# Parquet decoding and encoding
+
+## Problem
+
+The main job reads 100 million clicks and writes 95 million rows. At the rates of the Java libraries
+that alone would take most of the job's CPU budget of about 130 s. The fastest of them, trino-parquet,
+also neither writes nor verifies page CRCs. The targets on one core were 10 s to read and 25 s to
+write, at no more than 3.0 GB.
+
+## Method
+
+All figures are thread CPU time on an AMD EPYC VM whose 32 cores ran other work at a load of 20 to
+45. One measurement varies by up to 30% between runs, so only sizes and large differences are firm.
+Reads cover the 9 used columns of all 100 million clicks. Writes use 7.3 million rows shaped like the
+job's output, clustered by visitor as its last stage emits them, and are scaled to 95.1 million.
+
+## Library or our own pages
+
+Three alternating runs, each in a fresh JVM:
+
+| | trino-parquet 483 | Ours |
+| --- | --- | --- |
+| Read, s | 14.7, 13.3, 15.2 | 12.9, 13.9, 13.9 |
+| Write, s, third pass of each run | 93, 106, 96 | 22, 26, 26 |
+| Output, GB | 2.77 | 2.62 |
+
+Our write times omit the PUT, which runs on another thread and was 8% of the profile. Trino ran with
+its defaults, and its blocks were not converted to our columns.
+
+We expected to win on both sides. Writing is 4 times as fast, but **reading is a tie**: zstd alone
+takes 50 ns per row (URL 24.5, timestamp 8.9, cost 8.7, visitor 4.9, campaign 2.7, click id 0.6), and
+is 56% of the reader's profile here and 66% on TPC-H's `lineitem`. The zstd builds of zstd-jni and
+aircompressor were within 1 ns per row on every column, with zstd-jni ahead. Our best read took 9.95 s, at a
+load of about 20. The reader stays ours for the CRC check, for splits inside row groups, and to avoid
+40 MB of jars and the incubating Vector API. Thrift structures and compression come from libraries.
+
+## Encodings
+
+Seconds and bytes per row of each column written alone, best of 12 passes:
+
+| Column | Encoding chosen | s | Bytes |
+| --- | --- | --- | --- |
+| `landing_url` | plain | 9.0 | 5.87 |
+| `visitor_id` | dictionary | 1.6 | 2.09 |
+| `click_ts` | delta | 0.5 | 5.40 |
+| `cost_micros` | delta | 0.5 | 2.77 |
+| `click_id` | plain, not compressed | 0.4 | 8.00 |
+| The other nine | | 4.6 | 3.42 |
+
+Each choice switched off by itself, best of 7 passes, two runs:
+
+| Variant | s | GB |
+| --- | --- | --- |
+| As built | 22.3, 21.5 | 2.621 |
+| No delta encoding | 26.2, 30.3 | 2.765 |
+| No dictionaries for numbers | 16.7, 22.5 | 2.745 |
+| zstd level 3 instead of 1 | 20.0, 26.2 | 2.621 |
+| Pages of 4,096 rows instead of 16,384 | 22.1, 20.2 | 2.644 |
+| Pages of 65,536 rows | 23.0, 21.8 | 2.629 |
+
+Delta encoding is for unsorted values here: it acts as bit packing and leaves zstd nothing to do.
+Dictionaries for numbers buy size, not time. Once a page fails to compress, the next 15 use zstd level
+-1000, which halves the time of `click_id` (0.5 s against 1.05 s).
+
+### The URL column
+
+zstd on the URLs is 40% of the writer. Nanoseconds to compress, and bytes, per row:
+
+| Page content | Level 3 | Level 1 | Level -1 | Level 1, 1,024-entry hash table |
+| --- | --- | --- | --- | --- |
+| `PLAIN` | 125, 5.86 | 96, 5.87 | 86, 7.27 | 86, 5.76 |
+| `DELTA_LENGTH_BYTE_ARRAY` | 108, 6.11 | 86, 6.10 | 79, 7.08 | 81, 6.00 |
+| `DELTA_BYTE_ARRAY` | 88, 4.97 | 61, 4.89 | 52, 6.51 | 51, 4.94 |
+
+Negative levels save little, because the time goes into the number of matches and not their search.
+The small hash table suits only values without distant repeats. `DELTA_BYTE_ARRAY` would save about
+3 s and 90 MB, before the cost of finding the prefixes, and is the largest gain left. We did not take
+it, because each further encoding excludes more readers: the vectorized reader of Iceberg 1.9.2 already
+rejects `DELTA_BINARY_PACKED`, which 1.10.2, 1.11.0 and 1.12.0 read correctly. We kept that one for
+its 4 to 9 s.
+
+## Smaller changes
+
+- **Page headers.** A compilation profile showed 1.3 s of C2 time per JVM in Thrift's writer for page
+  headers, which hold eight integers. Writing them directly, and keeping bounds in primitives instead
+  of literals, cut the benchmark's C2 time from 5.2 s to 3.1 s. Every worker pays that time once.
+- **Two-pass dictionary lookup, reverted.** A branch-free first pass was meant to overlap cache
+  misses. It took 3.0 and 3.5 s against 2.3 and 2.8 s for the simple loop.
+- **Hadoop's LZ4 framing** passed our tests and failed on a file from Spark: a frame can hold several
+  blocks, and an empty frame can follow. pyarrow fails on the same file.
+
+## Splits
+
+A task is a byte range of the concatenated files, so planning needs no footer. A reader maps offsets
+to row numbers in proportion to row group sizes. The map is monotonic and depends only on the footer
+and the task size, so adjacent tasks meet exactly. A batch keeps its pages open from task to task.
+
+| Tasks | Tasks per batch | Read, s |
+| --- | --- | --- |
+| 256 | 4 | 12.9 to 13.9 |
+| 60,000 | 940 | 14.3 |
+| 60,000 | 100 | 20.6 |
+
+Small tasks cost nothing; small batches do. DuckDB writes one page per column chunk, so a batch that
+starts inside a row group decompresses all of it. Boundaries therefore move to the edge of a row group
+that is smaller than a task. In larger row groups the offset index, or else the page headers, skip to
+the first page. The last row also parsed a footer 600 times; large footers are now cached.
+
+From S3, a 4 MB row group decodes in about 12 ms, less than a request's latency, so the reader
+prefetches the following row groups, windows and small files. That gain is not measured on a real
+service.
