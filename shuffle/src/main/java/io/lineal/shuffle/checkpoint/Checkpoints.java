@@ -18,7 +18,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -87,27 +86,21 @@ public final class Checkpoints {
       return;
     }
     try {
-      copy.complete(downloadSegment(id, segments.allocatePath(".segment")));
+      copy.complete(segments.downloadCopy(id, file -> downloadSegment(id, file)));
     } finally {
       copy.complete(null);
     }
   }
 
-  private LocalSegment downloadSegment(BatchId id, Path path) throws IOException {
-    try (SegmentFile file = SegmentFile.createFile(path)) {
-      long byteCount = SegmentIndex.readByteCount(openCheckpoint(id));
-      byte[] buffer = new byte[(int) Math.min(byteCount, DOWNLOAD_BYTES)];
-      for (long offset = 0; offset < byteCount; offset += buffer.length) {
-        int length = (int) Math.min(buffer.length, byteCount - offset);
-        readRange(id, offset, ByteBuffer.wrap(buffer, 0, length));
-        file.writeBytes(offset, buffer, 0, length);
-      }
-      SliceReader.verifySegment(file, id);
-      return new LocalSegment(id, path, byteCount, SegmentIndex.readIndex(file, id));
-    } catch (IOException | RuntimeException e) {
-      LocalSegments.deleteFile(path);
-      throw e;
+  private long downloadSegment(BatchId id, SegmentFile file) throws IOException {
+    long byteCount = SegmentIndex.readByteCount(openCheckpoint(id));
+    byte[] buffer = new byte[(int) Math.min(byteCount, DOWNLOAD_BYTES)];
+    for (long offset = 0; offset < byteCount; offset += buffer.length) {
+      int length = (int) Math.min(buffer.length, byteCount - offset);
+      readRange(id, offset, ByteBuffer.wrap(buffer, 0, length));
+      file.writeBytes(offset, buffer, 0, length);
     }
+    return byteCount;
   }
 
   /** Reads of the result throw STORE_UNAVAILABLE unchanged, because that is no loss of the copy. */

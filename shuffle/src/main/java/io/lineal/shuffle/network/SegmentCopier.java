@@ -5,11 +5,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.shuffle.segment.LocalSegment;
 import io.lineal.shuffle.segment.LocalSegments;
-import io.lineal.shuffle.segment.SegmentFile;
-import io.lineal.shuffle.segment.SegmentIndex;
-import io.lineal.shuffle.segment.SliceReader;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,21 +86,9 @@ public final class SegmentCopier {
     redirectTarget = response.readRedirect();
     if (redirectTarget == null) {
       for (BatchId id : List.copyOf(pending.keySet())) {
-        LocalSegment segment = receiveFile(id, response);
+        LocalSegment segment = segments.downloadCopy(id, response::readFile);
         Objects.requireNonNull(pending.remove(id)).complete(segment);
       }
-    }
-  }
-
-  private LocalSegment receiveFile(BatchId id, ShuffleResponse response) throws IOException {
-    Path path = segments.allocatePath(".segment");
-    try (SegmentFile file = SegmentFile.createFile(path)) {
-      long byteCount = response.readFile(file);
-      SliceReader.verifySegment(file, id);
-      return new LocalSegment(id, path, byteCount, SegmentIndex.readIndex(file, id));
-    } catch (IOException | RuntimeException e) {
-      LocalSegments.deleteFile(path);
-      throw e;
     }
   }
 }

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class LocalSegments {
+  /** Fills a new file and returns its size. */
+  public interface Download {
+    long writeFile(SegmentFile target) throws IOException;
+  }
+
   private static final System.Logger LOG = System.getLogger(LocalSegments.class.getName());
   private static final Executor DELETER =
       Executors.newSingleThreadExecutor(
@@ -70,6 +75,18 @@ public final class LocalSegments {
   public @Nullable CompletableFuture<@Nullable LocalSegment> beginCopy(BatchId id) {
     CompletableFuture<@Nullable LocalSegment> copy = new CompletableFuture<>();
     return !originals.containsKey(id) && copies.putIfAbsent(id, copy) == null ? copy : null;
+  }
+
+  /** Stores and verifies a file for {@link #beginCopy}. A failure leaves no file. */
+  public LocalSegment downloadCopy(BatchId id, Download download) throws IOException {
+    Path path = allocatePath(".segment");
+    try (SegmentFile file = SegmentFile.createFile(path)) {
+      long byteCount = download.writeFile(file);
+      return new LocalSegment(id, path, byteCount, SliceReader.verifySegment(file, id));
+    } catch (IOException | RuntimeException e) {
+      deleteFile(path);
+      throw e;
+    }
   }
 
   /**

@@ -21,8 +21,8 @@ public final class SliceReader {
     this.selection = selection;
   }
 
-  /** Reads every frame of a copy, and throws if one is missing or corrupt. */
-  public static void verifySegment(SegmentBytes source, BatchId id) throws IOException {
+  /** Reads every frame of a copy and returns its index. Throws if a frame is missing or corrupt. */
+  public static SegmentIndex verifySegment(SegmentBytes source, BatchId id) throws IOException {
     SegmentIndex index = SegmentIndex.readIndex(source, id);
     List<Integer> columns = IntStream.range(0, index.columnCount()).boxed().toList();
     SliceSink verifier =
@@ -37,6 +37,7 @@ public final class SliceReader {
         };
     new SliceReader(new Selection(Selection.ALL_PARTITIONS, columns))
         .readSlices(index, source, verifier);
+    return index;
   }
 
   public void readSlices(SegmentIndex index, SegmentBytes source, SliceSink sink)
