@@ -18,12 +18,12 @@ import io.lineal.table.WarehouseCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request into a plan, which pins its inputs. */
@@ -61,10 +61,9 @@ public final class JobPlanner {
         new PlanningContext(
             request.parameters(),
             slotCount,
-            TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, submitTime)),
+            ChronoUnit.MICROS.between(Instant.EPOCH, submitTime),
             jarUris);
-    java.util.concurrent.FutureTask<JobPlan> task =
-        new java.util.concurrent.FutureTask<>(() -> planOnThisThread(request, context));
+    FutureTask<JobPlan> task = new FutureTask<>(() -> planOnThisThread(request, context));
     PERMITS.acquireUninterruptibly();
     try {
       Thread.ofPlatform().name("planner").daemon().stackSize(STACK_SIZE).start(task);

@@ -3,6 +3,11 @@ package io.lineal.coordinator;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.common.Threads;
+import io.lineal.core.Serialization;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.table.TableCommitter;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +23,10 @@ final class Warmup {
     if (STARTED.getAndSet(true)) {
       return;
     }
+    startTask(
+        () ->
+            Serialization.preloadBinaryCodecs(
+                JobPlan.class, WorkerMessage.class, CoordinatorMessage.class, LogRecord.class));
     startTask(TableCommitter::preloadClasses);
     if (!standalone) {
       startTask(Warmup::planSample);

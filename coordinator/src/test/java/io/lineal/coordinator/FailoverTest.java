@@ -20,7 +20,12 @@ import io.lineal.storage.log.FencedLog;
 import io.lineal.table.JobCleaner;
 import io.lineal.worker.Worker;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +179,68 @@ class FailoverTest {
 
     waitUntil("the late file is written", workerStore::hasCrashed);
     waitUntil("the late file is deleted", () -> cluster.listFiles("warehouse").isEmpty());
+  }
+
+  @Test
+  void clientsLeaveALeaderThatIsCutOffFromTheStore() throws InterruptedException {
+    Coordinator standby = cluster.startCoordinator(cluster.createStore(), false);
+    LinealClient client = cluster.createClient(leader, standby);
+    String jobId = client.submitJob(createRequest(WRITE_SQL)).jobId();
+
+    leaderStore.setUnavailable(true);
+    cluster.startWorker(cluster.createStore(), leader, standby);
+
+    assertThat(client.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(List.of(leader.isLeader(), standby.isLeader())).containsExactly(false, true);
+    leaderStore.setUnavailable(false);
+    standby.close();
+    assertTableComplete(client);
+  }
+
+  @Test
+  void jobWaitsOutAStoreOutage() throws InterruptedException {
+    LinealClient client = cluster.createClient(leader);
+    String jobId = client.submitJob(createRequest(WRITE_SQL)).jobId();
+    leaderStore.setUnavailable(true);
+    cluster.startWorker(cluster.createStore(), leader);
+    assertThat(client.waitForJob(jobId, Duration.ofSeconds(1)).state()).isEqualTo(JobState.RUNNING);
+
+    leaderStore.setUnavailable(false);
+
+    assertThat(client.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(client.getClusterStatus().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void deepestAcceptedPlanCanBeReplayed() throws InterruptedException {
+    String sql =
+        "SELECT " + String.join(" + ", Collections.nCopies(395, "id")) + " FROM range(1, 2)";
+    String jobId = cluster.createClient(leader).submitJob(createRequest(sql)).jobId();
+    leader.close();
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), successor);
+
+    assertThat(successor.getJobService().waitForJob(jobId, TIMEOUT).state())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void refusesJobsBeyondTheLimitUntilOneEnds() {
+    JobService service = leader.getJobService();
+    JobRequest request = createRequest("SELECT 1");
+    List<String> jobIds =
+        IntStream.range(0, 1000)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(8, _ -> service.submitJob(request).jobId()))
+            .toList();
+    assertThatThrownBy(() -> service.submitJob(request))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_MANY_JOBS);
+
+    service.cancelJob(jobIds.getFirst());
+    service.waitForJob(jobIds.getFirst(), TIMEOUT);
+
+    assertThat(service.submitJob(request).state()).isEqualTo(JobState.RUNNING);
   }
 
   private void crashLeader() {

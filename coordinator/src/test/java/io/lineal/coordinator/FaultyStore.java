@@ -1,5 +1,7 @@
 package io.lineal.coordinator;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import java.lang.reflect.InvocationTargetException;
@@ -22,6 +24,7 @@ final class FaultyStore {
   private volatile Predicate<String> blockedUris = _ -> false;
   private volatile Predicate<String> crashUris = _ -> false;
   private volatile boolean crashed;
+  private volatile boolean unavailable;
 
   Store asStore() {
     return (Store)
@@ -64,6 +67,10 @@ final class FaultyStore {
     crashUris = uri -> uri.contains(uriPart);
   }
 
+  void setUnavailable(boolean value) {
+    unavailable = value;
+  }
+
   boolean hasCrashed() {
     return crashed;
   }
@@ -82,6 +89,9 @@ final class FaultyStore {
   }
 
   private void checkAlive() {
+    if (unavailable) {
+      throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated outage");
+    }
     if (crashed) {
       throw new IllegalStateException("Simulated crash");
     }

@@ -12,8 +12,14 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +31,30 @@ public final class Serialization {
   public static final ObjectMapper BINARY = configureMapper(new SmileMapper());
 
   private Serialization() {}
+
+  /**
+   * Builds the binary codecs of all types that {@code roots} can contain. Jackson otherwise builds
+   * each at its first message, which delays a process's first job; see journal/cold-start.md.
+   */
+  public static void preloadBinaryCodecs(Class<?>... roots) {
+    Set<Type> visited = new HashSet<>();
+    Deque<Type> pending = new ArrayDeque<>(List.of(roots));
+    while (!pending.isEmpty()) {
+      Type next = pending.pop();
+      if (next instanceof ParameterizedType generic) {
+        pending.addAll(List.of(generic.getActualTypeArguments()));
+      } else if (next instanceof Class<?> type && visited.add(type)) {
+        if (type.isRecord()) {
+          BINARY.writerFor(type);
+          BINARY.readerFor(type);
+          Arrays.stream(type.getRecordComponents())
+              .forEach(component -> pending.add(component.getGenericType()));
+        } else if (type.isSealed()) {
+          pending.addAll(List.of(type.getPermittedSubclasses()));
+        }
+      }
+    }
+  }
 
   private static ObjectMapper configureMapper(ObjectMapper mapper) {
     return mapper

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,7 @@ public final class LeaderLink<T> implements Closeable {
           retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
           runSession(channel);
         }
-      } catch (AuthenticationException | javax.net.ssl.SSLHandshakeException e) {
+      } catch (AuthenticationException | SSLHandshakeException e) {
         LOG.log(refusalLogged ? Level.DEBUG : Level.ERROR, "Cannot join: " + e.getMessage());
         refusalLogged = true;
       } catch (JacksonException | RuntimeException e) {

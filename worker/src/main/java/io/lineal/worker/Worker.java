@@ -1,7 +1,10 @@
 package io.lineal.worker;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.lineal.core.Serialization;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.protocol.Addresses;
 import io.lineal.protocol.LeaderLink;
 import io.lineal.shuffle.network.ShuffleClient;
@@ -55,9 +58,18 @@ public final class Worker implements AutoCloseable {
    * store}.
    */
   public static Worker startWorker(WorkerConfig config, Store store) {
+    Thread.ofPlatform().name("warmup").daemon().start(Worker::preloadLibraries);
     Worker worker = new Worker(config, store);
     worker.link.startConnecting();
     return worker;
+  }
+
+  /**
+   * Linking zstd would otherwise block every slot in the first batch; see journal/cold-start.md.
+   */
+  private static void preloadLibraries() {
+    new ZstdDecompressCtx().close();
+    Serialization.preloadBinaryCodecs(CoordinatorMessage.class, WorkerMessage.class);
   }
 
   public String getWorkerId() {

@@ -67,16 +67,18 @@ public final class ElectedLeadership implements Leadership {
 
   @Override
   public Leader getLeader() {
-    Leader current = leader;
+    Leader current = findLeader();
     if (current == null) {
-      throw new LinealException(ErrorCode.NOT_LEADER, "This coordinator is a standby");
+      throw new LinealException(
+          ErrorCode.NOT_LEADER, "This coordinator is a standby, or cannot reach the store");
     }
     return current;
   }
 
   @Override
   public @Nullable Leader findLeader() {
-    return leader;
+    Leader current = leader;
+    return current == null || current.isSuperseded() ? null : current;
   }
 
   @Override
@@ -92,7 +94,7 @@ public final class ElectedLeadership implements Leadership {
     }
     if (url != null) {
       long pid = ProcessHandle.current().pid();
-      statuses.put(url, new ClusterStatus.CoordinatorStatus(url, pid, leader != null));
+      statuses.put(url, new ClusterStatus.CoordinatorStatus(url, pid, findLeader() != null));
     }
     return List.copyOf(statuses.values());
   }

@@ -4,6 +4,9 @@ import io.lineal.client.JobSummary;
 import io.lineal.coordinator.common.Digests;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +86,7 @@ public final class JobHistory {
     return (beforeJobId == null ? jobIds : jobIds.headSet(beforeJobId, false))
         .descendingSet().stream()
             .limit(limit)
-            .gather(java.util.stream.Gatherers.mapConcurrent(16, this::findSummary))
+            .gather(Gatherers.mapConcurrent(16, this::findSummary))
             .flatMap(Optional::stream)
             .toList();
   }
@@ -115,10 +119,19 @@ public final class JobHistory {
     if (summaries.size() >= MAX_CACHED_SUMMARY_COUNT) {
       summaries.clear();
     }
-    Optional<JobSummary> summary =
-        Optional.ofNullable(findJob(jobId)).map(job -> JobRecord.summarizeStatus(job.status()));
-    summary.ifPresent(value -> summaries.put(jobId, value));
-    return summary;
+    try {
+      return Optional.ofNullable(findJob(jobId))
+          .map(
+              job ->
+                  summaries.computeIfAbsent(jobId, _ -> JobRecord.summarizeStatus(job.status())));
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
+        throw e;
+      }
+      // One damaged object must not hide the other jobs.
+      Threads.logFailure(e);
+      return Optional.empty();
+    }
   }
 
   private static String parseJobId(String uri) {

@@ -3,6 +3,7 @@ package io.lineal.coordinator.history;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -15,7 +16,7 @@ public final class JobIds {
   private JobIds() {}
 
   public static String generateJobId(Instant submitTime) {
-    return java.time.format.DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT)
+    return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT)
             .format(submitTime.atOffset(ZoneOffset.UTC))
         + HexFormat.of().toHexDigits(RANDOM.nextLong(), 10);
   }

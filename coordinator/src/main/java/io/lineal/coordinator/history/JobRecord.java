@@ -35,8 +35,6 @@ public record JobRecord(JobStatus status, String attachment, List<DataFile> resu
             .filter(line -> !line.isEmpty() && !line.startsWith("--"))
             .limit(MAX_DESCRIPTION_LENGTH)
             .collect(Collectors.joining(" "));
-    return text.codePointCount(0, text.length()) <= MAX_DESCRIPTION_LENGTH
-        ? text
-        : text.substring(0, text.offsetByCodePoints(0, MAX_DESCRIPTION_LENGTH)) + "…";
+    return Texts.abbreviateText(text, MAX_DESCRIPTION_LENGTH);
   }
 }

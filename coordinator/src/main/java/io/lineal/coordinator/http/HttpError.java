@@ -19,6 +19,7 @@ final class HttpError extends LinealException {
     return switch (error.getCode()) {
       case JOB_NOT_FOUND, RESULT_UNAVAILABLE -> 404;
       case ACCESS_DENIED -> 403;
+      case TOO_MANY_JOBS -> 429;
       case INTERNAL -> 500;
       default -> error.getCode().getCategory() == ErrorCode.Category.TRANSIENT ? 503 : 400;
     };

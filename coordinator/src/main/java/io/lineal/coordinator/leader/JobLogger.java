@@ -24,7 +24,8 @@ final class JobLogger {
         switch (record) {
           case LogRecord.JobSubmitted submitted ->
               "submitted with " + submitted.submission().plan().stages().size() + " stages";
-          case LogRecord.AttemptStarted started -> "stage=" + started.stageId() + " started";
+          case LogRecord.AttemptStarted started ->
+              "stage=" + started.stageId() + " attempt=" + started.attempt() + " started";
           case LogRecord.TimelineExtended extended -> describeEvent(extended.event());
           case LogRecord.JobEnded ended -> describeEnd(ended.job().status());
           default -> null;

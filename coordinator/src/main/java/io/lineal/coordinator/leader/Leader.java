@@ -25,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,8 @@ public final class Leader implements AutoCloseable {
   private interface Loop {
     void runLoop() throws InterruptedException;
   }
+
+  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
 
   private final long epoch;
   private final Scheduler scheduler;
@@ -88,6 +92,16 @@ public final class Leader implements AutoCloseable {
     return events.getSlotCount();
   }
 
+  /**
+   * Returns whether clients should look for another leader. One that cannot reach the store cannot
+   * learn that it was fenced, but its workers leave it for its successor.
+   */
+  public boolean isSuperseded() {
+    return endCause.isDone()
+        || (!connections.hasConnections()
+            && logWriter.getTimeSinceStoreContact().compareTo(ISOLATION_TIMEOUT) > 0);
+  }
+
   /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
   public @Nullable Throwable awaitEnd(Duration timeout) {
     return Futures.awaitCompletion(endCause, timeout) ? endCause.resultNow() : null;
@@ -135,10 +149,13 @@ public final class Leader implements AutoCloseable {
   public List<JobStatus> listRunningJobs() {
     return runQuery(
         (state, nowMillis) ->
-            state.getJobIds().stream()
-                .filter(jobId -> state.findEndedJob(jobId) == null)
+            streamRunningJobIds(state)
                 .map(jobId -> Objects.requireNonNull(state.findJobStatus(jobId, nowMillis)))
                 .toList());
+  }
+
+  public long countRunningJobs() {
+    return runQuery((state, _) -> streamRunningJobIds(state).count());
   }
 
   public List<ClusterStatus.WorkerStatus> listWorkers() {
@@ -239,6 +256,10 @@ public final class Leader implements AutoCloseable {
     }
   }
 
+  private static Stream<String> streamRunningJobIds(Scheduler state) {
+    return state.getJobIds().stream().filter(jobId -> state.findEndedJob(jobId) == null);
+  }
+
   private static Optional<JobRecord> readJob(Scheduler state, String jobId, long nowMillis) {
     JobStatus status = state.findJobStatus(jobId, nowMillis);
     if (status == null) {
@@ -252,7 +273,7 @@ public final class Leader implements AutoCloseable {
             ended == null ? List.of() : ended.resultFiles()));
   }
 
-  private Command.Reply sendRequest(java.util.function.LongFunction<Event> eventFactory) {
+  private Command.Reply sendRequest(LongFunction<Event> eventFactory) {
     long requestId = lastRequestId.incrementAndGet();
     CompletableFuture<Command.Reply> reply = calls.createFuture();
     replies.put(requestId, reply);

@@ -30,7 +30,8 @@ final class LogWriter {
 
   private static final System.Logger LOG = System.getLogger(LogWriter.class.getName());
   private static final long IDLE_CHECK_INTERVAL_MILLIS = 500;
-  private static final long RETRY_DELAY_MILLIS = 500;
+  private static final long MIN_RETRY_DELAY_MILLIS = 100;
+  private static final long MAX_RETRY_DELAY_MILLIS = 3000;
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
   /** A restart reads the entries one by one, so this bounds its duration. */
@@ -44,6 +45,7 @@ final class LogWriter {
   private final Consumer<Event> eventSink;
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
   private final AtomicBoolean snapshotDue = new AtomicBoolean();
+  private volatile long lastContactNanos = System.nanoTime();
   private long durableRecordCount;
   private long nextSnapshotSequence;
   private long nextSnapshotNanos = System.nanoTime();
@@ -69,6 +71,10 @@ final class LogWriter {
   /** Completes {@code result} once the store has shown that no later leader exists. */
   void checkLeadership(CompletableFuture<Boolean> result) {
     queue.add(new LeadershipCheck(result));
+  }
+
+  Duration getTimeSinceStoreContact() {
+    return Duration.ofNanos(System.nanoTime() - lastContactNanos);
   }
 
   /** Runs until it is interrupted or fenced, or the store fails for good. */
@@ -113,11 +119,14 @@ final class LogWriter {
     nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (System.nanoTime() - startNanos);
   }
 
-  private static void retryDuringOutage(Runnable operation) throws InterruptedException {
+  private void retryDuringOutage(Runnable operation) throws InterruptedException {
     long startNanos = System.nanoTime();
-    while (true) {
+    for (long delayMillis = MIN_RETRY_DELAY_MILLIS;
+        ;
+        delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
       try {
         operation.run();
+        lastContactNanos = System.nanoTime();
         return;
       } catch (LinealException e) {
         if (Thread.interrupted()) {
@@ -128,7 +137,7 @@ final class LogWriter {
           throw e;
         }
         LOG.log(Level.WARNING, "Retrying the job log: " + e.getMessage());
-        Thread.sleep(RETRY_DELAY_MILLIS);
+        Thread.sleep(delayMillis);
       }
     }
   }

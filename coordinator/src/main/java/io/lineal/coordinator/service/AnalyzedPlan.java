@@ -55,7 +55,7 @@ final class AnalyzedPlan {
           "  Time: from %.3f s to %.3f s, CPU %.3f s",
           stage.startSeconds(), stage.endSeconds(), stage.cpuSeconds());
     }
-    addQuantiles("  Task seconds: p50 %.4f, p99 %.4f, max %.4f", stage.taskSeconds());
+    addQuantiles("  Task seconds: p50 %.3g, p99 %.3g, max %.3g", stage.taskSeconds());
     addQuantiles("  Task rows: p50 %,.0f, p99 %,.0f, max %,.0f", stage.taskRows());
   }
 

@@ -15,7 +15,6 @@ import io.lineal.coordinator.leader.Leadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
-import io.lineal.planner.explain.Explainer;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.JobSubmission;
 import java.time.Instant;
@@ -25,17 +24,19 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Plans and logs jobs, at most once per submission key. */
 final class JobSubmitter {
   private static final int MAX_KEY_LENGTH = 1024;
+  private static final int MAX_RUNNING_JOB_COUNT = 1000;
 
   private final LeaderContext context;
   private final String jobRootUri;
   private final Leadership leadership;
   private final JobPlanner planner;
-  private final java.util.function.IntSupplier slotCountSupplier;
+  private final IntSupplier slotCountSupplier;
   private final Map<String, CompletableFuture<JobRecord>> submitsInFlight =
       new ConcurrentHashMap<>();
 
@@ -44,7 +45,7 @@ final class JobSubmitter {
       String jobRootUri,
       Leadership leadership,
       JobPlanner planner,
-      java.util.function.IntSupplier slotCountSupplier) {
+      IntSupplier slotCountSupplier) {
     this.context = context;
     this.jobRootUri = jobRootUri;
     this.leadership = leadership;
@@ -104,9 +105,7 @@ final class JobSubmitter {
             .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
             .toList();
     JobPlan plan = planner.planJob(request, jarUris, slotCountSupplier.getAsInt(), submitTime);
-    JobAttachment attachment =
-        new JobAttachment(
-            digestRequest(request), plan.stages().stream().map(Explainer::formatStage).toList());
+    JobAttachment attachment = JobAttachment.describePlan(digestRequest(request), plan);
     JobSubmission submission =
         new JobSubmission(
             JobIds.generateJobId(submitTime),
@@ -116,6 +115,12 @@ final class JobSubmitter {
             submitTime.toEpochMilli(),
             attachment.encodeText());
     Leader leader = leaderSupplier.get();
+    if (leader.countRunningJobs() >= MAX_RUNNING_JOB_COUNT) {
+      throw new LinealException(
+          ErrorCode.TOO_MANY_JOBS,
+          "The cluster already runs %d jobs; submit again when some have ended"
+              .formatted(MAX_RUNNING_JOB_COUNT));
+    }
     return Objects.requireNonNull(leader.findJob(leader.submitJob(submission, startCpuNanos)));
   }
 

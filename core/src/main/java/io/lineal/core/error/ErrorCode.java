@@ -29,6 +29,7 @@ public enum ErrorCode {
   NO_PROGRESS(Category.JOB),
   CANCELLED(Category.JOB),
 
+  TOO_MANY_JOBS(Category.TRANSIENT),
   NOT_LEADER(Category.TRANSIENT),
   COORDINATOR_UNAVAILABLE(Category.TRANSIENT),
   OUTCOME_UNKNOWN(Category.TRANSIENT),

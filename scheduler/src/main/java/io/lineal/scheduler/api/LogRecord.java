@@ -25,6 +25,7 @@ public sealed interface LogRecord {
   record AttemptStarted(
       String jobId,
       int stageId,
+      int attempt,
       List<StageAttempt> inputs,
       List<SplitPartition> splits,
       long timeMillis)

@@ -105,7 +105,12 @@ final class JobReconciler {
             job.state, stage.getPlan(), context.getSlotCount(), context.config.minSkewSplitBytes());
     job.emitDecision(
         new LogRecord.AttemptStarted(
-            job.getId(), stage.getId(), inputs, splits, context.getNowMillis()));
+            job.getId(),
+            stage.getId(),
+            stage.getAttemptNumber(),
+            inputs,
+            splits,
+            context.getNowMillis()));
     job.setRun(stage.getId(), new StageRun(context, job, stage));
     if (!splits.isEmpty()) {
       int partCount = stage.getAttempt().getSkewSplits().size();

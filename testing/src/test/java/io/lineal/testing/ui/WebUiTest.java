@@ -87,6 +87,8 @@ class WebUiTest {
     assertThat(browser.readTexts(".origin")).anyMatch(text -> text.startsWith("salt ←"));
     assertThat(browser.readTexts(".events tr")).anyMatch(text -> text.contains("WORKER LOST"));
     browser.saveScreenshot("job");
+    browser.executeScript("document.querySelector('summary').click()");
+    browser.waitForText("details pre", "attempt 2");
     browser.openUrl(cluster.getUrl() + "/#/jobs");
     browser.waitForText("tbody a", status.jobId());
     browser.saveScreenshot("jobs");

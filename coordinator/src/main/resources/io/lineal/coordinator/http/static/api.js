@@ -36,9 +36,8 @@ export async function fetchApi(path, method = "GET") {
       return fetchApi(path, method);
     }
   }
-  const body = await response.json();
   if (!response.ok) {
-    throw new ApiError(response.status, body);
+    throw new ApiError(response.status, await response.json());
   }
-  return body;
+  return response.headers.get("Content-Type").startsWith("text/") ? response.text() : response.json();
 }

@@ -14,16 +14,45 @@ const formatQuantiles = (quantiles, formatValue) =>
 
 const STAGE_COLUMNS = [
   ["Stage", (stage) => stage.id, "number"],
-  ["Class", (stage) => createBadge(stage.determinism)],
+  ["Class", renderStageClass],
   ["Description and origins", renderStageDescription, "wide"],
   ["Attempt", (stage) => stage.attempt_count, "number"],
   ["Recomputed", (stage) => formatCount(stage.recomputed_task_count), "number"],
   ["Rows", (stage) => formatCompact(stage.row_count), "number"],
-  ["Output", (stage) => formatBytes(stage.output_bytes), "number"],
+  ["Output", renderStageBytes, "number"],
   ["CPU", (stage) => formatSeconds(stage.cpu_seconds), "number"],
   ["Task time p50 · p99 · max", (s) => formatQuantiles(s.task_seconds, formatSeconds), "number"],
   ["Task rows p50 · p99 · max", (s) => formatQuantiles(s.task_rows, formatCompact), "number"],
 ];
+
+function renderStageClass({ determinism, effective_determinism: effective }) {
+  return [
+    createBadge(determinism),
+    effective === determinism
+      ? null
+      : createElement("div", { class: `origin ${effective}` }, `reads ${effective}`),
+  ];
+}
+
+function renderStageBytes(stage) {
+  return [
+    formatBytes(stage.output_bytes),
+    stage.spilled_bytes === 0
+      ? null
+      : createElement("div", { class: "muted" }, `${formatBytes(stage.spilled_bytes)} spilled`),
+  ];
+}
+
+function createPlanDisclosure(jobId) {
+  const text = createElement("pre", {});
+  const loadPlan = async (event) => {
+    if (event.target.open) {
+      text.textContent = await fetchApi(`jobs/${encodeURIComponent(jobId)}/plan`).catch(String);
+    }
+  };
+  const summary = createElement("summary", {}, "Operators and measurements (EXPLAIN ANALYZE)");
+  return createElement("details", { ontoggle: loadPlan }, summary, text);
+}
 
 function renderStageDescription(stage) {
   return [
@@ -89,7 +118,7 @@ export function createJobPage(jobId) {
     summary.element,
     createCard("Stage graph", graph.element),
     createCard("Timeline", chart.element, events.element),
-    createCard("Stages", stages.element),
+    createCard("Stages", stages.element, createPlanDisclosure(jobId)),
     createCard("SQL", sql.element),
   );
   const refreshPage = async () => {

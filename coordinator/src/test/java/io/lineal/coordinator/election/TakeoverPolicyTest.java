@@ -1,0 +1,104 @@
+package io.lineal.coordinator.election;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.common.StoredJson;
+import io.lineal.protocol.Addresses;
+import io.lineal.protocol.LeaderAnnouncement;
+import io.lineal.protocol.Listener;
+import io.lineal.protocol.MessageChannel;
+import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TakeoverPolicyTest {
+  private static final StateLayout LAYOUT = new StateLayout("file:///state");
+  private static final long EPOCH = 7;
+
+  private final Store store = new MemoryStore();
+  private final PeerDirectory peers = new PeerDirectory(store, LAYOUT.getPresenceDirectory());
+  private final TakeoverPolicy policy = new TakeoverPolicy(peers, TransportSecurity.NONE);
+  private final AtomicLong announcedEpoch = new AtomicLong(EPOCH);
+  private final Listener controlPort =
+      Listener.startListening(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          TransportSecurity.NONE,
+          connection -> {
+            connection.sendFrame(
+                MessageChannel.encodeMessage(new LeaderAnnouncement(announcedEpoch.get())));
+            connection.getInput().readAllBytes();
+          });
+
+  @AfterEach
+  void closeControlPort() {
+    controlPort.close();
+  }
+
+  @Test
+  void keepsALeaderThatWritesHeartbeatsEvenIfItIsUnreachable() {
+    controlPort.close();
+    for (int sequence = 0; sequence < 100; sequence++) {
+      writePresence(sequence, 5);
+      assertThat(pollForReason(10)).isNull();
+    }
+  }
+
+  @Test
+  void toleratesLateHeartbeatsWhileTheLeaderAnswers() {
+    writePresence(1, 5);
+    IntStream.range(0, 10).forEach(_ -> assertThat(pollForReason(5)).isNull());
+    // Another process now listens on the leader's port.
+    announcedEpoch.set(EPOCH - 1);
+    assertThat(pollForReason(5)).contains("silent and unreachable");
+  }
+
+  @Test
+  void replacesALeaderThatMostWorkersCannotReach() {
+    List<String> reasons =
+        IntStream.range(0, 30)
+            .mapToObj(
+                sequence -> {
+                  writePresence(sequence, 4);
+                  return pollForReason(9);
+                })
+            .toList();
+    assertThat(reasons.subList(0, 20)).containsOnlyNulls();
+    assertThat(reasons.getLast()).contains("most workers");
+  }
+
+  @Test
+  void deletesThePresenceOfALongDeadCoordinator() {
+    writePresence(1, 0);
+    peers.pollPeers();
+    assertThat(peers.listLivePeers()).hasSize(1);
+    IntStream.range(0, 200).forEach(_ -> peers.pollPeers());
+    assertThat(store.listObjects(LAYOUT.getPresenceDirectory())).isEmpty();
+    assertThat(pollForReason(0)).contains("no leader");
+  }
+
+  private void writePresence(long sequence, int workerCount) {
+    StoredJson.writeObject(
+        store,
+        LAYOUT.getPresenceUri("leader"),
+        new Presence(
+            "leader",
+            null,
+            Addresses.formatAddress(controlPort.getAddress()),
+            1,
+            sequence,
+            workerCount));
+  }
+
+  private String pollForReason(int workerCount) {
+    peers.pollPeers();
+    return policy.findTakeoverReason("leader", EPOCH, workerCount);
+  }
+}

@@ -1,0 +1,89 @@
+package io.lineal.coordinator.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.client.JobSummary;
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JobHistoryTest {
+  private final Store store = Stores.create();
+  private StateLayout layout;
+
+  @BeforeEach
+  void createLayout(@TempDir Path directory) {
+    layout = new StateLayout(Uris.convertToUri(directory));
+  }
+
+  @Test
+  void expiryRemovesOnlyOldJobsAndTheirKeys() throws IOException {
+    String oldJobId = storeJob(1, "old");
+    for (Store.ObjectInfo object : store.listObjects(layout.rootUri())) {
+      Files.setLastModifiedTime(
+          Uris.convertToPath(object.uri()), FileTime.from(Instant.now().minus(Duration.ofDays(2))));
+    }
+    String newJobId = storeJob(2, "new");
+    JobHistory history = new JobHistory(store, layout);
+    assertThat(history.listJobs(10, null))
+        .extracting(JobSummary::jobId)
+        .containsExactly(newJobId, oldJobId);
+
+    history.expireObjects(Duration.ofDays(1));
+
+    assertThat(history.listJobs(10, null)).extracting(JobSummary::jobId).containsExactly(newJobId);
+    assertThat(history.findJobByKey("old")).isNull();
+    assertThat(history.findJobByKey("new").status().jobId()).isEqualTo(newJobId);
+    assertThat(store.listObjects(layout.rootUri())).hasSize(2);
+  }
+
+  @Test
+  void damagedJobIsReportedAndDoesNotHideTheOthers() throws IOException {
+    String damagedJobId = storeJob(1, "damaged");
+    Files.writeString(
+        Uris.convertToPath(store.listObjects(layout.getHistoryDirectory()).getFirst().uri()), "{");
+    String jobId = storeJob(2, null);
+    JobHistory history = new JobHistory(store, layout);
+
+    assertThat(history.listJobs(10, null)).extracting(JobSummary::jobId).containsExactly(jobId);
+    assertThatThrownBy(() -> history.findJobByKey("damaged")).hasMessageContaining(damagedJobId);
+  }
+
+  private String storeJob(long submitSeconds, String submissionKey) {
+    String jobId = JobIds.generateJobId(Instant.ofEpochSecond(submitSeconds));
+    JobStatus status =
+        new JobStatus(
+            jobId,
+            JobState.SUCCEEDED,
+            null,
+            null,
+            "SELECT 1",
+            submissionKey,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            null);
+    JobHistory history = new JobHistory(store, layout);
+    history.addJob(new JobRecord(status, "", List.of()));
+    history.persistJob(jobId);
+    return jobId;
+  }
+}
