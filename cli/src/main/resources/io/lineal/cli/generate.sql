@@ -1,4 +1,5 @@
 -- Every value is a hash of the row index, a stream number and the seed, so any task can be rerun.
+-- The seed is hashed as an INT if it fits in one, and otherwise as a BIGINT.
 -- A Zipf(1) draw over n values is FLOOR(POW(n + 1, u)) - 1 for a uniform u in [0, 1).
 INSERT OVERWRITE clicks
 WITH deliveries AS (

@@ -40,7 +40,7 @@ public final class AttributionReference {
   public static void main(String[] arguments) {
     System.out.println(
         new AttributionReference(
-                new GeneratedRows(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])))
+                new GeneratedRows(Long.parseLong(arguments[0]), Integer.parseInt(arguments[1])))
             .computeSummary());
   }
 

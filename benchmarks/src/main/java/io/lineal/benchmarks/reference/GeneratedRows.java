@@ -1,11 +1,13 @@
 package io.lineal.benchmarks.reference;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import io.airlift.compress.v3.xxhash.XxHash64Hasher;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** The rows of {@code lineal generate} as functions of their index, written without the engine. */
-record GeneratedRows(long clickCount, long seed) {
+record GeneratedRows(long clickCount, byte[] seedBytes) {
   static final long HASH_SEED = 42;
 
   private static final long MONTH_START_MILLIS = 1_796_083_200_000L;
@@ -14,6 +16,10 @@ record GeneratedRows(long clickCount, long seed) {
       List.of("search", "social", "display", "video", "email", "affiliate");
   private static final List<String> COUNTRIES =
       List.of("US", "GB", "DE", "FR", "BR", "IN", "JP", "CA", "AU", "MX");
+
+  GeneratedRows(long clickCount, int seed) {
+    this(clickCount, ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(seed).array());
+  }
 
   int getOrderCount() {
     return Math.toIntExact(clickCount / 10);
@@ -96,7 +102,7 @@ record GeneratedRows(long clickCount, long seed) {
   }
 
   private long drawBits(long index, long stream) {
-    return hashLong(seed, hashLong(stream, hashLong(index, HASH_SEED)));
+    return XxHash64Hasher.hash(seedBytes, hashLong(stream, hashLong(index, HASH_SEED)));
   }
 
   private long drawBelow(long index, int stream, long bound) {

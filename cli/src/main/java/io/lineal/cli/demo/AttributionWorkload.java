@@ -30,7 +30,7 @@ public final class AttributionWorkload {
             "visitor_count",
             Long.toString(Math.max(clickCount / 20, 2000)),
             "seed",
-            seed + "L");
+            Long.toString(seed));
     return new JobRequest(
         TextFiles.readResource("generate.sql"),
         Map.of(),
