@@ -178,7 +178,7 @@ class AggregateTest {
               calls);
       Reference.assertSameRows(
           stage.run(aggregate).rows(),
-          Stream.concat(expected.stream(), expected.stream()).toList());
+          Collections.nCopies(2, expected).stream().flatMap(List::stream).toList());
     }
   }
 

@@ -48,7 +48,7 @@ class JoinTest {
   @MethodSource("getSeeds")
   void matchesNestedLoopReference(int seed) {
     RandomRows random = new RandomRows(seed);
-    JoinType type = JoinType.values()[seed % JoinType.values().length];
+    JoinType type = List.of(JoinType.values()).get(seed % JoinType.values().length);
     int keyCount =
         random.pick(List.of(0, 1, 1, 1, 2, 3)) + (type == JoinType.NULL_AWARE_MARK ? seed % 2 : 0);
     keyCount = type == JoinType.NULL_AWARE_MARK ? Math.max(1, keyCount) : keyCount;
@@ -274,7 +274,7 @@ class JoinTest {
           };
       if (isEmitted) {
         wideRows.add(Reference.concatenate(probe, nulls));
-        wideRows.getLast().add(matchCount == 0 && isUnknown ? null : matchCount > 0);
+        wideRows.getLast().add((matchCount == 0 && isUnknown) ? null : matchCount > 0);
       }
     }
     for (int i = 0; i < buildRows.size(); i++) {

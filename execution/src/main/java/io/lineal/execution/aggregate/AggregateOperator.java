@@ -66,12 +66,10 @@ public final class AggregateOperator implements Operator {
       } else {
         table.addStateRows(pages.takePage());
       }
-      if (!reservation.tryResize(table.getRetainedBytes())) {
-        reservation.forceResize(table.getRetainedBytes());
-        // Partitioning cannot shrink a single group, such as one large COLLECT_LIST.
-        if (table.getGroupCount() > 1 && level < SpillPartitioner.MAX_LEVEL) {
-          return !pages.hasNextPage();
-        }
+      boolean hasRoom = reservation.tryReserveGrowth(table.getRetainedBytes());
+      // Partitioning cannot shrink a single group, such as one large COLLECT_LIST.
+      if (!hasRoom && table.getGroupCount() > 1 && level < SpillPartitioner.MAX_LEVEL) {
+        return !pages.hasNextPage();
       }
     }
     return true;

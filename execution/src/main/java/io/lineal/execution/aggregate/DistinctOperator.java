@@ -73,8 +73,8 @@ public final class DistinctOperator implements Operator {
     rows = Columns.ensureLength(rows, page.rowCount());
     RetainedRowSet retained = retainedRows;
     if (retained != null) {
-      // The reservation also covers a copy of the rows, so that the change to the table fits.
-      boolean hasRoom = reservation.tryResize(2 * retained.getRetainedBytes());
+      // The reservation also covers the table that may replace the set, with its spare capacity.
+      boolean hasRoom = reservation.tryResize(3 * retained.getRetainedBytes());
       int newCount = hasRoom ? retained.addRows(page, rows) : -1;
       if (newCount >= 0) {
         return Columns.filterRows(page, rows, newCount);
@@ -84,10 +84,9 @@ public final class DistinctOperator implements Operator {
     }
     int firstNewGroup = table.getGroupCount();
     addToTable(page);
-    if (!reservation.tryResize(table.getRetainedBytes())) {
-      reservation.forceResize(table.getRetainedBytes());
-      isTableFull = level < SpillPartitioner.MAX_LEVEL;
-    }
+    isTableFull =
+        !reservation.tryReserveGrowth(table.getRetainedBytes())
+            && level < SpillPartitioner.MAX_LEVEL;
     return selectFirstRows(page, firstNewGroup);
   }
 

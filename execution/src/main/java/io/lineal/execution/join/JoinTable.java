@@ -38,10 +38,10 @@ final class JoinTable {
     boolean hasRoom = true;
     while (hasRoom && pages.hasNextPage()) {
       builder.appendPage(pages.takePage());
-      long byteCount = estimateBytes(builder.build());
-      hasRoom = reservation.tryResize(byteCount);
-      reservation.forceResize(byteCount);
+      // The builder may double with the next page.
+      hasRoom = reservation.tryResize(estimateBytes(builder.build()) + builder.getRetainedBytes());
     }
+    reservation.forceResize(estimateBytes(builder.build()));
     keys = builder.build().selectColumns(layout.buildKeyColumns);
     if (layout.emitsNullBuildColumns()) {
       builder.appendNullRow();

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  */
 public final class RetainedRowSet {
   private static final int MIN_ROWS_PER_COMPARISON = 8;
-  private static final int FREE_COMPARISON_COUNT = 64;
+  private static final long FREE_COMPARISON_COUNT = 64;
 
   private final List<Integer> hashedColumns;
   private final RowHasher hasher;

@@ -77,7 +77,7 @@ public final class PartialOperator implements Operator {
 
   private boolean tryReserveReducer() {
     long byteCount = reducer.getRetainedBytes();
-    return byteCount <= MAX_REDUCER_BYTES && reservation.tryResize(byteCount);
+    return byteCount <= MAX_REDUCER_BYTES && reservation.tryReserveGrowth(byteCount);
   }
 
   private final class Round {

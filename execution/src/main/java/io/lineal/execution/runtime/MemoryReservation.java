@@ -5,8 +5,8 @@ import java.util.function.LongSupplier;
 
 /** One holder's share of a {@link MemoryBudget}. Not thread-safe. */
 public final class MemoryReservation {
-  /** Keeps every array of a holder below the 2 GiB limit, even after it doubles once more. */
-  private static final long MAX_BYTES = 1L << 30;
+  /** Keeps every array of a holder below the size limit of arrays. */
+  private static final long MAX_BYTES = Integer.MAX_VALUE;
 
   private final MemoryBudget budget;
   private final LongSupplier guaranteedBytes;
@@ -38,11 +38,23 @@ public final class MemoryReservation {
   }
 
   /**
+   * Reserves the size of arrays that may double with the next page, and room for that. On a refusal
+   * it reserves just their present size.
+   */
+  public boolean tryReserveGrowth(long byteCount) {
+    boolean hasRoom = tryResize(2 * byteCount);
+    if (!hasRoom) {
+      forceResize(byteCount);
+    }
+    return hasRoom;
+  }
+
+  /**
    * Like {@link #tryResize}, for buffers that are idle until the next task: they may be kept only
-   * within the guaranteed size. A refusal releases the reservation.
+   * if they can still double within the guaranteed size. A refusal releases the reservation.
    */
   public boolean tryRetain(long byteCount) {
-    boolean isRetained = byteCount <= guaranteedBytes.getAsLong();
+    boolean isRetained = 2 * byteCount <= guaranteedBytes.getAsLong();
     forceResize(isRetained ? byteCount : 0);
     return isRetained;
   }

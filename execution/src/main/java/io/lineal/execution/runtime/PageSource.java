@@ -84,10 +84,14 @@ public interface PageSource {
     return concatenate(2, index -> index == 0 ? this : openNext.get());
   }
 
-  /** Returns the same pages, and runs {@code action} after the last one. */
+  /**
+   * Returns the same pages, and runs {@code action} after the last one. It then drops this source,
+   * so that memory which the action releases is no longer reachable.
+   */
   default PageSource runAtEnd(Runnable action) {
+    PeekingSource pages = new PeekingSource(this);
     return () -> {
-      Page page = nextPage();
+      Page page = pages.nextPage();
       if (page == null) {
         action.run();
       }

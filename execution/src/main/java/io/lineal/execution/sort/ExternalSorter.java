@@ -46,8 +46,9 @@ public final class ExternalSorter {
 
   public void addPage(Page page) {
     buffer.appendPage(page);
+    // The buffer may double with the next page.
     if (!reservation.tryResize(
-        buffer.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount())) {
+        2 * buffer.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount())) {
       spillBuffer();
     }
   }
@@ -55,6 +56,8 @@ public final class ExternalSorter {
   /** Returns the rows added since the last {@link #clear} in order, as flat pages. */
   public PageSource finish() {
     if (runs.isEmpty()) {
+      reservation.forceResize(
+          buffer.getRetainedBytes() + (long) Integer.BYTES * buffer.getRowCount());
       return sortPage(buffer.build()).runAtEnd(this::clear);
     }
     spillBuffer();

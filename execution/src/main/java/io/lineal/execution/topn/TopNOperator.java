@@ -44,7 +44,7 @@ public final class TopNOperator implements Operator {
     boolean hasOverflowed = false;
     for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
       table.addPage(page);
-      if (!reservation.tryResize(table.getRetainedBytes())) {
+      if (!reservation.tryReserveGrowth(table.getRetainedBytes())) {
         if (!hasOverflowed) {
           overflow.clear();
         }

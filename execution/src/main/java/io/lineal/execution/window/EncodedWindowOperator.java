@@ -105,8 +105,7 @@ public final class EncodedWindowOperator implements Operator {
     SpillFile file = overflow;
     if (file == null) {
       lookup.addGroups(table, keys, groupIds);
-      if (!reservation.tryResize(table.getRetainedBytes())) {
-        reservation.forceResize(table.getRetainedBytes());
+      if (!reservation.tryReserveGrowth(table.getRetainedBytes())) {
         overflow = resources.createSpillFile();
       }
       return replaceKeysByIds(page);

@@ -61,7 +61,7 @@ public final class Reference {
 
   public static int compareValues(SortKey key, Object left, Object right) {
     int order = compareValues(left, right);
-    boolean isReversed = left == null || right == null ? !key.nullsFirst() : key.descending();
+    boolean isReversed = (left == null || right == null) ? !key.nullsFirst() : key.descending();
     return isReversed ? -order : order;
   }
 
