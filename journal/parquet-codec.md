@@ -106,6 +106,15 @@ starts inside a row group decompresses all of it. Boundaries therefore move to t
 that is smaller than a task. In larger row groups the offset index, or else the page headers, skip to
 the first page. The last row also parsed a footer 600 times; large footers are now cached.
 
-From S3, a 4 MB row group decodes in about 12 ms, less than a request's latency, so the reader
-prefetches the following row groups, windows and small files. That gain is not measured on a real
-service.
+## Remote reads
+
+A 4 MB row group decodes in about 12 ms, less than one request to S3 takes, so the reader prefetches
+the following row groups, windows and small files. Wall seconds of one task on a simulated store with
+30 ms of latency and 100 MB/s per request, three runs:
+
+| Input | Without prefetch | With |
+| --- | --- | --- |
+| One file of 219 MB | 5.59, 4.58, 4.61 | 1.11, 0.97, 0.88 |
+| 16 files of 6,250 rows | 1.08, 1.07, 1.06 | 0.06, 0.06, 0.06 |
+
+Local files are not prefetched, since the kernel already reads ahead.

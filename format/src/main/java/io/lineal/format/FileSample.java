@@ -12,6 +12,7 @@ import io.lineal.format.parquet.read.ParquetSampler;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.schema.FileSummary;
+import io.lineal.format.schema.Samples;
 import io.lineal.format.schema.StatisticsMerger;
 import io.lineal.format.schema.TableSample;
 import io.lineal.storage.Store;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,19 +67,20 @@ public record FileSample(
                   store,
                   Stream.concat(
                           files.stream().filter(file -> file.size() == 0),
-                          selectFiles(nonEmptyFiles, parsed.getSampleFileCount(PARQUET_FILE_COUNT))
+                          Samples.selectEvenly(
+                              nonEmptyFiles, parsed.getSampleFileCount(PARQUET_FILE_COUNT))
                               .stream())
                       .toList(),
                   parsed);
           case CSV ->
               CsvSampler.sampleFiles(
                   store,
-                  selectFiles(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
                   parsed);
           case JSON_LINES ->
               JsonSampler.sampleFiles(
                   store,
-                  selectFiles(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
                   parsed);
         };
     if (sample.schema().isEmpty()) {
@@ -102,16 +103,6 @@ public record FileSample(
       case "json", "jsonl", "ndjson" -> FileFormat.JSON_LINES;
       default -> null;
     };
-  }
-
-  /** Selects evenly spaced files, including the last, which usually has the newest columns. */
-  private static List<InputFile> selectFiles(List<InputFile> files, int count) {
-    if (files.size() <= count) {
-      return files;
-    }
-    return IntStream.range(0, count)
-        .mapToObj(i -> files.get((int) ((files.size() - 1L) * i / Math.max(count - 1, 1))))
-        .toList();
   }
 
   private static FileSample extrapolateSummaries(

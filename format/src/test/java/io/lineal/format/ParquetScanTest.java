@@ -10,7 +10,9 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
@@ -25,6 +27,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -127,6 +131,24 @@ class ParquetScanTest {
                 createRow(null, "b"),
                 LocalDateTime.of(2024, 2, 1, 10, 0),
                 "new"));
+  }
+
+  @Test
+  void estimatesSizeAndBoundsFromASample() {
+    List<InputFile> files =
+        IntStream.range(0, 5)
+            .mapToObj(i -> pinFile(writeIds("f" + i, i * 50_000, (i + 1) * 50_000)))
+            .toList();
+
+    FileSample sample =
+        FileSample.read(
+            STORE, FileFormat.PARQUET, Map.of("sample_files", "2"), files, ZoneOffset.UTC);
+
+    Catalog.ColumnStatistics statistics = sample.statistics().getFirst();
+    assertThat(sample.rowCount()).isBetween(240_000L, 260_000L);
+    assertThat(statistics.uncompressedBytes()).isBetween(1_900_000L, 2_100_000L);
+    assertThat(List.of(statistics.minimum().value(), statistics.maximum().value()))
+        .containsExactly("0", "249999");
   }
 
   @Test

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.text.TypeParser;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +59,51 @@ class TextSplitTest {
 
     assertThat(readRows(scan, taskCount, 1)).isEqualTo(expected);
     assertThat(readTasks(scan, taskCount, 1)).isEqualTo(readTasks(scan, taskCount, 17));
+  }
+
+  @Test
+  void neverSucceedsWithOtherRowsThanOneTaskReads() {
+    Random random = new Random(1);
+    List<String> fragments =
+        List.of(
+            "a,b\n",
+            "a,b\n",
+            "\"x\ny\",z\r\n",
+            "a,\"1,2\n3,4\"\n",
+            "5\" disk,b\n",
+            "\"\",\"\"\"\"\n",
+            "\n",
+            "\"",
+            ",");
+    Map<String, String> options = Map.of("header", "false", "delimiter", ",", "escape", "\"");
+    int successCount = 0;
+    for (int i = 0; i < Integer.getInteger("fuzz", 300); i++) {
+      String text =
+          "p,q\n"
+              + random
+                  .ints(8, 0, fragments.size())
+                  .mapToObj(fragments::get)
+                  .collect(Collectors.joining());
+      List<InputFile> files = List.of(pinFile(writeText(directory.resolve("t.csv"), text)));
+      TableScan scan =
+          new TableScan(
+              "t",
+              "",
+              null,
+              FileFormat.CSV,
+              options,
+              TypeParser.parseSchema("_c0 STRING, _c1 STRING"),
+              Map.of(),
+              files,
+              List.of(0, 1),
+              null);
+
+      Optional<List<List<Object>>> expected = tryReadRows(scan, 1);
+
+      assertThat(tryReadRows(scan, 2 + random.nextInt(20))).as(text).isEqualTo(expected);
+      successCount += expected.isPresent() ? 1 : 0;
+    }
+    assertThat(successCount).isGreaterThan(30);
   }
 
   @Test
@@ -157,6 +205,15 @@ class TextSplitTest {
                       STORE, FileFormat.CSV, Map.of("sample_bytes", "1m"), files, ZoneOffset.UTC)
                   .rowCount())
           .isBetween(160_000L, 240_000L);
+    }
+  }
+
+  private static Optional<List<List<Object>>> tryReadRows(TableScan scan, int taskCount) {
+    try {
+      return Optional.of(readRows(scan, taskCount, 1));
+    } catch (LinealException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.CORRUPT_INPUT);
+      return Optional.empty();
     }
   }
 

@@ -11,6 +11,7 @@ import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.schema.FileSummary;
 import io.lineal.format.schema.ParallelReads;
+import io.lineal.format.schema.Samples;
 import io.lineal.format.schema.StatisticsMerger;
 import io.lineal.format.schema.TableSample;
 import io.lineal.format.schema.TypeWidening;
@@ -24,6 +25,12 @@ import org.apache.parquet.format.RowGroup;
 
 /** Merges the schemas and statistics in the footers of Parquet files. */
 public final class ParquetSampler {
+  /**
+   * The row groups per file whose statistics are decoded, which happens before the JIT has warmed
+   * up.
+   */
+  private static final int ROW_GROUP_COUNT = 4;
+
   private ParquetSampler() {}
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
@@ -66,21 +73,26 @@ public final class ParquetSampler {
         file.getFields().stream()
             .filter(field -> field.streamLeaves().findAny().isPresent())
             .toList();
+    long rowCount = countRows(file.getRowGroups());
+    List<RowGroup> sampled = Samples.selectEvenly(file.getRowGroups(), ROW_GROUP_COUNT);
+    double scale = (double) rowCount / Math.max(countRows(sampled), 1);
     return new FileSummary(
         input.getUri(),
         stored.stream().map(field -> new Field(field.getName(), field.type())).toList(),
         input.getSize(),
-        file.getRowGroups().stream().mapToLong(RowGroup::getNum_rows).sum(),
+        rowCount,
         stored.stream()
             .map(
                 field ->
                     StatisticsMerger.mergeStatistics(
-                        file.getRowGroups().stream()
-                            .map(rowGroup -> summarizeChunks(rowGroup, field))
-                            .toList(),
+                        sampled.stream().map(rowGroup -> summarizeChunks(rowGroup, field)).toList(),
                         field.type(),
-                        1))
+                        scale))
             .toList());
+  }
+
+  private static long countRows(List<RowGroup> rowGroups) {
+    return rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
   }
 
   private static Catalog.ColumnStatistics summarizeChunks(RowGroup rowGroup, FileField field) {
