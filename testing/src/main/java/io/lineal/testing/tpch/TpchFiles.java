@@ -64,6 +64,7 @@ public final class TpchFiles {
               .stripTrailingZeros()
               .toPlainString();
       return sql.replaceFirst("(?s)CREATE OR REPLACE VIEW (\\w+) AS(.*?);", "WITH $1 AS ($2)")
+          .replaceAll("decimal '(.*?)'", "$1")
           .replace("0.0001", fraction)
           .replace(";", "")
           .strip();
