@@ -49,6 +49,9 @@ Each run chooses per column:
 | Codes of up to 15 bytes inline in two words | The gather disappears; one more word to scatter costs about 3 ns |
 | Symbols of up to 16 bytes, not FSST's 8 | 34.4 to 32.6 bytes per row |
 | Advance 256 strings by one symbol per pass, without branches | 50 against 57 ns on one thread, 73 against 76 ns on 32. Removed as not worth its code |
+| Select between long and short matches without a branch | 76 to 103 ns. Removed |
+| Reserve codes for the sample's common prefix, and compare it directly | 81 to 66 ns and 6.6 to 6.0 bytes per URL, alternating in one process. The first table predates this |
+| Rank candidate symbols by codes saved, not bytes covered; more training rounds | Up to 39% larger, or no change, on six data sets. Removed |
 | Transparent huge pages | No measurable change in this benchmark |
 
 The wrong guess was that the encoder is bound by the latency of its dependent lookups. Removing the

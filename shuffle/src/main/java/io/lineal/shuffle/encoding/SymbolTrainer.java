@@ -49,10 +49,11 @@ final class SymbolTrainer {
   }
 
   static SymbolEncoder trainEncoder(BytesColumn sample) {
-    SymbolEncoder encoder = new SymbolEncoder(new SymbolTable(List.of()));
+    List<Symbol> prefix = CommonPrefix.findSymbols(sample);
+    SymbolEncoder encoder = new SymbolEncoder(new SymbolTable(prefix), prefix.size());
     for (int round = 1; round <= ROUND_COUNT; round++) {
-      encoder =
-          new SymbolEncoder(new SymbolTrainer(encoder, sample).selectSymbols(round < ROUND_COUNT));
+      SymbolTable table = new SymbolTrainer(encoder, sample).selectSymbols(round < ROUND_COUNT);
+      encoder = new SymbolEncoder(table, prefix.size());
     }
     return encoder;
   }
@@ -76,6 +77,10 @@ final class SymbolTrainer {
     codeByteCount += end - start;
     int previous = -1;
     int index = start;
+    int prefixSymbolCount = encoder.getPrefix().size();
+    while (index < end && (codes[index] & 0xFF) < prefixSymbolCount) {
+      index++;
+    }
     while (index < end) {
       int code = codes[index++] & 0xFF;
       int token = code == SymbolTable.ESCAPE_CODE ? 256 + (codes[index++] & 0xFF) : code;
@@ -99,7 +104,7 @@ final class SymbolTrainer {
     }
     List<Map.Entry<Symbol, Integer>> candidates = new ArrayList<>(gains.entrySet());
     candidates.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
-    List<Symbol> symbols = new ArrayList<>();
+    List<Symbol> symbols = new ArrayList<>(encoder.getPrefix());
     BitSet usedSlots = new BitSet(SymbolEncoder.HASH_SLOT_COUNT);
     for (int i = 0; i < candidates.size() && symbols.size() < SymbolTable.MAX_SYMBOL_COUNT; i++) {
       Symbol symbol = candidates.get(i).getKey();
