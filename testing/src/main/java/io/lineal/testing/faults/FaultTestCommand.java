@@ -1,0 +1,173 @@
+package io.lineal.testing.faults;
+
+import io.lineal.testing.faults.cluster.FaultKind;
+import io.lineal.testing.faults.history.History;
+import io.lineal.testing.faults.history.HistoryChecker;
+import io.lineal.testing.faults.history.HistoryFile;
+import io.lineal.testing.faults.history.HistorySummary;
+import io.lineal.testing.faults.workload.ReferenceEngine;
+import io.lineal.testing.faults.workload.Workload;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The options of {@code bin/fault-test}. */
+@Command(
+    name = "fault-test",
+    showDefaultValues = true,
+    sortOptions = false,
+    usageHelpWidth = 110,
+    description = {
+      "Runs concurrent jobs and table readers while processes, disks and connections fail, records what the"
+          + " clients sent and received in DIR/history.jsonl, and checks it against promises P1 to P4.",
+      "Exits with 0 if no promise was violated, and with 1 otherwise."
+    })
+@SuppressWarnings("NullAway.Init")
+public final class FaultTestCommand implements Callable<Integer> {
+  enum StoreKind {
+    FILE,
+    MINIO
+  }
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      required = true,
+      description = "A new directory for the history, logs and data.")
+  Path directory;
+
+  @Option(names = "--jobs", paramLabel = "N", description = "The number of jobs.")
+  int jobCount = 45;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "No job starts after this time, such as PT5M.")
+  Duration duration = Duration.ofHours(24);
+
+  @Option(names = "--clients", paramLabel = "N", description = "The number of concurrent jobs.")
+  int clientCount = 4;
+
+  @Option(
+      names = "--clicks",
+      paramLabel = "N",
+      description = "The rows of the largest input table.")
+  long clickCount = 300_000;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Determines the input, the jobs and the fault schedule.")
+  long seed = 1;
+
+  @Option(
+      names = "--workloads",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The jobs, which run in turn.")
+  List<Workload> workloads = List.of(Workload.values());
+
+  @Option(
+      names = "--store",
+      paramLabel = "KIND",
+      description = "The store of the local cluster: file or minio.")
+  StoreKind storeKind = StoreKind.FILE;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "The two-core workers of the local cluster.")
+  int workerCount = 5;
+
+  @Option(names = "--worker-heap", paramLabel = "SIZE", description = "The heap of each worker.")
+  String workerHeap = "384m";
+
+  @Option(
+      names = "--faults",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The faults to inject.")
+  List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+  @Option(
+      names = "--fault-interval",
+      paramLabel = "DURATION",
+      description = "The mean time between two faults.")
+  Duration faultInterval = Duration.ofSeconds(3);
+
+  @Option(
+      names = "--coordinator",
+      paramLabel = "URL",
+      split = ",",
+      description =
+          "Uses a running cluster and injects no faults. $LINEAL_TOKEN and the S3 variables apply.")
+  @Nullable List<String> coordinatorUrls;
+
+  @Option(
+      names = "--warehouse",
+      paramLabel = "URI",
+      description = "With --coordinator: the run writes below a new directory here.")
+  @Nullable String warehouse;
+
+  @Option(
+      names = "--checkpoint-directory",
+      paramLabel = "URI",
+      description =
+          "With --coordinator: the cluster's checkpoint or state directory, to scan for stray files.")
+  @Nullable String checkpointDirectory;
+
+  @Option(names = "--check-only", description = "Checks the history in DIR, and runs nothing.")
+  boolean checkOnly;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Prints this help.")
+  boolean help;
+
+  @CommandLine.Spec CommandLine.Model.CommandSpec specification;
+
+  public static void main(String[] arguments) {
+    System.exit(runCommand(arguments));
+  }
+
+  static int runCommand(String... arguments) {
+    return new CommandLine(new FaultTestCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .execute(arguments);
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    directory = directory.toAbsolutePath();
+    Path historyPath = directory.resolve("history.jsonl");
+    if ((coordinatorUrls == null) != (warehouse == null)) {
+      throw new CommandLine.ParameterException(
+          specification.commandLine(), "--coordinator and --warehouse need each other");
+    }
+    if (Files.exists(historyPath) != checkOnly) {
+      throw new CommandLine.ParameterException(
+          specification.commandLine(),
+          historyPath + (checkOnly ? " does not exist" : " exists; choose another --directory"));
+    }
+    if (!checkOnly) {
+      Files.createDirectories(directory);
+      try (ReferenceEngine reference = new ReferenceEngine();
+          HistoryFile file = new HistoryFile(historyPath)) {
+        new FaultTestRun(this, reference, file).runTest();
+      }
+    }
+    History history = new History(HistoryFile.readEvents(historyPath));
+    List<String> violations = HistoryChecker.findViolations(history);
+    violations.forEach(System.out::println);
+    HistorySummary.printSummary(history, System.out);
+    System.out.println(violations.size() + " violations");
+    return violations.isEmpty() ? 0 : 1;
+  }
+}

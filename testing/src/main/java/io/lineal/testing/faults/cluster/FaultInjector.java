@@ -1,0 +1,234 @@
+package io.lineal.testing.faults.cluster;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.testing.faults.cluster.Node.Link;
+import io.lineal.testing.faults.history.HistoryEvent;
+import io.lineal.testing.faults.history.HistoryFile;
+import io.lineal.testing.process.LinealCommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Starts a fault at random intervals. Faults overlap, but a node has at most one at a time. */
+public final class FaultInjector implements AutoCloseable {
+  private static final int MAX_RESTART_DELAY_MILLIS = 2000;
+
+  /** Above the timeouts after which a silent worker or leader is replaced. */
+  private static final int MAX_OUTAGE_MILLIS = 15_000;
+
+  private static final List<Link[]> PARTITIONS =
+      List.of(
+          Link.values(),
+          Link.values(),
+          new Link[] {Link.CONTROL},
+          new Link[] {Link.INBOUND},
+          new Link[] {Link.STORE, Link.INBOUND});
+
+  private final ProxiedCluster cluster;
+  private final Store store;
+  private final String checkpointUri;
+  private final HistoryFile history;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Future<?>> faults = new ArrayList<>();
+  private final CountDownLatch stopRequest = new CountDownLatch(1);
+  private final Future<?> schedule;
+
+  public FaultInjector(
+      ProxiedCluster cluster,
+      Store store,
+      String checkpointUri,
+      HistoryFile history,
+      List<FaultKind> kinds,
+      Duration meanInterval,
+      long seed) {
+    this.cluster = cluster;
+    this.store = store;
+    this.checkpointUri = checkpointUri;
+    this.history = history;
+    List<FaultKind> weightedKinds =
+        kinds.stream()
+            .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
+            .toList();
+    schedule =
+        threads.submit(
+            () -> scheduleFaults(weightedKinds, meanInterval, new SplittableRandom(seed)));
+  }
+
+  /** Stops injecting, and waits until every fault is undone. */
+  @Override
+  public void close() throws ExecutionException {
+    stopRequest.countDown();
+    try (threads) {
+      schedule.get();
+      for (Future<?> fault : faults) {
+        fault.get();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Void scheduleFaults(List<FaultKind> kinds, Duration meanInterval, SplittableRandom random)
+      throws InterruptedException {
+    while (!stopRequest.await(
+        random.nextLong(2 * meanInterval.toMillis() + 1), TimeUnit.MILLISECONDS)) {
+      FaultKind kind = kinds.get(random.nextInt(kinds.size()));
+      SplittableRandom faultRandom = random.split();
+      faults.add(threads.submit(() -> runFault(kind, faultRandom)));
+    }
+    return null;
+  }
+
+  private Void runFault(FaultKind kind, SplittableRandom random)
+      throws IOException, InterruptedException {
+    List<Node> targets = reserveTargets(kind, random);
+    if (targets.isEmpty()) {
+      return null;
+    }
+    try {
+      history.recordEvent(
+          new HistoryEvent.Fault(
+              history.getTimeMillis(), kind.name(), targets.stream().map(Node::getName).toList()));
+      injectFault(kind, targets, random);
+      for (Node node : targets) {
+        node.startIfStopped();
+      }
+    } finally {
+      targets.forEach(Node::releaseReservation);
+    }
+    return null;
+  }
+
+  private List<Node> reserveTargets(FaultKind kind, SplittableRandom random)
+      throws InterruptedException {
+    List<Node> workers = new ArrayList<>(cluster.getWorkers());
+    Collections.shuffle(workers, random);
+    return switch (kind) {
+      case KILL_LEADER, PAUSE_LEADER, PARTITION_LEADER -> reserveFreeNodes(cluster.findLeader(), 1);
+      case PAUSE_STORE ->
+          reserveFreeNodes(cluster.getMinio() == null ? List.of() : cluster.findLeader(), 1);
+      case RESET_CONNECTIONS ->
+          reserveFreeNodes(random.nextBoolean() ? workers : cluster.findLeader(), 1);
+      case KILL_30_PERCENT -> reserveFreeNodes(workers, Math.ceilDiv(3 * workers.size(), 10));
+      case KILL_ALL_WORKERS -> reserveAllNodes(cluster.getWorkers());
+      case KILL_ALL_PROCESSES -> reserveAllNodes(cluster.getNodes().reversed());
+      default -> reserveFreeNodes(workers, 1);
+    };
+  }
+
+  private static List<Node> reserveFreeNodes(List<Node> candidates, int count) {
+    return candidates.stream().filter(Node::tryReserve).limit(count).toList();
+  }
+
+  /** Runs in one thread at a time, so that two callers never wait for each other's nodes. */
+  private synchronized List<Node> reserveAllNodes(List<Node> nodes) throws InterruptedException {
+    List<Node> remaining = new ArrayList<>(nodes);
+    for (remaining.removeIf(Node::tryReserve);
+        !remaining.isEmpty();
+        remaining.removeIf(Node::tryReserve)) {
+      Thread.sleep(10);
+    }
+    return nodes;
+  }
+
+  private void injectFault(FaultKind kind, List<Node> targets, SplittableRandom random)
+      throws IOException, InterruptedException {
+    Node node = targets.getFirst();
+    switch (kind) {
+      case KILL_WORKER, KILL_30_PERCENT, KILL_ALL_WORKERS, KILL_LEADER, KILL_ALL_PROCESSES ->
+          killNodes(targets, random);
+      case RESTORE_OLD_DISK -> restoreOldDisk(node, random);
+      case ERASE_DISK -> {
+        killNodes(targets, random);
+        Disks.deleteFiles(node.getDataDirectory());
+      }
+      case TERMINATE_WORKER -> {
+        LinealCommand.sendSignal("TERM", List.of(node.getProcess().pid()));
+        node.getProcess().onExit().orTimeout(30, TimeUnit.SECONDS).join();
+      }
+      case PAUSE_WORKER, PAUSE_LEADER -> pauseProcess(node.getProcess().pid(), random);
+      case PAUSE_STORE ->
+          pauseProcess(Objects.requireNonNull(cluster.getMinio()).getProcessId(), random);
+      case DAMAGE_WORKER_FILES -> {
+        for (Path file : Disks.listFiles(node.getDataDirectory())) {
+          // A JVM maps the jars that it has opened, and a change to one crashes it.
+          if (!file.toString().endsWith(".jar") && random.nextInt(3) == 0) {
+            Disks.damageFile(file, random);
+          }
+        }
+      }
+      case DAMAGE_CHECKPOINTS -> {
+        damageCheckpoints(random);
+        killNodes(targets, random);
+      }
+      case PARTITION_WORKER, PARTITION_LEADER ->
+          blockProxies(node.getProxies(PARTITIONS.get(random.nextInt(PARTITIONS.size()))), random);
+      case RESET_CONNECTIONS -> node.getProxies(Link.values()).forEach(TcpProxy::resetConnections);
+    }
+  }
+
+  private void killNodes(List<Node> nodes, SplittableRandom random) throws InterruptedException {
+    nodes.forEach(node -> node.getProcess().destroyForcibly());
+    nodes.forEach(Node::killProcess);
+    waitUnlessStopped(random.nextInt(MAX_RESTART_DELAY_MILLIS));
+  }
+
+  private void restoreOldDisk(Node node, SplittableRandom random)
+      throws IOException, InterruptedException {
+    Path backup = node.getDataDirectory().resolveSibling(node.getName() + "-backup");
+    Disks.copyFiles(node.getDataDirectory(), backup);
+    waitUnlessStopped(random.nextInt(MAX_RESTART_DELAY_MILLIS));
+    killNodes(List.of(node), random);
+    Disks.deleteFiles(node.getDataDirectory());
+    Disks.copyFiles(backup, node.getDataDirectory());
+    Disks.deleteFiles(backup);
+  }
+
+  private void pauseProcess(long processId, SplittableRandom random) throws InterruptedException {
+    LinealCommand.sendSignal("STOP", List.of(processId));
+    waitForOutage(random);
+    LinealCommand.sendSignal("CONT", List.of(processId));
+  }
+
+  private void blockProxies(List<TcpProxy> proxies, SplittableRandom random)
+      throws InterruptedException {
+    proxies.forEach(TcpProxy::blockTraffic);
+    waitForOutage(random);
+    proxies.forEach(TcpProxy::unblockTraffic);
+  }
+
+  /** It must not recreate an object that cleanup deletes meanwhile, so on S3 it only deletes. */
+  private void damageCheckpoints(SplittableRandom random) throws IOException {
+    for (Store.ObjectInfo object : store.listObjects(checkpointUri)) {
+      if (random.nextInt(4) > 0) {
+        continue;
+      }
+      if (cluster.getMinio() == null) {
+        Disks.damageFile(Uris.convertToPath(object.uri()), random);
+      } else {
+        store.deleteObjects(List.of(object.uri()));
+      }
+    }
+  }
+
+  /** Short outages are the most frequent. */
+  private void waitForOutage(SplittableRandom random) throws InterruptedException {
+    waitUnlessStopped((long) (Math.pow(random.nextDouble(), 2) * MAX_OUTAGE_MILLIS));
+  }
+
+  private void waitUnlessStopped(long millis) throws InterruptedException {
+    var _ = stopRequest.await(millis, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,37 @@
+package io.lineal.testing.faults.cluster;
+
+/** The faults that the harness injects. The weight is a fault's relative frequency. */
+public enum FaultKind {
+  KILL_WORKER(6),
+  /** SIGKILL, then a restart with the files of an earlier time. */
+  RESTORE_OLD_DISK(3),
+  /** SIGKILL, then a restart without files. */
+  ERASE_DISK(3),
+  TERMINATE_WORKER(4),
+  PAUSE_WORKER(5),
+  KILL_30_PERCENT(3),
+  KILL_ALL_WORKERS(1),
+  /** Deletes, truncates or overwrites segment and spill files of a running worker. */
+  DAMAGE_WORKER_FILES(5),
+  /** Deletes, truncates or overwrites checkpoints, and kills a worker so that they are read. */
+  DAMAGE_CHECKPOINTS(3),
+  /** Blocks a worker's connections to the coordinators, from its peers, to the store, or all. */
+  PARTITION_WORKER(6),
+  RESET_CONNECTIONS(3),
+  KILL_LEADER(3),
+  PAUSE_LEADER(3),
+  PARTITION_LEADER(2),
+  KILL_ALL_PROCESSES(1),
+  /** SIGSTOP to MinIO; it has no effect on the file store. */
+  PAUSE_STORE(1);
+
+  private final int weight;
+
+  FaultKind(int weight) {
+    this.weight = weight;
+  }
+
+  int getWeight() {
+    return weight;
+  }
+}

@@ -1,0 +1,88 @@
+package io.lineal.testing.faults.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator or worker process that can be restarted, with the proxies of its connections. */
+final class Node {
+  /** The kinds of connections that a partition can block. */
+  enum Link {
+    /** Between a worker and a coordinator. */
+    CONTROL,
+    /** From clients to a coordinator, or from peers to a worker. */
+    INBOUND,
+    STORE
+  }
+
+  private final String name;
+  private final Path dataDirectory;
+  private final ProcessBuilder command;
+  private final Map<Link, List<TcpProxy>> proxies = new EnumMap<>(Link.class);
+  private final AtomicBoolean reserved = new AtomicBoolean();
+  private volatile @Nullable Process process;
+
+  Node(String name, Path directory) {
+    this.name = name;
+    this.dataDirectory = directory.resolve(name);
+    this.command =
+        new ProcessBuilder()
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve(name + ".log").toFile()));
+  }
+
+  String getName() {
+    return name;
+  }
+
+  Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  ProcessBuilder getCommand() {
+    return command;
+  }
+
+  void addProxy(Link link, TcpProxy proxy) {
+    proxies.computeIfAbsent(link, _ -> new ArrayList<>()).add(proxy);
+  }
+
+  List<TcpProxy> getProxies(Link... links) {
+    return Stream.of(links)
+        .flatMap(link -> proxies.getOrDefault(link, List.of()).stream())
+        .toList();
+  }
+
+  /** Reserves the node for one fault, and returns false if another fault has it. */
+  boolean tryReserve() {
+    return reserved.compareAndSet(false, true);
+  }
+
+  void releaseReservation() {
+    reserved.set(false);
+  }
+
+  Process getProcess() {
+    return Objects.requireNonNull(process, name + " has not been started");
+  }
+
+  void startIfStopped() throws IOException {
+    if (process == null || !process.isAlive()) {
+      process = command.start();
+    }
+  }
+
+  void killProcess() {
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+}

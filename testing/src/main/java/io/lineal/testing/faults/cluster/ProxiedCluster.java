@@ -1,0 +1,217 @@
+package io.lineal.testing.faults.cluster;
+
+import io.lineal.cli.launch.ChildProcesses;
+import io.lineal.cli.option.SecurityOptions;
+import io.lineal.client.ClusterStatus;
+import io.lineal.client.JobService;
+import io.lineal.client.LinealClient;
+import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.MinioServer;
+import io.lineal.protocol.Secret;
+import io.lineal.testing.faults.cluster.Node.Link;
+import io.lineal.testing.process.LinealCommand;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Coordinator and worker processes whose connections pass through proxies. Each process listens on
+ * its own loopback address, and advertises another one, where a proxy listens on the same port.
+ */
+public final class ProxiedCluster implements AutoCloseable {
+  private static final int SERVICE_PORT = 7600;
+  private static final int CONTROL_PORT = 7601;
+  private static final int COORDINATOR_COUNT = 2;
+
+  private final String subnet =
+      "127.%d.%d."
+          .formatted(
+              ThreadLocalRandom.current().nextInt(1, 255),
+              ThreadLocalRandom.current().nextInt(256));
+  private final String token = Secret.generateRandom().revealText();
+  private final String workerSecret = Secret.generateRandom().revealText();
+  private final List<Node> coordinators = new ArrayList<>();
+  private final List<Node> workers = new ArrayList<>();
+  private final List<String> urls = new ArrayList<>();
+  private final List<InetSocketAddress> controlAddresses = new ArrayList<>();
+  private final List<TcpProxy> proxies = new ArrayList<>();
+  private final Path directory;
+  private final @Nullable MinioServer minio;
+  private int hostCount;
+
+  /** With a null {@code minio}, {@code stateUri} is on the file store. */
+  public ProxiedCluster(
+      Path directory,
+      String stateUri,
+      @Nullable MinioServer minio,
+      int workerCount,
+      String workerHeap)
+      throws IOException {
+    this.directory = directory;
+    this.minio = minio;
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      addCoordinator("coordinator-" + index, stateUri);
+    }
+    for (int index = 0; index < workerCount; index++) {
+      addWorker("worker-" + index, workerHeap);
+    }
+    // A paused process does not notice that its parent has exited.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> getNodes().forEach(Node::killProcess)));
+    for (Node node : getNodes()) {
+      node.startIfStopped();
+    }
+  }
+
+  public JobService createClient() {
+    return new LinealClient(urls, token);
+  }
+
+  public List<String> listWorkerFiles() {
+    return workers.stream()
+        .flatMap(worker -> Disks.listFiles(worker.getDataDirectory()).stream())
+        .map(Path::toString)
+        .toList();
+  }
+
+  List<Node> getCoordinators() {
+    return coordinators;
+  }
+
+  List<Node> getWorkers() {
+    return workers;
+  }
+
+  List<Node> getNodes() {
+    return Stream.concat(coordinators.stream(), workers.stream()).toList();
+  }
+
+  @Nullable MinioServer getMinio() {
+    return minio;
+  }
+
+  /** Returns the leader, or no node during a failover. */
+  List<Node> findLeader() {
+    try {
+      List<Long> processIds =
+          new LinealClient(urls, token, null, Duration.ZERO)
+              .getClusterStatus().coordinators().stream()
+                  .filter(ClusterStatus.CoordinatorStatus::leader)
+                  .map(ClusterStatus.CoordinatorStatus::pid)
+                  .toList();
+      return coordinators.stream()
+          .filter(node -> processIds.contains(node.getProcess().pid()))
+          .toList();
+    } catch (LinealException _) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    getNodes().forEach(Node::killProcess);
+    for (TcpProxy proxy : proxies) {
+      proxy.close();
+    }
+  }
+
+  private void addCoordinator(String name, String stateUri) throws IOException {
+    String host = allocateHost();
+    Node node =
+        createNode(
+            name,
+            host,
+            "-Xmx1g",
+            "coordinator",
+            "--state=" + stateUri,
+            "--http-address=" + host + ":" + SERVICE_PORT,
+            "--control-address=" + host + ":" + CONTROL_PORT);
+    urls.add("http://" + node.getProxies(Link.INBOUND).getFirst().getAddress());
+    controlAddresses.add(new InetSocketAddress(host, CONTROL_PORT));
+    coordinators.add(node);
+  }
+
+  private void addWorker(String name, String heap) throws IOException {
+    String host = allocateHost();
+    Node node =
+        createNode(
+            name,
+            host,
+            "-Xmx" + heap,
+            "worker",
+            "--cores=2",
+            "--drain-timeout=5s",
+            "--shuffle-address=" + host + ":" + SERVICE_PORT,
+            "--data-directory=" + directory.resolve(name));
+    for (int index = 0; index < coordinators.size(); index++) {
+      TcpProxy proxy =
+          addProxy(node, Link.CONTROL, new InetSocketAddress(host, 0), controlAddresses.get(index));
+      coordinators.get(index).addProxy(Link.CONTROL, proxy);
+      node.getCommand().command().add("--coordinator-address=" + proxy.getAddress());
+    }
+    workers.add(node);
+  }
+
+  private Node createNode(String name, String host, String heapOption, String... arguments)
+      throws IOException {
+    Node node = new Node(name, directory);
+    String advertisedHost = allocateHost();
+    addProxy(
+        node,
+        Link.INBOUND,
+        new InetSocketAddress(advertisedHost, SERVICE_PORT),
+        new InetSocketAddress(host, SERVICE_PORT));
+    List<String> command = node.getCommand().command();
+    command.add(LinealCommand.HOME.resolve("bin/lineal").toString());
+    command.addAll(List.of(arguments));
+    command.addAll(
+        List.of(ChildProcesses.SUPERVISED_OPTION, "--advertised-host=" + advertisedHost));
+
+    Map<String, String> environment = node.getCommand().environment();
+    environment
+        .keySet()
+        .removeIf(
+            key ->
+                key.startsWith("AWS_")
+                    || key.equals("LINEAL_S3_ENDPOINTS")
+                    || key.equals("LINEAL_CONFIG"));
+    environment.put(SecurityOptions.TOKEN_VARIABLE, token);
+    environment.put(SecurityOptions.WORKER_SECRET_VARIABLE, workerSecret);
+    environment.merge(
+        "LINEAL_JAVA_OPTIONS",
+        heapOption + " -XX:ActiveProcessorCount=2",
+        (inherited, own) -> own + " " + inherited);
+    if (minio != null) {
+      URI endpoint = URI.create(minio.getEndpoint());
+      TcpProxy proxy =
+          addProxy(
+              node,
+              Link.STORE,
+              new InetSocketAddress(host, 0),
+              new InetSocketAddress(endpoint.getHost(), endpoint.getPort()));
+      environment.putAll(minio.getEnvironment());
+      environment.put("AWS_ENDPOINT_URL", "http://" + proxy.getAddress());
+    }
+    return node;
+  }
+
+  private TcpProxy addProxy(
+      Node node, Link link, InetSocketAddress address, InetSocketAddress target)
+      throws IOException {
+    TcpProxy proxy = new TcpProxy(address, target);
+    node.addProxy(link, proxy);
+    proxies.add(proxy);
+    return proxy;
+  }
+
+  private String allocateHost() {
+    return subnet + ++hostCount;
+  }
+}

@@ -1,0 +1,52 @@
+package io.lineal.testing.faults.history;
+
+import io.lineal.testing.faults.history.HistoryEvent.*;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The events of a run, indexed by the marker of their job. */
+public final class History {
+  private final List<HistoryEvent> events;
+  private final Map<Long, Submission> submissions = new TreeMap<>();
+  private final Map<Long, Outcome> outcomes = new HashMap<>();
+
+  public History(List<HistoryEvent> events) {
+    this.events = List.copyOf(events);
+    getEvents(Submission.class).forEach(event -> submissions.put(event.marker(), event));
+    getEvents(Outcome.class).forEach(event -> outcomes.put(event.marker(), event));
+  }
+
+  public <T extends HistoryEvent> List<T> getEvents(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  Collection<Submission> getSubmissions() {
+    return submissions.values();
+  }
+
+  @Nullable Outcome findOutcome(long marker) {
+    return outcomes.get(marker);
+  }
+
+  @Nullable ExpectedOutput findExpectedOutput(long marker, String table) {
+    Submission submission = submissions.get(marker);
+    return submission == null
+        ? null
+        : submission.outputs().stream()
+            .filter(output -> output.table().equals(table))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns the time at which a client learned that the job had published the table, if ever. */
+  long getPublishedMillis(long marker, String table) {
+    Outcome outcome = outcomes.get(marker);
+    return outcome != null && outcome.publishedTables().contains(table)
+        ? outcome.timeMillis()
+        : Long.MAX_VALUE;
+  }
+}

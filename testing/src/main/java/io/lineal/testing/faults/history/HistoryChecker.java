@@ -1,0 +1,212 @@
+package io.lineal.testing.faults.history;
+
+import io.lineal.client.JobState;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.testing.faults.history.HistoryEvent.*;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tests a history against promises P1 to P4. It knows only what clients and readers observed. */
+public final class HistoryChecker {
+  /** The time from the end of a job until its unpublished files must be gone. */
+  public static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The workloads are valid, so any other code blames the wrong cause. */
+  private static final Set<ErrorCode> FAULT_ERROR_CODES =
+      Set.of(
+          ErrorCode.CONSUMER_ALREADY_COMMITTED,
+          ErrorCode.ROLLBACK_LIMIT_EXCEEDED,
+          ErrorCode.TASK_RETRY_LIMIT_EXCEEDED,
+          ErrorCode.NO_PROGRESS);
+
+  private final History history;
+  private final List<TableRead> reads;
+  private final Set<String> violations = new LinkedHashSet<>();
+
+  private HistoryChecker(History history) {
+    this.history = history;
+    this.reads = history.getEvents(TableRead.class);
+  }
+
+  /** Returns one message per violation, which starts with the promise. */
+  public static List<String> findViolations(History history) {
+    HistoryChecker checker = new HistoryChecker(history);
+    for (Submission submission : history.getSubmissions()) {
+      checker.checkOutcome(submission);
+      checker.checkAttempts(submission);
+    }
+    for (TableRead read : checker.reads) {
+      read.jobRows().forEach(rows -> checker.checkRows(read, rows));
+      checker.checkRecency(read);
+    }
+    history
+        .getEvents(ReadFailure.class)
+        .forEach(
+            failure ->
+                checker.addViolation(
+                    "P3: table %s was unreadable: %s", failure.table(), failure.message()));
+    checker.checkCleanup();
+    return List.copyOf(checker.violations);
+  }
+
+  private void checkOutcome(Submission submission) {
+    long marker = submission.marker();
+    List<String> jobIds =
+        history.getEvents(Acknowledgement.class).stream()
+            .filter(event -> event.marker() == marker)
+            .map(Acknowledgement::jobId)
+            .distinct()
+            .toList();
+    if (jobIds.size() > 1) {
+      addViolation("P2: the submission key of job %d started several jobs: %s", marker, jobIds);
+    }
+    Outcome outcome = history.findOutcome(marker);
+    if (outcome == null) {
+      addViolation("P4: job %d %s has no outcome", marker, jobIds);
+      return;
+    }
+    List<String> tables = submission.outputs().stream().map(ExpectedOutput::table).toList();
+    int publishedCount =
+        outcome.state() == JobState.SUCCEEDED
+            ? tables.size()
+            : Math.min(tables.size(), outcome.publishedTables().size());
+    if (!outcome.publishedTables().equals(tables.subList(0, publishedCount))) {
+      addViolation(
+          "P4: job %d is %s with outputs %s of %s",
+          marker, outcome.state(), outcome.publishedTables(), tables);
+    }
+    if (outcome.state() != JobState.SUCCEEDED && !hasNamedCause(outcome)) {
+      addViolation(
+          "P4: job %d is %s without a valid cause: %s %s",
+          marker, outcome.state(), outcome.errorCode(), outcome.errorMessage());
+    }
+    for (String table : outcome.publishedTables()) {
+      if (reads.stream()
+          .noneMatch(read -> read.table().equals(table) && containsJob(read, marker))) {
+        addViolation("P4: job %d reported output %s, which no reader saw", marker, table);
+      }
+    }
+  }
+
+  private boolean hasNamedCause(Outcome outcome) {
+    if (outcome.state() == JobState.CANCELLED) {
+      return history.getEvents(CancelRequest.class).stream()
+          .anyMatch(request -> request.marker() == outcome.marker());
+    }
+    return outcome.errorCode() != null
+        && FAULT_ERROR_CODES.contains(outcome.errorCode())
+        && outcome.errorMessage() != null
+        && !outcome.errorMessage().isBlank();
+  }
+
+  /** All reads of all outputs of a job must show the same attempt and the same random values. */
+  private void checkAttempts(Submission submission) {
+    List<JobRows> jobRows =
+        reads.stream()
+            .flatMap(read -> read.jobRows().stream())
+            .filter(rows -> rows.marker() == submission.marker())
+            .toList();
+    List<Long> tags =
+        jobRows.stream().flatMap(rows -> rows.attemptTags().stream()).distinct().toList();
+    if (tags.size() > 1) {
+      addViolation("P1: the outputs of job %d have attempt tags %s", submission.marker(), tags);
+    }
+    List<String> randomSums =
+        jobRows.stream().map(JobRows::randomSum).filter(Objects::nonNull).distinct().toList();
+    if (randomSums.size() > 1) {
+      addViolation(
+          "P1: the outputs of job %d have different sums of random_value: %s",
+          submission.marker(), randomSums);
+    }
+  }
+
+  private void checkRows(TableRead read, JobRows rows) {
+    ExpectedOutput expected = history.findExpectedOutput(rows.marker(), read.table());
+    String subject =
+        "job %d in version %d of %s".formatted(rows.marker(), read.version(), read.table());
+    if (expected == null
+        || history.getPublishedMillis(rows.marker(), read.table()) == Long.MAX_VALUE) {
+      addViolation("P3: %s is visible, but did not report that output", subject);
+      return;
+    }
+    if (!expected.append() && read.jobRows().size() > 1) {
+      addViolation("P3: %s is mixed with rows of another job", subject);
+    }
+    if (expected.tagged() && rows.attemptTags().isEmpty()) {
+      addViolation("P1: %s has no attempt tag", subject);
+    }
+    if (rows.rowCount() != expected.rowCount() || !rows.checksum().equals(expected.checksum())) {
+      addViolation(
+          "P2: %s has %d rows with checksum %s; expected %d with %s",
+          subject, rows.rowCount(), rows.checksum(), expected.rowCount(), expected.checksum());
+    }
+  }
+
+  /** A read must reflect every commit and every read that ended before it started. */
+  private void checkRecency(TableRead read) {
+    for (Submission job : history.getSubmissions()) {
+      ExpectedOutput output = history.findExpectedOutput(job.marker(), read.table());
+      if (output != null
+          && history.getPublishedMillis(job.marker(), read.table()) < read.startMillis()
+          && !containsJob(read, job.marker())
+          && (output.append() || !canFollowJob(read, job))) {
+        addViolation(
+            "P3: version %d of %s lacks the earlier commit of job %d",
+            read.version(), read.table(), job.marker());
+      }
+    }
+    for (TableRead other : reads) {
+      if (!other.table().equals(read.table())) {
+        continue;
+      }
+      if (other.endMillis() < read.startMillis() && other.version() > read.version()) {
+        addViolation(
+            "P3: table %s went back from version %d to %d",
+            read.table(), other.version(), read.version());
+      } else if (other.version() == read.version() && !other.jobRows().equals(read.jobRows())) {
+        addViolation("P3: the rows of version %d of %s changed", read.version(), read.table());
+      }
+    }
+  }
+
+  /** Returns whether the read shows an overwrite that can have committed after {@code job}. */
+  private boolean canFollowJob(TableRead read, Submission job) {
+    return read.jobRows().stream()
+        .anyMatch(
+            rows -> history.getPublishedMillis(rows.marker(), read.table()) > job.timeMillis());
+  }
+
+  private void checkCleanup() {
+    List<FileScan> scans = history.getEvents(FileScan.class);
+    if (scans.stream().noneMatch(FileScan::last)) {
+      addViolation("P3: the history has no last scan for stray files");
+    }
+    List<Acknowledgement> jobs = history.getEvents(Acknowledgement.class);
+    for (FileScan scan : scans) {
+      List<String> expiredJobIds =
+          jobs.stream()
+              .filter(
+                  job ->
+                      history.findOutcome(job.marker()) instanceof Outcome outcome
+                          && scan.startMillis() - outcome.timeMillis() > CLEANUP_TIMEOUT.toMillis())
+              .map(Acknowledgement::jobId)
+              .toList();
+      scan.files().stream()
+          .filter(file -> scan.last() || expiredJobIds.stream().anyMatch(file::contains))
+          .forEach(file -> addViolation("P3: stray file %s", file));
+    }
+  }
+
+  private static boolean containsJob(TableRead read, long marker) {
+    return read.jobRows().stream().anyMatch(rows -> rows.marker() == marker);
+  }
+
+  @com.google.errorprone.annotations.FormatMethod
+  private void addViolation(String format, @Nullable Object... arguments) {
+    violations.add(String.format(format, arguments));
+  }
+}

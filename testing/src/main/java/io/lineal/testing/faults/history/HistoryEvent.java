@@ -1,0 +1,77 @@
+package io.lineal.testing.faults.history;
+
+import io.lineal.client.JobState;
+import io.lineal.core.error.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a client sent or received. Times are milliseconds on the harness's monotonic clock. */
+public sealed interface HistoryEvent {
+  /**
+   * Precedes the first request of a job.
+   *
+   * @param marker identifies the job, which writes it into every output row
+   */
+  record Submission(
+      long timeMillis,
+      long marker,
+      String workload,
+      Map<String, String> settings,
+      List<ExpectedOutput> outputs)
+      implements HistoryEvent {}
+
+  /** The reply to a submit. A submit that is repeated with the same key has several. */
+  record Acknowledgement(long timeMillis, long marker, String jobId) implements HistoryEvent {}
+
+  record CancelRequest(long timeMillis, long marker) implements HistoryEvent {}
+
+  /** The terminal status of a job; {@code recoveryCounts} shows whether faults affected it. */
+  record Outcome(
+      long timeMillis,
+      long marker,
+      JobState state,
+      @Nullable ErrorCode errorCode,
+      @Nullable String errorMessage,
+      List<String> publishedTables,
+      Map<String, Long> recoveryCounts)
+      implements HistoryEvent {}
+
+  /** A complete read of a table's latest version, which is 0 if the table does not exist. */
+  record TableRead(
+      long startMillis, long endMillis, String table, int version, List<JobRows> jobRows)
+      implements HistoryEvent {}
+
+  /** A published version could not be read, although the store was available. */
+  record ReadFailure(long timeMillis, String table, String message) implements HistoryEvent {}
+
+  record Fault(long timeMillis, String kind, List<String> targets) implements HistoryEvent {}
+
+  /**
+   * The checkpoints, workers' files and table files that no snapshot names.
+   *
+   * @param last whether every job had ended, so that no such file is allowed
+   */
+  record FileScan(long startMillis, boolean last, List<String> files) implements HistoryEvent {}
+
+  /**
+   * A table that a job writes, with the result of the reference run.
+   *
+   * @param tagged whether the rows carry the attempt tag of a random stage
+   */
+  record ExpectedOutput(
+      String table, boolean append, boolean tagged, long rowCount, String checksum) {}
+
+  /**
+   * The rows of a table that carry one marker.
+   *
+   * @param checksum covers the columns that do not depend on random values
+   * @param randomSum the sum of the column {@code random_value}, or null if there is none
+   */
+  record JobRows(
+      long marker,
+      long rowCount,
+      String checksum,
+      List<Long> attemptTags,
+      @Nullable String randomSum) {}
+}

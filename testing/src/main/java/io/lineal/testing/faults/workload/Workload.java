@@ -1,0 +1,192 @@
+package io.lineal.testing.faults.workload;
+
+import io.lineal.cli.demo.AttributionWorkload;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * The jobs of a run. Each output has the column {@code job_marker}. Its columns {@code salt},
+ * {@code random_value} and {@code *attempt_tag} vary between runs; the others must equal the
+ * reference.
+ */
+public enum Workload {
+  /** The main job. The reference computes the same attribution without salts. */
+  ATTRIBUTION(
+      "",
+      new Output(
+          Kind.TAGGED,
+          "",
+          """
+      WITH unique_clicks AS (SELECT DISTINCT * EXCLUDE (is_valid) FROM clicks WHERE is_valid),
+      touches AS (
+        SELECT c.click_id, o.revenue
+        FROM orders o JOIN unique_clicks c USING (visitor_id)
+        WHERE o.status = 'completed' AND c.click_ts <= o.order_ts AND c.click_ts > o.order_ts - INTERVAL 7 DAY
+        QUALIFY ROW_NUMBER() OVER (PARTITION BY o.order_id ORDER BY c.click_ts DESC, c.click_id DESC) = 1),
+      credits AS (SELECT click_id, COUNT(*) AS order_count, SUM(revenue) AS revenue FROM touches GROUP BY click_id)
+      SELECT * FROM unique_clicks LEFT JOIN credits USING (click_id)""")) {
+    @Override
+    public String createScript(List<String> tables, long marker) {
+      return AttributionWorkload.createAttributionRequest("")
+          .sql()
+          .replace("INSERT OVERWRITE attributed_clicks", "INSERT OVERWRITE " + tables.getFirst())
+          .replace("SELECT c.click_id,", "SELECT " + marker + " AS job_marker, c.click_id,");
+    }
+  },
+
+  /** Rows that a random value routes twice must join with themselves (F3, F4, F38). */
+  RANDOM_JOIN(
+      createDrawnView("undeclared_salt(click_id)"),
+      new Output(
+          Kind.TAGGED,
+          """
+      SELECT a.click_id, b.delivery_count, a.salt, a.attempt_tag, b.min_attempt_tag
+      FROM drawn a LEFT JOIN (
+        SELECT click_id, salt, COUNT(*) AS delivery_count, MIN(attempt_tag) AS min_attempt_tag
+        FROM drawn WHERE DELAY_ROW(click_id + salt) GROUP BY click_id, salt) b
+      ON a.click_id = b.click_id AND a.salt = b.salt WHERE DELAY_ROW(a.click_id + COALESCE(b.delivery_count, 0))""",
+          "SELECT DISTINCT click_id, 1 AS delivery_count FROM clicks")),
+
+  /** A shuffle on a value that is wrongly labelled deterministic must lose and repeat no row. */
+  MISLABELLED_FUNCTION(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+      SELECT click_id, random_value AS salt FROM (
+        SELECT click_id, ROW_NUMBER() OVER (PARTITION BY salt ORDER BY click_id) AS random_value
+        FROM (SELECT click_id, mislabelled_salt(click_id) AS salt FROM clicks) s) r
+      WHERE DELAY_ROW(random_value)""",
+          "SELECT click_id FROM clicks")),
+
+  /** Two outputs of one random stage, published together. */
+  TWO_OUTPUTS(createDrawnView("FLOOR(RAND() * 64)"), Output.DRAWN_ROWS, Output.DRAWN_TOTALS),
+
+  /** The first output is published before the second one reads the shared random stage. */
+  EARLY_COMMIT(createDrawnView("FLOOR(RAND() * 64)"), Output.DRAWN_TOTALS, Output.DRAWN_ROWS) {
+    @Override
+    String getSeparator() {
+      return ";\nCOMMIT;\n";
+    }
+  },
+
+  /** Round-robin repartitioning after a shuffle (F1). */
+  ROUND_ROBIN(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+      SELECT click_id, landing_url FROM (
+        SELECT /*+ REPARTITION(7) */ click_id, landing_url
+        FROM (SELECT DISTINCT click_id, landing_url FROM clicks) d) r
+      WHERE DELAY_ROW(click_id)""")),
+
+  WINDOWS(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+      SELECT * FROM (
+        SELECT click_id,
+               SUM(cost_micros) OVER (PARTITION BY visitor_id ORDER BY click_ts, click_id) AS running_cost,
+               LAG(click_id) OVER (PARTITION BY visitor_id ORDER BY click_ts, click_id) AS previous_click_id,
+               RANK() OVER (PARTITION BY campaign_id ORDER BY cost_micros) AS cost_rank
+        FROM (SELECT DISTINCT click_id, visitor_id, campaign_id, cost_micros, click_ts FROM clicks) d) w
+      WHERE DELAY_ROW(cost_rank + running_cost)""")),
+
+  /** One window partition of wide rows, which exceeds the memory of a small worker. */
+  SPILL(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+      SELECT click_id, url_rank, LENGTH(long_url) AS url_length FROM (
+        SELECT click_id, long_url, RANK() OVER (PARTITION BY is_valid ORDER BY long_url, click_id) AS url_rank
+        FROM (SELECT click_id, is_valid, REPEAT(CONCAT(CAST(cost_micros AS STRING), landing_url), 12) AS long_url FROM clicks) u) r""")),
+
+  /** All clients append to one table. */
+  APPEND(
+      "",
+      new Output(
+          Kind.APPEND,
+          """
+      SELECT c.campaign_id, COUNT(*) AS pair_count, COUNT(DISTINCT o.order_id) AS order_count, SUM(o.revenue) AS revenue
+      FROM clicks c FULL JOIN orders o ON c.visitor_id = o.visitor_id
+      WHERE DELAY_ROW(COALESCE(c.click_id, 1) + COALESCE(o.order_id, 1))
+      GROUP BY c.campaign_id"""));
+
+  /** How an output is written, and whether it has attempt tags. */
+  public enum Kind {
+    PLAIN,
+    TAGGED,
+    APPEND
+  }
+
+  /** A query, and the DuckDB query for those of its columns that do not vary. */
+  @com.google.errorprone.annotations.Immutable
+  public record Output(Kind kind, String query, String referenceQuery) {
+    static final Output DRAWN_ROWS =
+        new Output(
+            Kind.TAGGED,
+            """
+        SELECT click_id, random_value, attempt_tag FROM (
+          SELECT click_id, salt AS random_value, attempt_tag, COUNT(*) OVER (PARTITION BY salt) AS salt_count FROM drawn) d
+        WHERE DELAY_ROW(click_id + salt_count)""",
+            "SELECT DISTINCT click_id FROM clicks");
+    static final Output DRAWN_TOTALS =
+        new Output(
+            Kind.TAGGED,
+            """
+        SELECT campaign_id, COUNT(*) AS click_count, SUM(salt) AS random_value,
+               MIN(attempt_tag) AS min_attempt_tag, MAX(attempt_tag) AS max_attempt_tag
+        FROM drawn GROUP BY campaign_id""",
+            "SELECT campaign_id, COUNT(DISTINCT click_id) AS click_count FROM clicks GROUP BY campaign_id");
+
+    Output(Kind kind, String query) {
+      this(kind, query, query);
+    }
+  }
+
+  private final String viewStatement;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<Output> outputs;
+
+  Workload(String viewStatement, Output... outputs) {
+    this.viewStatement = viewStatement;
+    this.outputs = List.of(outputs);
+  }
+
+  public List<Output> getOutputs() {
+    return outputs;
+  }
+
+  /** Returns the script that writes each output to the table with the same index. */
+  public String createScript(List<String> tables, long marker) {
+    StringJoiner script = new StringJoiner(getSeparator(), viewStatement, ";");
+    for (int index = 0; index < outputs.size(); index++) {
+      Output output = outputs.get(index);
+      script.add(
+          "INSERT %s %s SELECT %d AS job_marker, q.* FROM (%s) q"
+              .formatted(
+                  output.kind() == Kind.APPEND ? "INTO" : "OVERWRITE",
+                  tables.get(index),
+                  marker,
+                  output.query()));
+    }
+    return script.toString();
+  }
+
+  String getSeparator() {
+    return ";\n";
+  }
+
+  private static String createDrawnView(String saltExpression) {
+    return """
+        CREATE TEMPORARY VIEW drawn AS
+        SELECT click_id, campaign_id, %s AS salt, STAGE_ATTEMPT_ID() AS attempt_tag
+        FROM (SELECT DISTINCT click_id, campaign_id FROM clicks) c;
+        """
+        .formatted(saltExpression);
+  }
+}

@@ -1,0 +1,124 @@
+package io.lineal.testing.faults.workload;
+
+import io.lineal.client.JobRequest;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
+import io.lineal.testing.faults.history.HistoryEvent.JobRows;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Collectors;
+
+/** The input tables and user functions of a run in its store, and the expected outputs. */
+public final class WorkloadData {
+  private static final List<String> TABLES = List.of("clicks", "orders", "hot_visitors", "salts");
+
+  private final String rootUri;
+  private final Map<Workload.Output, JobRows> expectedRows = new HashMap<>();
+
+  /** Generates the input in {@code scratchDirectory}, and uploads it below {@code rootUri}. */
+  public WorkloadData(
+      ReferenceEngine reference,
+      Store store,
+      String rootUri,
+      Path scratchDirectory,
+      long clickCount,
+      long seed)
+      throws IOException, SQLException {
+    this.rootUri = rootUri;
+    reference.executeScript(
+        "SET VARIABLE seed = %d; SET VARIABLE click_count = %d; %s"
+            .formatted(
+                seed, clickCount, new String(readResource("input.sql"), StandardCharsets.UTF_8)));
+    for (String table : TABLES) {
+      Path file = scratchDirectory.resolve(table + ".parquet");
+      reference.executeScript(
+          "COPY %s TO %s (ROW_GROUP_SIZE %d)"
+              .formatted(
+                  table, ReferenceEngine.quoteLiteral(file), Math.max(2048, clickCount / 32)));
+      store.putObject(
+          getInputUri(table + ".parquet"), List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
+      Files.delete(file);
+    }
+    store.putObject(getInputUri("functions.jar"), List.of(ByteBuffer.wrap(createFunctionJar())));
+    for (Workload workload : Workload.values()) {
+      for (Workload.Output output : workload.getOutputs()) {
+        expectedRows.put(
+            output,
+            reference
+                .summarizeRows("SELECT 0 AS job_marker, * FROM (" + output.referenceQuery() + ")")
+                .getFirst());
+      }
+    }
+  }
+
+  public String getWarehouseUri() {
+    return Uris.resolveUri(rootUri, "warehouse");
+  }
+
+  /** Overwritten tables belong to one client, so that it can read each version before the next. */
+  public List<ExpectedOutput> getExpectedOutputs(Workload workload, int clientIndex) {
+    List<ExpectedOutput> outputs = new ArrayList<>();
+    for (Workload.Output output : workload.getOutputs()) {
+      boolean append = output.kind() == Workload.Kind.APPEND;
+      String table =
+          append ? "appended" : "client%d_output%d".formatted(clientIndex, outputs.size());
+      JobRows rows = Objects.requireNonNull(expectedRows.get(output));
+      outputs.add(
+          new ExpectedOutput(
+              table,
+              append,
+              output.kind() == Workload.Kind.TAGGED,
+              rows.rowCount(),
+              rows.checksum()));
+    }
+    return outputs;
+  }
+
+  public JobRequest createRequest(String script, Map<String, String> settings) {
+    Map<String, String> tables =
+        TABLES.stream()
+            .collect(Collectors.toMap(table -> table, table -> getInputUri(table + ".parquet")));
+    return new JobRequest(
+        script,
+        tables,
+        getWarehouseUri(),
+        settings,
+        Map.of(),
+        List.of(getInputUri("functions.jar")),
+        UUID.randomUUID().toString());
+  }
+
+  private String getInputUri(String name) {
+    return Uris.resolveUri(rootUri, "input/" + name);
+  }
+
+  private static byte[] createFunctionJar() throws IOException {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    try (JarOutputStream jar = new JarOutputStream(content)) {
+      jar.putNextEntry(new JarEntry(TestFunctions.class.getName().replace('.', '/') + ".class"));
+      jar.write(readResource(TestFunctions.class.getSimpleName() + ".class"));
+    }
+    return content.toByteArray();
+  }
+
+  private static byte[] readResource(String name) throws IOException {
+    try (InputStream input = Objects.requireNonNull(WorkloadData.class.getResourceAsStream(name))) {
+      return input.readAllBytes();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.lineal.testing.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.testing.faults.history.History;
+import io.lineal.testing.faults.history.HistoryEvent;
+import io.lineal.testing.faults.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A short run of {@code bin/fault-test} on each store. */
+class FaultHarnessTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"file", "minio"})
+  void keepsPromisesUnderFaults(String storeKind, @TempDir Path directory) throws IOException {
+    int exitCode =
+        FaultTestCommand.runCommand(
+            "--directory=" + directory,
+            "--store=" + storeKind,
+            "--jobs=9",
+            "--clicks=100000",
+            "--workers=3",
+            "--seed=7");
+
+    assertThat(exitCode).isZero();
+    History history = new History(HistoryFile.readEvents(directory.resolve("history.jsonl")));
+    assertThat(history.getEvents(HistoryEvent.Fault.class)).isNotEmpty();
+    assertThat(history.getEvents(HistoryEvent.Outcome.class))
+        .hasSize(9)
+        .anyMatch(outcome -> !outcome.publishedTables().isEmpty());
+  }
+}
