@@ -42,8 +42,8 @@ public sealed interface LogRecord {
   /** A segment's copy in the store is complete, or was found damaged. */
   record CheckpointChanged(String jobId, BatchId segment, boolean readable) implements LogRecord {}
 
-  /** From here on, {@code checkpoint=auto} copies the job's segments. */
-  record CheckpointingEnabled(String jobId) implements LogRecord {}
+  /** From here on, {@code checkpoint=auto} copies the segments of these stages. */
+  record CheckpointingEnabled(String jobId, CheckpointScope scope) implements LogRecord {}
 
   /**
    * Starts a new attempt of each of {@code stageIds} and drops all their outputs.

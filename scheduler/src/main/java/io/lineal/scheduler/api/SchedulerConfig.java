@@ -17,6 +17,8 @@ import java.util.Set;
  * @param minSkewSplitBytes the size below which a partition is never split
  * @param minRestoreSlotCount the cluster size from which a lost worker's checkpoints are restored
  *     onto other workers, because direct reads would exceed the store's request rate
+ * @param allStagesLossCount the expected worker losses from which {@code checkpoint=auto} copies
+ *     deterministic stages too; on fewer than 20 workers it is proportionally lower
  * @param disabledProtections empty, except in tests
  */
 public record SchedulerConfig(
@@ -30,50 +32,33 @@ public record SchedulerConfig(
     long minSliceBytes,
     long minSkewSplitBytes,
     int minRestoreSlotCount,
-    CheckpointScope checkpointScope,
+    double allStagesLossCount,
     Set<Protection> disabledProtections) {
   public static final long TICK_INTERVAL_MILLIS = 50;
 
   public static final SchedulerConfig DEFAULT =
       new SchedulerConfig(
-          250,
-          1_500,
-          10_000,
-          1_000,
-          3_000,
-          3_000,
-          600_000,
-          16 << 10,
-          16 << 20,
-          64,
-          CheckpointScope.ALL_STAGES,
-          Set.of());
-
-  /** The stages that {@code checkpoint=auto} copies once it has decided to checkpoint a job. */
-  public enum CheckpointScope {
-    ALL_STAGES,
-    NONDETERMINISTIC_STAGES
-  }
+          250, 1_500, 10_000, 1_000, 3_000, 3_000, 600_000, 16 << 10, 16 << 20, 64, 2, Set.of());
 
   /** Returns this configuration without some protections, for tests. */
   public SchedulerConfig disableProtections(Set<Protection> protections) {
-    return copyWith(minSliceBytes, minRestoreSlotCount, checkpointScope, protections);
+    return copyWith(minSliceBytes, minRestoreSlotCount, allStagesLossCount, protections);
   }
 
   public SchedulerConfig withMinSliceBytes(long bytes) {
-    return copyWith(bytes, minRestoreSlotCount, checkpointScope, disabledProtections);
+    return copyWith(bytes, minRestoreSlotCount, allStagesLossCount, disabledProtections);
   }
 
   public SchedulerConfig withMinRestoreSlotCount(int slotCount) {
-    return copyWith(minSliceBytes, slotCount, checkpointScope, disabledProtections);
+    return copyWith(minSliceBytes, slotCount, allStagesLossCount, disabledProtections);
   }
 
-  public SchedulerConfig withCheckpointScope(CheckpointScope scope) {
-    return copyWith(minSliceBytes, minRestoreSlotCount, scope, disabledProtections);
+  public SchedulerConfig withAllStagesLossCount(double lossCount) {
+    return copyWith(minSliceBytes, minRestoreSlotCount, lossCount, disabledProtections);
   }
 
   private SchedulerConfig copyWith(
-      long sliceBytes, int restoreSlotCount, CheckpointScope scope, Set<Protection> protections) {
+      long sliceBytes, int restoreSlotCount, double lossCount, Set<Protection> protections) {
     return new SchedulerConfig(
         heartbeatIntervalMillis,
         suspicionTimeoutMillis,
@@ -85,7 +70,7 @@ public record SchedulerConfig(
         sliceBytes,
         minSkewSplitBytes,
         restoreSlotCount,
-        scope,
+        lossCount,
         Set.copyOf(protections));
   }
 

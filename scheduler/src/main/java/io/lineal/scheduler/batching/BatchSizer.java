@@ -38,13 +38,19 @@ public record BatchSizer(long totalWeight, long minSliceBytes, boolean fetchesIn
    * Returns the weight of the next batch. A small remainder is spread over the idle slots.
    *
    * @param repair whether consumers wait for this work, so that it is spread over all slots
+   * @param warmingUp whether the worker may be several times slower than the others
    */
-  public long getTargetWeight(long pendingWeight, WorkerPool workers, boolean repair) {
+  public long getTargetWeight(
+      long pendingWeight, WorkerPool workers, boolean repair, boolean warmingUp) {
     int slotCount = Math.max(1, workers.getSlotCount());
     long minWeight = getMinWeight(slotCount);
     long maxWeight =
         fetchesInput ? workers.getSlotMemoryBytes() / FETCH_MEMORY_DIVISOR : MAX_SCAN_BYTES;
-    long guidedWeight = Math.max(minWeight, Math.min(pendingWeight / (2L * slotCount), maxWeight));
+    long shareWeight = pendingWeight / (2L * slotCount);
+    long guidedWeight =
+        warmingUp
+            ? Math.max(minWeight / 2, Math.min(shareWeight / 4, maxWeight))
+            : Math.max(minWeight, Math.min(shareWeight, maxWeight));
     long spreadWeight =
         pendingWeight / (repair ? slotCount : Math.max(1, workers.getFreeSlotCount()));
     return Math.min(guidedWeight, Math.max(spreadWeight, minWeight / 4));

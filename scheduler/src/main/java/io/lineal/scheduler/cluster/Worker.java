@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of one registration of a worker. {@link WorkerPool} makes all changes of load.
@@ -41,6 +42,7 @@ public final class Worker {
   private final long pid;
   private final int slotCount;
   final long memoryBytes;
+  final long registrationMillis;
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private final Set<BatchId> segments = new LinkedHashSet<>();
   private final Set<BatchId> pendingCopies = new HashSet<>();
@@ -48,7 +50,8 @@ public final class Worker {
   int slotBatchCount;
   int immediateBatchCount;
 
-  public Worker(long connectionId, WorkerMessage.Register registration) {
+  public Worker(long connectionId, WorkerMessage.Register registration, long registrationMillis) {
+    this.registrationMillis = registrationMillis;
     this.connectionId = connectionId;
     this.address = registration.address();
     this.memoryBytes = registration.memoryBytes();
@@ -105,6 +108,21 @@ public final class Worker {
   /** Returns the executions that are running, queued or waiting for their checkpoint. */
   public Map<ExecutionId, Execution> getExecutions() {
     return executions;
+  }
+
+  /** Returns the latest execution that waits for a slot, judging by the order of assignment. */
+  @Nullable Execution findQueuedExecution() {
+    Execution queued = null;
+    int position = 0;
+    for (Execution execution : executions.values()) {
+      if (!execution.isImmediate()
+          && execution.findReport() == null
+          && position++ >= slotCount
+          && !execution.isCancelled()) {
+        queued = execution;
+      }
+    }
+    return queued;
   }
 
   /** Returns the accepted segments that it holds. */

@@ -24,6 +24,9 @@ public final class WorkerPool {
     }
   }
 
+  private static final long WARM_UP_MILLIS = 30_000;
+  private static final long SIMULTANEOUS_START_MILLIS = 2_000;
+
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
   private final NavigableMap<Long, Worker> workersByConnection = new TreeMap<>();
   private final Map<Worker, Rank> ranks = new HashMap<>();
@@ -118,6 +121,30 @@ public final class WorkerPool {
       }
     }
     return null;
+  }
+
+  /** Returns an execution that waits for a slot on one of the most loaded workers, or null. */
+  public @Nullable Execution findQueuedExecution() {
+    for (Worker worker : eligibleWorkers.descendingMap().values()) {
+      if (worker.slotBatchCount <= worker.getSlotCount()) {
+        break;
+      }
+      Execution queued = worker.findQueuedExecution();
+      if (queued != null) {
+        return queued;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether a worker joined recently and after others, so that its code is not compiled
+   * yet.
+   */
+  public boolean isWarmingUp(Worker worker, long nowMillis) {
+    long firstRegistrationMillis = workersByConnection.firstEntry().getValue().registrationMillis;
+    return nowMillis - worker.registrationMillis < WARM_UP_MILLIS
+        && worker.registrationMillis - firstRegistrationMillis > SIMULTANEOUS_START_MILLIS;
   }
 
   public @Nullable Worker findImmediateWorker() {

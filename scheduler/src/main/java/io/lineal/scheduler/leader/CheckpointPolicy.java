@@ -1,33 +1,41 @@
 package io.lineal.scheduler.leader;
 
 import io.lineal.core.plan.Settings;
-import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.scheduler.api.CheckpointScope;
+import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.status.JobStatusFactory;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
-/** Decides which stages are copied to the store. See journal/checkpoint-policy.md. */
+/** Decides which stages are copied, and where to. See journal/checkpoint-policy.md. */
 final class CheckpointPolicy {
-  private static final double MAX_EXPECTED_LOSS_COUNT = 0.1;
+  /** From this many expected losses, a rollback is too likely to go without checkpoints. */
+  private static final double NONDETERMINISTIC_STAGES_LOSS_COUNT = 0.1;
 
-  /** The rate at which one slot processes a stage's estimated input, for want of a measurement. */
+  /** Below this many workers, one loss takes so much output that recomputing it dominates. */
+  private static final double SMALL_CLUSTER_WORKER_COUNT = 20;
+
+  /** The rate at which one slot processes a stage's estimated input, before any is measured. */
   private static final double SLOT_BYTES_PER_SECOND = 200e6;
+
+  /** Until the first batches finish, the completed share says nothing. */
+  private static final double MIN_COMPLETED_SHARE = 0.05;
 
   private CheckpointPolicy() {}
 
-  static boolean isCheckpointed(SchedulerConfig config, StageRun run) {
+  static boolean isCheckpointed(StageRun run) {
     DurableJob job = run.job.state;
+    CheckpointScope requiredScope =
+        run.stage.isDeterministic()
+            ? CheckpointScope.ALL_STAGES
+            : CheckpointScope.NONDETERMINISTIC_STAGES;
     return run.stage.isShuffle()
         && switch (run.job.checkpointMode) {
           case NEVER -> false;
           case ALWAYS -> true;
           case AUTO ->
               job.getGraph().isSharedAcrossCommits(run.stage.getId())
-                  || (job.isCheckpointingEnabled()
-                      && (config.checkpointScope() == SchedulerConfig.CheckpointScope.ALL_STAGES
-                          || !run.stage.isDeterministic()));
+                  || job.getCheckpointScope().compareTo(requiredScope) >= 0;
         };
   }
 
@@ -39,26 +47,37 @@ final class CheckpointPolicy {
         && !job.getGraph().isSharedAcrossCommits(run.stage.getId());
   }
 
-  /** Returns why {@code checkpoint=auto} should begin to copy the job's segments, or null. */
-  static @Nullable String findReasonToCheckpoint(LeaderContext context, JobRun job) {
-    double estimatedBytes = 0;
+  /** Returns worker count x estimated duration x loss rate. */
+  static double estimateLossCount(LeaderContext context, JobRun job) {
+    double totalBytes = 1;
+    double completedBytes = 0;
     for (StageState stage : job.state.getStages()) {
-      estimatedBytes += stage.getPlan().estimatedBytes();
+      double bytes = (double) stage.getPlan().estimatedBytes();
+      AttemptState attempt = stage.findAttempt();
+      totalBytes += bytes;
+      if (attempt != null) {
+        completedBytes +=
+            bytes * attempt.getAcceptedTaskCount() / Math.max(1, attempt.getTaskCount());
+      }
     }
-    // A job that has outlived its estimate is expected to run as long again.
+    double elapsedSeconds = JobStatusFactory.getElapsedSeconds(job.state, context.getNowMillis());
     double seconds =
         Math.max(
-            estimatedBytes / SLOT_BYTES_PER_SECOND / context.getSlotCount(),
-            JobStatusFactory.getElapsedSeconds(job.state, context.getNowMillis()));
-    int workerCount = context.workers.getConnectedWorkerCount();
-    double lossCount = workerCount * seconds * context.lossRate.getLossesPerSecond();
-    return lossCount <= MAX_EXPECTED_LOSS_COUNT
-        ? null
-        : String.format(
-            Locale.ROOT,
-            "%.2f worker losses are expected on %d workers in %.0f s",
-            lossCount,
-            workerCount,
-            seconds);
+            totalBytes / SLOT_BYTES_PER_SECOND / context.getSlotCount(),
+            elapsedSeconds / Math.max(MIN_COMPLETED_SHARE, completedBytes / totalBytes));
+    return context.workers.getConnectedWorkerCount()
+        * seconds
+        * context.lossRate.getLossesPerSecond();
+  }
+
+  static CheckpointScope chooseScope(LeaderContext context, double lossCount) {
+    if (lossCount <= NONDETERMINISTIC_STAGES_LOSS_COUNT) {
+      return CheckpointScope.NO_STAGE;
+    }
+    double sizeFactor =
+        Math.min(1, context.workers.getConnectedWorkerCount() / SMALL_CLUSTER_WORKER_COUNT);
+    return lossCount > sizeFactor * context.config.allStagesLossCount()
+        ? CheckpointScope.ALL_STAGES
+        : CheckpointScope.NONDETERMINISTIC_STAGES;
   }
 }

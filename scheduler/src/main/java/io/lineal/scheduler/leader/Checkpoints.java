@@ -5,6 +5,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Settings;
+import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.cluster.Execution;
 import io.lineal.scheduler.cluster.Worker;
@@ -12,6 +13,7 @@ import io.lineal.scheduler.state.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 
 /** Has segments copied to the store or to a peer, and records which checkpoints are readable. */
@@ -28,27 +30,35 @@ final class Checkpoints {
 
   /** Applies the rule of {@code checkpoint=auto} to the current loss rate. */
   void evaluatePolicy(JobRun job) {
-    if (canEnableCheckpointing(job)) {
-      String reason = CheckpointPolicy.findReasonToCheckpoint(context, job);
-      if (reason != null) {
-        enableCheckpointing(job, reason);
+    if (canWidenScope(job, CheckpointScope.ALL_STAGES)) {
+      double lossCount = CheckpointPolicy.estimateLossCount(context, job);
+      CheckpointScope scope = CheckpointPolicy.chooseScope(context, lossCount);
+      if (canWidenScope(job, scope)) {
+        widenScope(
+            job, scope, String.format(Locale.ROOT, "%.2f worker losses are expected", lossCount));
       }
     }
   }
 
-  private static boolean canEnableCheckpointing(JobRun job) {
-    return job.checkpointMode == Settings.CheckpointMode.AUTO
-        && !job.state.isCheckpointingEnabled();
+  /** Makes {@code checkpoint=auto} copy all of the job's existing and future segments. */
+  void enableCheckpointing(JobRun job, String reason) {
+    if (canWidenScope(job, CheckpointScope.ALL_STAGES)) {
+      widenScope(job, CheckpointScope.ALL_STAGES, reason);
+    }
   }
 
-  /** Makes {@code checkpoint=auto} copy the job's existing and future segments. */
-  void enableCheckpointing(JobRun job, String reason) {
-    if (!canEnableCheckpointing(job)) {
-      return;
-    }
-    job.emitDecision(new LogRecord.CheckpointingEnabled(job.getId()));
+  private static boolean canWidenScope(JobRun job, CheckpointScope scope) {
+    return job.checkpointMode == Settings.CheckpointMode.AUTO
+        && scope.compareTo(job.state.getCheckpointScope()) > 0;
+  }
+
+  private void widenScope(JobRun job, CheckpointScope scope, String reason) {
+    job.emitDecision(new LogRecord.CheckpointingEnabled(job.getId(), scope));
+    String stages = scope == CheckpointScope.ALL_STAGES ? "all stages" : "nondeterministic stages";
     job.addTimelineEvent(
-        TimelineKind.CHECKPOINT, null, "Enabled checkpoints because " + reason + ".");
+        TimelineKind.CHECKPOINT,
+        null,
+        "Enabled checkpoints of " + stages + " because " + reason + ".");
     for (StageRun run : job.getRuns()) {
       // An unneeded deterministic stage serves only repairs, which lineage covers.
       if (run.needed || !run.stage.isDeterministic()) {
@@ -59,7 +69,7 @@ final class Checkpoints {
 
   /** Returns whether a batch is accepted only once its copy is durable. */
   boolean isRequiredBeforeAcceptance(StageRun run) {
-    return !run.stage.isDeterministic() && CheckpointPolicy.isCheckpointed(context.config, run);
+    return !run.stage.isDeterministic() && CheckpointPolicy.isCheckpointed(run);
   }
 
   /** Requests a copy if the policy asks for one, or if the holder is about to exit. */
@@ -71,7 +81,7 @@ final class Checkpoints {
       return;
     }
     if (holder.hasCondition(Worker.Condition.DRAINING)
-        || (CheckpointPolicy.isCheckpointed(context.config, run)
+        || (CheckpointPolicy.isCheckpointed(run)
             && run.locations.getHolders(segment).size() == 1
             && !peerCopies.tryStartCopy(run, segment.id(), holder))) {
       requestCopy(run, segment, holder);

@@ -29,6 +29,24 @@ final class Dispatcher {
   }
 
   void dispatchBatches() {
+    do {
+      assignPendingTasks();
+    } while (context.workers.getFreeSlotCount() > 0 && tryRevokeQueuedBatch());
+  }
+
+  /** Makes the tasks of a batch that waits behind a slow one pending again, for the idle slots. */
+  private boolean tryRevokeQueuedBatch() {
+    Execution queued = context.workers.findQueuedExecution();
+    StageRun run = queued == null ? null : context.findCurrentRun(queued.getBatch().stage());
+    if (queued == null || run == null || !run.job.runnableStages.contains(run)) {
+      return false;
+    }
+    run.claims.releaseClaim(queued);
+    run.claims.cancelExecution(queued);
+    return true;
+  }
+
+  private void assignPendingTasks() {
     for (JobRun job : context.jobs.values()) {
       if (findPendingRun(job) != null) {
         candidates.add(job);
@@ -60,9 +78,9 @@ final class Dispatcher {
     Worker immediateWorker =
         !worker.hasFreeSlot() && isUrgent(run) ? context.workers.findImmediateWorker() : null;
     if (immediateWorker != null) {
-      assignBatch(run, run.selectBatch(), immediateWorker, true);
+      assignBatch(run, run.selectBatch(immediateWorker), immediateWorker, true);
     } else if (worker.hasFreeSlot() || (worker.hasQueueCapacity() && mayQueue(run))) {
-      assignBatch(run, run.selectBatch(), worker, false);
+      assignBatch(run, run.selectBatch(worker), worker, false);
     } else {
       return false;
     }

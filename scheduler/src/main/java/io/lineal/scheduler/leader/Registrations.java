@@ -45,7 +45,7 @@ final class Registrations {
     if (previous != null) {
       membership.removeWorker(previous);
     }
-    Worker worker = new Worker(connectionId, registration);
+    Worker worker = new Worker(connectionId, registration, context.getNowMillis());
     context.workers.addWorker(worker);
     membership.observeMessage(worker);
     context.outbox.issueNow(

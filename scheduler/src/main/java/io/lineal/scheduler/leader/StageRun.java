@@ -104,7 +104,7 @@ final class StageRun {
   }
 
   /** Chooses the tasks of the next batch; some task must be pending. */
-  TaskRange selectBatch() {
+  TaskRange selectBatch(Worker worker) {
     PendingTasks pending = claims.pending;
     int slotCount = context.getSlotCount();
     int heavyTask = pending.findHeavyTask(sizer.getMinWeight(slotCount));
@@ -112,7 +112,11 @@ final class StageRun {
       return new TaskRange(heavyTask, heavyTask + 1);
     }
     long targetWeight =
-        sizer.getTargetWeight(pending.getWeight(), context.workers, attempt.isSealed());
+        sizer.getTargetWeight(
+            pending.getWeight(),
+            context.workers,
+            attempt.isSealed(),
+            context.workers.isWarmingUp(worker, context.getNowMillis()));
     int start = pending.getFirstTask();
     // Halving after repeated failures narrows down the task that causes them.
     int halvingCount = failureCounts.getCount(start) + Math.max(0, crashCounts.getCount(start) - 1);

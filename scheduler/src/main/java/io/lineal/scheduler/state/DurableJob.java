@@ -3,6 +3,7 @@ package io.lineal.scheduler.state;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Settings;
+import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ public final class DurableJob {
   private final List<TimelineEvent> timeline = new ArrayList<>();
   private int rollbackCount;
   private int chargedRollbackCount;
-  private boolean checkpointingEnabled;
+  private CheckpointScope checkpointScope = CheckpointScope.NO_STAGE;
   private LogRecord.@Nullable IntentLogged unresolvedIntent;
   private LogRecord.@Nullable StopRequested stopRequest;
 
@@ -52,7 +53,7 @@ public final class DurableJob {
           getStage(changed.segment().stage().stageId())
               .getAttempt()
               .setCheckpoint(changed.segment().tasks(), changed.readable());
-      case LogRecord.CheckpointingEnabled _ -> checkpointingEnabled = true;
+      case LogRecord.CheckpointingEnabled enabled -> checkpointScope = enabled.scope();
       case LogRecord.RolledBack rollback -> rollBack(rollback);
       case LogRecord.IntentLogged intent -> unresolvedIntent = intent;
       case LogRecord.IntentResolved resolved -> resolveIntent(resolved.committed());
@@ -156,8 +157,8 @@ public final class DurableJob {
     return chargedRollbackCount;
   }
 
-  public boolean isCheckpointingEnabled() {
-    return checkpointingEnabled;
+  public CheckpointScope getCheckpointScope() {
+    return checkpointScope;
   }
 
   public LogRecord.@Nullable IntentLogged findUnresolvedIntent() {

@@ -90,9 +90,9 @@ public final class JobStatusFactory {
       StageState stage, StageActivity activity, BatchMetrics metrics) {
     StagePlan plan = stage.getPlan();
     AttemptState attempt = stage.findAttempt();
-    boolean started = attempt != null;
-    int splitCount = started ? attempt.getTaskCount() - plan.taskCount() : 0;
-    int completedCount = started ? attempt.getAcceptedTaskCount() - activity.missingTaskCount() : 0;
+    int splitCount = attempt != null ? attempt.getTaskCount() - plan.taskCount() : 0;
+    int completedCount =
+        attempt != null ? attempt.getAcceptedTaskCount() - activity.missingTaskCount() : 0;
     return new StageStatus(
         plan.id(),
         plan.description(),
@@ -106,20 +106,22 @@ public final class JobStatusFactory {
         activity.runningTaskCount(),
         stage.getAttemptNumber(),
         stage.getRecomputedTaskCount(),
-        started && attempt.getCheckpointedTaskCount() > 0,
-        started ? attempt.getRowCount() : 0,
-        started ? attempt.getMetrics().outputBytes() : 0,
+        attempt != null && attempt.getCheckpointedTaskCount() > 0,
+        attempt != null ? attempt.getRowCount() : 0,
+        attempt != null ? attempt.getMetrics().outputBytes() : 0,
         metrics.shuffleReadBytes(),
         metrics.spilledBytes(),
         metrics.checkpointReadCount(),
-        started ? attempt.getSegments().size() : 0,
+        attempt != null ? attempt.getSegments().size() : 0,
         activity.speculativeBatchCount(),
         splitCount,
         metrics.cpuNanos() / NANOS_PER_SECOND,
-        started ? getElapsedSeconds(job, attempt.getStartTimeMillis()) : null,
-        started && attempt.isSealed() ? getElapsedSeconds(job, attempt.getSealTimeMillis()) : null,
-        started ? attempt.getTaskNanos().getQuantiles(NANOS_PER_SECOND) : null,
-        started ? attempt.getTaskRowCounts().getQuantiles(1) : null);
+        attempt != null ? getElapsedSeconds(job, attempt.getStartTimeMillis()) : null,
+        attempt != null && attempt.isSealed()
+            ? getElapsedSeconds(job, attempt.getSealTimeMillis())
+            : null,
+        attempt != null ? attempt.getTaskNanos().getQuantiles(NANOS_PER_SECOND) : null,
+        attempt != null ? attempt.getTaskRowCounts().getQuantiles(1) : null);
   }
 
   /** Differs from the planned class once the stage or an ancestor is reclassified. */

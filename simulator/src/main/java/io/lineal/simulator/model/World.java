@@ -51,7 +51,7 @@ public final class World {
             16 << 10,
             1,
             6,
-            SchedulerConfig.CheckpointScope.values()[random.nextInt(2)],
+            random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY,
             removedProtection.getSchedulerProtections());
     this.warehouse = new Warehouse(this);
     this.store = new FaultyStore(this);

@@ -30,8 +30,7 @@ public final class PreemptionStudy {
               Map.of("checkpoint", "always", "checkpoint.target", "peer")),
           new Policy(
               "random stage, store",
-              SchedulerConfig.DEFAULT.withCheckpointScope(
-                  SchedulerConfig.CheckpointScope.NONDETERMINISTIC_STAGES),
+              SchedulerConfig.DEFAULT.withAllStagesLossCount(Double.POSITIVE_INFINITY),
               Map.of()),
           new Policy(
               "auto, no restore",
