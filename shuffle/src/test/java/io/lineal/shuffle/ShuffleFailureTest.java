@@ -18,6 +18,7 @@ import io.lineal.protocol.TransportSecurity;
 import io.lineal.shuffle.read.ShuffleInput;
 import io.lineal.shuffle.segment.LocalSegment;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -279,7 +280,7 @@ class ShuffleFailureTest {
   /** Accepts a request and never answers it. */
   private static Listener startPausedServer(CountDownLatch requestReceived) {
     return Listener.startListening(
-        new InetSocketAddress("127.0.0.1", 0),
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         TransportSecurity.NONE,
         connection -> {
           connection.receiveFrame(1 << 20);

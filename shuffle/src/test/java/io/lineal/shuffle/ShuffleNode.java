@@ -9,6 +9,7 @@ import io.lineal.shuffle.network.ShuffleClient;
 import io.lineal.shuffle.network.ShuffleServer;
 import io.lineal.shuffle.read.ReadEnvironment;
 import io.lineal.shuffle.segment.LocalSegments;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,7 +28,10 @@ final class ShuffleNode implements AutoCloseable {
     segments = new LocalSegments(directory.resolve(workerId));
     server =
         new ShuffleServer(
-            workerId, new InetSocketAddress("127.0.0.1", 0), TransportSecurity.NONE, segments);
+            workerId,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            TransportSecurity.NONE,
+            segments);
     address = new WorkerAddress(workerId, "127.0.0.1", server.getPort());
     budget = new MemoryBudget(fetchBytes);
     environment =

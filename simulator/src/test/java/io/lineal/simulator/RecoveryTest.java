@@ -130,7 +130,7 @@ class RecoveryTest {
     submitTwoStages(RANDOM, "never");
     cluster.completeStagesBelow(2);
     for (int round = 0; round < 30; round++) {
-      long sourceId = 2 + round % 3;
+      long sourceId = 2L + round % 3;
       cluster
           .findAssignment(assignment -> assignment.workerId() == 1)
           .ifPresent(reader -> cluster.reportUnreachableSource(reader, sourceId));

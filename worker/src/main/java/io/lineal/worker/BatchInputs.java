@@ -37,7 +37,8 @@ final class BatchInputs implements AutoCloseable {
   private final Store store;
   private final Runnable cancellationCheck;
   private final List<ShuffleInput> shuffleInputs = new ArrayList<>();
-  private final Map<PlanNode.ShuffleRead, ShuffleInput> prefetched = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode.ShuffleRead, ShuffleInput> prefetched =
+      new IdentityHashMap<>();
 
   /** Resolved at once, so that a list that is dropped later is not created again. */
   private final Map<Integer, SegmentList> segmentLists = new HashMap<>();

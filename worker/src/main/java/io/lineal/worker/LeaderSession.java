@@ -9,6 +9,7 @@ import io.lineal.shuffle.segment.LocalSegments;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -95,7 +96,8 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
 
   private void sendHeartbeat() {
     try {
-      long freeDiskBytes = segments.getDirectory().getParent().toFile().getUsableSpace();
+      long freeDiskBytes =
+          Objects.requireNonNull(segments.getDirectory().getParent()).toFile().getUsableSpace();
       state.sendMessage(
           new WorkerMessage.Heartbeat(
               segments.sumOriginalBytes(), freeDiskBytes, state.sumReservedBytes()));

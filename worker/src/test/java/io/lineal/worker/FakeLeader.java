@@ -10,6 +10,7 @@ import io.lineal.protocol.Listener;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.protocol.TransportSecurity;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,9 @@ final class FakeLeader implements AutoCloseable {
   private final CountDownLatch heartbeatReceived = new CountDownLatch(1);
   private final Listener listener =
       Listener.startListening(
-          new InetSocketAddress("127.0.0.1", 0), TransportSecurity.NONE, this::serveWorker);
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          TransportSecurity.NONE,
+          this::serveWorker);
   private volatile MessageChannel channel;
 
   InetSocketAddress getAddress() {

@@ -57,6 +57,7 @@ import org.openjdk.jmh.infra.Blackhole;
 @Measurement(iterations = 4, time = 1)
 @Fork(1)
 @OperationsPerInvocation(ShuffleBenchmark.BATCH_ROW_COUNT)
+@SuppressWarnings("NullAway.Init")
 public class ShuffleBenchmark {
   static final int BATCH_ROW_COUNT = 1 << 20;
   private static final int SEGMENT_COUNT = 50;

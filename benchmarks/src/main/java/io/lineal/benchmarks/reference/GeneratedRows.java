@@ -1,8 +1,8 @@
 package io.lineal.benchmarks.reference;
 
+import io.airlift.compress.v3.xxhash.XxHash64Hasher;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import io.airlift.compress.v3.xxhash.XxHash64Hasher;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -18,7 +18,9 @@ record GeneratedRows(long clickCount, byte[] seedBytes) {
       List.of("US", "GB", "DE", "FR", "BR", "IN", "JP", "CA", "AU", "MX");
 
   GeneratedRows(long clickCount, int seed) {
-    this(clickCount, ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(seed).array());
+    this(
+        clickCount,
+        ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(seed).array());
   }
 
   int getOrderCount() {

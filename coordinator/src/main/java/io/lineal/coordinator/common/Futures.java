@@ -39,7 +39,8 @@ public final class Futures {
   private static RuntimeException unwrapFailure(ExecutionException failure) {
     return failure.getCause() instanceof RuntimeException cause
         ? cause
-        : new LinealException(ErrorCode.INTERNAL, failure.getMessage(), failure.getCause());
+        : new LinealException(
+            ErrorCode.INTERNAL, String.valueOf(failure.getCause()), failure.getCause());
   }
 
   private static LinealException translateInterrupt(InterruptedException cause) {

@@ -11,7 +11,8 @@ final class PendingCalls {
   private final Set<CompletableFuture<?>> futures = ConcurrentHashMap.newKeySet();
   private volatile @Nullable LinealException failure;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
+  // The callback cannot fail, and futures are compared by identity.
+  @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
   <T> CompletableFuture<T> createFuture() {
     CompletableFuture<T> future = new CompletableFuture<>();
     futures.add(future);

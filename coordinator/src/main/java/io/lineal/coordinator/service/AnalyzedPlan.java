@@ -65,7 +65,6 @@ final class AnalyzedPlan {
     }
   }
 
-  @SuppressWarnings("AnnotateFormatMethod") // The annotation would need a dependency.
   private void addLine(String format, Object... arguments) {
     text.append(String.format(Locale.ROOT, format, arguments)).append('\n');
   }

@@ -25,8 +25,8 @@ class HistogramTest {
     Quantiles quantiles = Objects.requireNonNull(histogram.getQuantiles(1));
 
     assertThat(quantiles.min()).isEqualTo((double) values[0]);
-    assertThat(quantiles.p50()).isCloseTo(values[4999], withinPercentage(7));
-    assertThat(quantiles.p99()).isCloseTo(values[9899], withinPercentage(7));
+    assertThat(quantiles.p50()).isCloseTo((double) values[4999], withinPercentage(7));
+    assertThat(quantiles.p99()).isCloseTo((double) values[9899], withinPercentage(7));
     assertThat(quantiles.max()).isEqualTo((double) values[9999]);
   }
 }

@@ -71,7 +71,7 @@ final class StringDictionary {
   }
 
   private static int computeHash(byte[] bytes, int start, int end) {
-    long hash = end - start;
+    long hash = (long) end - start;
     int position = start;
     for (; position + Long.BYTES <= end; position += Long.BYTES) {
       hash = mixWord(hash, LittleEndian.getLong(bytes, position));

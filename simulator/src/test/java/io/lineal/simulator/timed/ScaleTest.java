@@ -25,7 +25,7 @@ class ScaleTest {
     assertThat(result.status().state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(result.status().rollbackCount()).isZero();
     assertThat(result.status().timeline()).anyMatch(event -> event.kind().equals("WORKER_LOST"));
-    assertThat(result.batchCount()).isLessThan(6 * 3 * hardware.workerCount());
+    assertThat(result.batchCount()).isLessThan(6L * 3 * hardware.workerCount());
     // Each list goes to each worker at most a few times per second, however many segments change.
     assertThat((double) result.deliveryCount())
         .isLessThan(
