@@ -3,6 +3,7 @@ package io.lineal.planner.logical;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.table.FileFormat;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Filter;
@@ -102,7 +103,10 @@ public final class Plans {
   /** Returns whether evaluating {@code plan} twice is correct and cheaper than storing its rows. */
   public static boolean isCheapToRepeat(LogicalNode plan) {
     return switch (plan) {
-      case Scan _, Values _, Range _, SharedRead _, Filter _, Project _, Union _, BroadcastHint _ ->
+      // Text is parsed in full by each scan.
+      case Scan scan ->
+          scan.table().planScan(List.of(), Expressions.FALSE).format() == FileFormat.PARQUET;
+      case Values _, Range _, SharedRead _, Filter _, Project _, Union _, BroadcastHint _ ->
           !hasVolatileCall(plan) && plan.getInputs().stream().allMatch(Plans::isCheapToRepeat);
       default -> false;
     };

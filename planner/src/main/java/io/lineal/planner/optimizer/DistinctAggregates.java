@@ -1,8 +1,6 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -11,15 +9,17 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
-import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.PlanCopy;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites an aggregation with DISTINCT calls into two without: the first groups by the distinct
@@ -51,24 +51,32 @@ record DistinctAggregates(ColumnRegistry registry, ExpressionFactory factory) {
         || aggregate.aggregations().stream().noneMatch(Aggregation::distinct)) {
       return node;
     }
+    List<List<Aggregation>> branches = groupCalls(aggregate.aggregations());
+    return branches.size() == 1 ? groupTwice(aggregate) : aggregateSeparately(aggregate, branches);
+  }
+
+  /** Divides the calls into lists that one pass over the input can compute. */
+  private static List<List<Aggregation>> groupCalls(List<Aggregation> calls) {
+    Map<Set<ColumnReference>, List<Aggregation>> callsByArguments = new LinkedHashMap<>();
+    for (Aggregation call : Lists.filter(calls, Aggregation::distinct)) {
+      // The filter column counts as an argument, because it must survive the first aggregation.
+      callsByArguments
+          .computeIfAbsent(Set.copyOf(call.getInputColumns()), _ -> new ArrayList<>())
+          .add(call);
+    }
+    List<List<Aggregation>> branches = new ArrayList<>(callsByArguments.values());
+    List<Aggregation> plainCalls = Lists.filter(calls, call -> !call.distinct());
+    if (plainCalls.stream().allMatch(call -> COMBINERS.containsKey(call.signature().name()))) {
+      branches.getFirst().addAll(plainCalls);
+    } else {
+      branches.add(plainCalls);
+    }
+    return branches;
+  }
+
+  private LogicalNode groupTwice(Aggregate aggregate) {
     List<Aggregation> distinctCalls = Lists.filter(aggregate.aggregations(), Aggregation::distinct);
     List<Aggregation> plainCalls = Lists.filter(aggregate.aggregations(), call -> !call.distinct());
-    List<Set<ColumnReference>> argumentSets =
-        Lists.removeDuplicates(Lists.map(distinctCalls, DistinctAggregates::getArgumentSet));
-    boolean combinable =
-        plainCalls.stream().allMatch(call -> COMBINERS.containsKey(call.signature().name()));
-    return argumentSets.size() == 1 && combinable
-        ? groupTwice(aggregate, distinctCalls, plainCalls)
-        : expandRows(aggregate, distinctCalls, plainCalls, argumentSets);
-  }
-
-  /** The filter column is part of the set, because it must survive the first aggregation. */
-  private static Set<ColumnReference> getArgumentSet(Aggregation call) {
-    return new LinkedHashSet<>(call.getInputColumns());
-  }
-
-  private LogicalNode groupTwice(
-      Aggregate aggregate, List<Aggregation> distinctCalls, List<Aggregation> plainCalls) {
     List<Aggregation> innerCalls =
         Lists.map(plainCalls, call -> call.withColumn(registry.createAlias(call.column())));
     List<ColumnReference> innerKeys =
@@ -104,76 +112,43 @@ record DistinctAggregates(ColumnRegistry registry, ExpressionFactory factory) {
         results);
   }
 
-  /** Gives each argument set, and the plain calls, their own copy of each row. */
-  private LogicalNode expandRows(
-      Aggregate aggregate,
-      List<Aggregation> distinctCalls,
-      List<Aggregation> plainCalls,
-      List<Set<ColumnReference>> argumentSets) {
-    List<ColumnReference> arguments =
-        Lists.removeDuplicates(Lists.flatMap(argumentSets, set -> set));
-    List<Set<ColumnReference>> copies =
-        plainCalls.isEmpty() ? argumentSets : Lists.append(argumentSets, Set.of());
-    ColumnReference copyIndex = registry.createColumn("", DataType.INT, List.of());
-    List<ColumnReference> expanded = Lists.map(arguments, registry::createAlias);
-    List<List<Expression>> projections = new ArrayList<>();
-    for (Set<ColumnReference> copy : copies) {
-      List<Expression> row =
+  /**
+   * Gives each branch its own read of the input; see journal/planner-rewrites.md for the
+   * alternatives.
+   */
+  private LogicalNode aggregateSeparately(Aggregate aggregate, List<List<Aggregation>> branches) {
+    LogicalNode input = aggregate.input();
+    LogicalNode source =
+        Plans.isCheapToRepeat(input)
+            ? input
+            : new SharedRead(new SharedPlan("", input), input.getColumns(), input.getColumns());
+    List<LogicalNode> inputs = new ArrayList<>();
+    List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    for (List<Aggregation> calls : branches) {
+      List<Assignment> padding =
           Lists.map(
-              arguments,
-              column -> copy.contains(column) ? column : Expressions.createNull(column.type()));
-      projections.add(Lists.append(row, Expressions.createInt(projections.size())));
+              Lists.filter(aggregate.aggregations(), call -> !calls.contains(call)),
+              call -> new Assignment(call.column(), Expressions.createNull(call.column().type())));
+      PlanCopy copy =
+          PlanCopy.create(
+              Plans.addColumns(rewrite(new Aggregate(source, aggregate.keys(), calls)), padding),
+              registry);
+      inputs.add(copy.plan());
+      inputColumns.add(copy.mapColumns(aggregate.getColumns()));
     }
-    Expand expand = new Expand(aggregate.input(), projections, Lists.append(expanded, copyIndex));
-
-    List<Assignment> innerFilters = new ArrayList<>();
-    List<Assignment> outerFilters = new ArrayList<>();
-    List<Aggregation> innerCalls = new ArrayList<>();
-    List<Aggregation> outerCalls = new ArrayList<>();
-    List<Assignment> results = new ArrayList<>();
-    Map<ColumnReference, ColumnReference> mapping = Lists.zipToMap(arguments, expanded);
-    for (Aggregation call :
-        Lists.map(
-            distinctCalls,
-            original -> original.mapColumns(column -> mapping.getOrDefault(column, column)))) {
-      int index = argumentSets.indexOf(getArgumentSet(distinctCalls.get(outerCalls.size())));
-      ColumnReference filter = selectCopy(copyIndex, index, call.filter(), outerFilters);
-      outerCalls.add(
-          new Aggregation(
-              call.column(), call.signature(), call.arguments(), filter, false, call.position()));
-    }
-    for (Aggregation call : plainCalls) {
-      ColumnReference value = registry.createAlias(call.column());
-      ColumnReference filter =
-          selectCopy(copyIndex, argumentSets.size(), call.filter(), innerFilters);
-      innerCalls.add(
-          new Aggregation(
-              value, call.signature(), call.arguments(), filter, false, call.position()));
-      // The filter leaves one row per group, whose maximum is its value.
-      ColumnReference outerFilter = selectCopy(copyIndex, argumentSets.size(), null, outerFilters);
-      outerCalls.add(
-          factory.createAggregation(registry, "max", List.of(value), outerFilter, call.position()));
+    List<ColumnReference> values = Lists.map(aggregate.getDefinedColumns(), registry::createAlias);
+    List<Aggregation> results = new ArrayList<>();
+    for (Aggregation call : aggregate.aggregations()) {
+      // One branch has the group's value, and the others have NULL.
       results.add(
-          new Assignment(call.column(), call.fillEmptyResult(outerCalls.getLast().column())));
+          factory
+              .createAggregation(
+                  registry, "max", List.of(values.get(results.size())), null, call.position())
+              .withColumn(call.column()));
     }
-    Aggregate inner =
-        new Aggregate(
-            Plans.addColumns(expand, innerFilters),
-            Lists.concat(aggregate.keys(), expand.columns()),
-            innerCalls);
-    return Plans.addColumns(
-        new Aggregate(Plans.addColumns(inner, outerFilters), aggregate.keys(), outerCalls),
+    return new Aggregate(
+        new Union(inputs, inputColumns, Lists.concat(aggregate.keys(), values)),
+        aggregate.keys(),
         results);
-  }
-
-  private ColumnReference selectCopy(
-      ColumnReference copyIndex,
-      int index,
-      @Nullable ColumnReference filter,
-      List<Assignment> assignments) {
-    Expression selected = Expressions.createPredicate("=", copyIndex, Expressions.createInt(index));
-    return registry.assignColumn(
-        filter == null ? selected : Expressions.createPredicate("and", selected, filter),
-        assignments);
   }
 }

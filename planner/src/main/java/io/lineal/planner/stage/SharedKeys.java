@@ -58,7 +58,12 @@ final class SharedKeys {
       }
       case Project project -> collectKeys(project.input(), translateKeys(keys, project), context);
       case Filter _, Explode _ -> collectKeys(plan.getInputs().getFirst(), keys, context);
-      case Aggregate aggregate -> collectKeys(aggregate.input(), aggregate.keys(), context);
+      // With few or skewed groups, a partial aggregation and a second shuffle are cheaper.
+      case Aggregate aggregate ->
+          collectKeys(
+              aggregate.input(),
+              context.proposeKeys(aggregate.keys(), context.estimate(aggregate.input())),
+              context);
       case Window window -> collectKeys(window.input(), window.partitionKeys(), context);
       case TopN top -> collectKeys(top.input(), top.partitionKeys(), context);
       case Join join -> {
