@@ -47,6 +47,11 @@ was left on any worker.
 | SIGSTOP until the job ends | peer | 5.0 | Copies on peers |
 | SIGTERM | auto | 2.1 | 148 checkpoint reads |
 
+Full disks were tested on small tmpfs mounts, with three workers that need about 110 MB each. With one disk of 30 MB, the job took
+2.8 s without checkpoints and 3.0 s with `auto`. With all three at 60 MB, it took 3.7 s with `always` and 4.0 s with `auto`. With all
+three at 60 MB and `never` the data cannot fit, and the job was still retrying when it was cancelled after 99 s. The worker at first evicted its own
+checkpointed segments; that was removed, because the leader's eviction does the same without causing failed fetches.
+
 ## Store or peer
 
 On one machine, with a local store, the two targets cannot be told apart. For 25 million clicks on 8 slots, three runs each took

@@ -34,7 +34,6 @@ final class CheckpointQueue {
   private final Deque<Request> urgentRequests = new ArrayDeque<>();
   private final Deque<Request> backgroundRequests = new ArrayDeque<>();
   private final Set<Request> uploads = new HashSet<>();
-  private final Set<BatchId> completed = new HashSet<>();
 
   CheckpointQueue(int maxUploadCount, LocalSegments segments, Consumer<WorkerMessage> reporter) {
     this.maxUploadCount = maxUploadCount;
@@ -43,7 +42,7 @@ final class CheckpointQueue {
   }
 
   synchronized void addRequest(BatchId segment, Checkpoints checkpoints, boolean urgent) {
-    completed.remove(segment);
+
     (urgent ? urgentRequests : backgroundRequests).add(new Request(segment, checkpoints));
     startUploads();
   }
@@ -55,13 +54,6 @@ final class CheckpointQueue {
     urgentRequests.removeIf(request -> filter.test(request.segment.stage()));
     backgroundRequests.removeIf(request -> filter.test(request.segment.stage()));
     uploads.forEach(request -> request.cancelled |= filter.test(request.segment.stage()));
-    completed.removeIf(segment -> filter.test(segment.stage()));
-  }
-
-  /** Frees disk space by deleting the segments that readers can also get from the store. */
-  synchronized void evictCheckpointedSegments() {
-    completed.forEach(segments::deleteSegment);
-    completed.clear();
   }
 
   private void startUploads() {
@@ -75,18 +67,15 @@ final class CheckpointQueue {
 
   private void runUpload(Request request) {
     WorkerMessage report = writeCheckpoint(request);
-    if (finishUpload(request, report instanceof WorkerMessage.CheckpointSucceeded)) {
+    finishUpload(request);
+    if (!request.cancelled) {
       reporter.accept(report);
     }
   }
 
-  private synchronized boolean finishUpload(Request request, boolean succeeded) {
+  private synchronized void finishUpload(Request request) {
     uploads.remove(request);
     startUploads();
-    if (succeeded && !request.cancelled) {
-      completed.add(request.segment);
-    }
-    return !request.cancelled;
   }
 
   private WorkerMessage writeCheckpoint(Request request) {

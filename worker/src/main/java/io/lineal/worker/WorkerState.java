@@ -201,10 +201,6 @@ final class WorkerState {
               batch.getId(), ErrorCode.CANCELLED, "The batch was cancelled", success.metrics()));
       return;
     }
-    if (outcome.report() instanceof WorkerMessage.BatchFailed failure
-        && failure.code() == ErrorCode.DISK_FULL) {
-      checkpoints.evictCheckpointedSegments();
-    }
     sendMessage(outcome.report());
   }
 
