@@ -20,16 +20,18 @@ import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows of one batch to Parquet files. A file is built in memory and stored with one PUT,
  * so a killed writer leaves no partial upload. The files in memory may use the whole budget; past
- * it, the largest is stored.
+ * it, one is stored early.
  */
 public final class DataFileWriter implements PageSink, AutoCloseable {
   private static final long TARGET_FILE_BYTES = 128 << 20;
@@ -45,6 +47,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private final long bufferLimitBytes;
   private final PageCompressor compressor = new PageCompressor();
   private final Map<List<Expression.Literal>, ParquetWriter> openFiles = new LinkedHashMap<>();
+  private final Set<List<Expression.Literal>> slicePartitions = new HashSet<>();
+  private Set<List<Expression.Literal>> previousSlicePartitions = Set.of();
   private final List<DataFile> storedFiles = new ArrayList<>();
   private long openFileBytes;
 
@@ -97,7 +101,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
 
   @Override
   public void addPage(Page page, int @Nullable [] partitions) {
-    PageSlicer.slicePage(page, slice -> splitter.splitPage(slice, this::writeRows));
+    PageSlicer.slicePage(page, this::writeSlice);
   }
 
   /**
@@ -120,7 +124,14 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     adjustReservation(-openFileBytes);
   }
 
+  private void writeSlice(Page slice) {
+    previousSlicePartitions = Set.copyOf(slicePartitions);
+    slicePartitions.clear();
+    splitter.splitPage(slice, this::writeRows);
+  }
+
   private void writeRows(List<Expression.Literal> partition, Page page) {
+    slicePartitions.add(partition);
     long previousBytes =
         openFiles.containsKey(partition) ? openFiles.get(partition).getRetainedBytes() : 0;
     ParquetWriter writer =
@@ -132,13 +143,25 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     }
 
     while (openFileBytes > bufferLimitBytes) {
-      storeFile(
-          Collections.max(
-                  openFiles.entrySet(),
-                  Comparator.comparingLong(entry -> entry.getValue().getRetainedBytes()))
-              .getKey());
+      storeFile(selectFileToStore());
     }
     uploads.awaitUploads(bufferLimitBytes - openFileBytes);
+  }
+
+  /**
+   * Prefers a partition without recent rows, which sorted input has finished; and then the largest
+   * file.
+   */
+  private List<Expression.Literal> selectFileToStore() {
+    Comparator<Map.Entry<List<Expression.Literal>, ParquetWriter>> idleFirst =
+        Comparator.comparing(
+            entry ->
+                !slicePartitions.contains(entry.getKey())
+                    && !previousSlicePartitions.contains(entry.getKey()));
+    return Collections.max(
+            openFiles.entrySet(),
+            idleFirst.thenComparingLong(entry -> entry.getValue().getRetainedBytes()))
+        .getKey();
   }
 
   private void storeFile(List<Expression.Literal> partition) {

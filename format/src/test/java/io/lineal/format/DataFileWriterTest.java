@@ -4,7 +4,9 @@ import static io.lineal.format.TestFiles.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -195,6 +198,26 @@ class DataFileWriterTest {
                   .filter(row -> createRow(row.get(2), row.get(1)).equals(partition))
                   .toList());
     }
+  }
+
+  @Test
+  void writesOneFilePerPartitionOfSortedInputBeyondItsBudget() {
+    List<Field> schema = TypeParser.parseSchema("day INT, value BIGINT");
+    Random random = new Random(1);
+    List<Page> pages = new ArrayList<>();
+    for (int day = 0; day < 40; day++) {
+      Column key = new ConstantColumn(4096, JavaValues.createColumn(DataType.INT, List.of(day)));
+      for (int i = 0; i < (day < 39 ? 10 : 100); i++) {
+        pages.add(
+            new Page(
+                4096,
+                new Column[] {key, new LongColumn(4096, random.longs(4096).toArray(), null)}));
+      }
+    }
+
+    assertThat(
+            writeTable(directory, schema, Map.of(), List.of(0), pages, new MemoryBudget(1 << 20)))
+        .hasSize(40);
   }
 
   @Test
