@@ -147,6 +147,34 @@ class JobLifecycleTest {
   }
 
   @Test
+  void aBatchQueuedBehindSlowOnesMovesToIdleSlots() {
+    cluster.submitJob(createWrite(6000, 3L << 30));
+    Assignment queued =
+        cluster.assignments.stream()
+            .filter(assignment -> assignment.workerId() == 1)
+            .toList()
+            .getLast();
+
+    cluster.completeBatches(assignment -> assignment.workerId() != 1);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CancelBatch.class))
+        .containsExactly(new CoordinatorMessage.CancelBatch(queued.getBatch()));
+    assertThat(cluster.getStage(1).completedTaskCount() + cluster.getStage(1).runningTaskCount())
+        .isEqualTo(6000);
+  }
+
+  @Test
+  void aReplacementWorkerGetsSmallBatches() {
+    cluster.advanceTime(5000);
+    cluster.submitJob(createWrite(6000, 3L << 30));
+
+    long workerId = cluster.addWorker();
+
+    assertThat(cluster.getAssignmentOn(workerId).getBatch().tasks().getTaskCount())
+        .isLessThan(cluster.assignments.get(11).getBatch().tasks().getTaskCount() / 3);
+  }
+
+  @Test
   void anOversizedPartitionIsSplitAndRunsFirst() {
     PlanBuilder plan = new PlanBuilder(100);
     plan.addStage(DETERMINISTIC);

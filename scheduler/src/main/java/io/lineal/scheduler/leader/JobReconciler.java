@@ -140,7 +140,7 @@ final class JobReconciler {
     boolean awaitingWorkers =
         job.awaitingAdoption
             || (job.awaitingRegistrations && run.locations.hasUnreadableSegments());
-    if (active && !awaitingWorkers && run.areInputsReadable()) {
+    if (active && !awaitingWorkers && run.areInputsReadable() && !run.isWaitingForRestores()) {
       job.runnableStages.add(run);
     }
   }

@@ -44,6 +44,7 @@ final class PeerCopies {
     if (target != null && !copies.containsKey(segment)) {
       lastRestoreTarget = target;
       startCopy(run, new Copy(segment, null, target));
+      run.changeRestoreCount(1);
     }
   }
 
@@ -59,9 +60,20 @@ final class PeerCopies {
   /** Ends the copy that a worker has answered for, unless the answer is repeated or too late. */
   Optional<Copy> takeCopy(Worker target, BatchId segment) {
     Copy copy = copies.get(segment);
-    return copy != null && copy.target().equals(target)
-        ? Optional.ofNullable(copies.remove(segment))
-        : Optional.empty();
+    if (copy == null || !copy.target().equals(target)) {
+      return Optional.empty();
+    }
+    removeCopy(copy);
+    return Optional.of(copy);
+  }
+
+  private void removeCopy(Copy copy) {
+    copies.remove(copy.segment());
+    StageRun run = context.findCurrentRun(copy.segment().stage());
+    if (run != null && copy.source() == null) {
+      run.changeRestoreCount(-1);
+      run.publisher.markChanged(copy.segment().tasks().start(), true);
+    }
   }
 
   /** Ends the copies whose target is suspected, or whose attempt is no longer current. */
@@ -73,7 +85,7 @@ final class PeerCopies {
                     !copy.target().isServing()
                         || context.findCurrentRun(copy.segment().stage()) == null)
             .toList();
-    stalled.forEach(copy -> copies.remove(copy.segment()));
+    stalled.forEach(this::removeCopy);
     return stalled;
   }
 }

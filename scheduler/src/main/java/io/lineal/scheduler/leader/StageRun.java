@@ -12,6 +12,7 @@ import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.state.StageState;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the whole object, so nothing of an old attempt can count for the new one (F6, F7).
  */
 final class StageRun {
+  private static final int MAX_DIRECT_READ_COUNT = 16;
+
   final JobRun job;
   final StageState stage;
   final AttemptState attempt;
@@ -44,6 +47,7 @@ final class StageRun {
   boolean repairAnnounced;
 
   private final LeaderContext context;
+  private int restoreCount;
   private long measuredNanos;
   private long measuredWeight;
 
@@ -96,6 +100,23 @@ final class StageRun {
       }
     }
     return true;
+  }
+
+  void changeRestoreCount(int change) {
+    restoreCount += change;
+    job.markChanged();
+  }
+
+  /**
+   * Returns whether so many input segments are being restored that a new batch should wait for
+   * them, and not add its direct reads to the store's load.
+   */
+  boolean isWaitingForRestores() {
+    int count = 0;
+    for (StageAttempt input : attempt.getInputs()) {
+      count += Objects.requireNonNull(job.findRun(input.stageId())).restoreCount;
+    }
+    return count > MAX_DIRECT_READ_COUNT;
   }
 
   int getMissingTaskCount() {

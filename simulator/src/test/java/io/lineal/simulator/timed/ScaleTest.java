@@ -56,10 +56,11 @@ class ScaleTest {
     SchedulerConfig directReads =
         SchedulerConfig.DEFAULT.withMinRestoreSlotCount(Integer.MAX_VALUE);
 
-    assertThat(
-            runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.SPREAD)
-                .storeRequestCount())
-        .isLessThan(
-            runOn40Workers(directReads, "always", KillPattern.SPREAD).storeRequestCount() / 5);
+    TimedCluster.Result restored =
+        runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.SPREAD);
+    TimedCluster.Result direct = runOn40Workers(directReads, "always", KillPattern.SPREAD);
+
+    assertThat(restored.status().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(direct.status().wallSeconds()).isGreaterThan(2 * restored.status().wallSeconds());
   }
 }
