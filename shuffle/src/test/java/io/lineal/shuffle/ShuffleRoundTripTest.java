@@ -1,8 +1,10 @@
 package io.lineal.shuffle;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
@@ -11,6 +13,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.shuffle.read.ShuffleInput;
 import io.lineal.shuffle.segment.LocalSegment;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -69,6 +72,36 @@ class ShuffleRoundTripTest {
       }
       assertThat(nodes.getFirst().failures).isEmpty();
       assertThat(nodes.getFirst().budget.getReservedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void keepsConstantPagesBeforeOtherValues() {
+    try (ShuffleFixture fixture =
+        new ShuffleFixture(directory, List.of(DataType.BIGINT, DataType.BIGINT), 1, 3)) {
+      List<Page> pages = new ArrayList<>();
+      for (Long constant : Arrays.asList(7L, 7L, 8L, null, 7L)) {
+        Column keys = new LongColumn(3, new long[] {2, 0, 1}, null);
+        pages.add(
+            new Page(
+                3,
+                new Column[] {
+                  keys,
+                  new ConstantColumn(
+                      3, JavaValues.createColumn(DataType.BIGINT, Arrays.asList(constant)))
+                }));
+      }
+      ShuffleNode node = fixture.startNode();
+      fixture.writeSegment(
+          node,
+          new TaskRange(0, 1),
+          MEMORY_BYTES,
+          pages,
+          row -> ((Long) row.getFirst()).intValue());
+      try (ShuffleInput input = fixture.openInput(node, new TaskRange(0, 1), null, List.of(0, 1))) {
+        assertThat(fixture.readRows(input, 0, List.of(0, 1)))
+            .isEqualTo(fixture.getExpectedRows(_ -> true, List.of(0, 1)));
+      }
     }
   }
 

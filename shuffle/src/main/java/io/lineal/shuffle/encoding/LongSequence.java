@@ -37,10 +37,13 @@ final class LongSequence {
     }
   }
 
-  /** Returns a scratch array of {@code order}, filled with the values in sorted order. */
-  long[] sortLongs(RunOrder order, int scratchIndex) {
+  /**
+   * Returns a scratch array of {@code order}, with each value at its sorted position. The first is
+   * that of {@code firstRow}.
+   */
+  long[] sortLongs(RunOrder order, int scratchIndex, int firstRow) {
     long[] sorted = order.getScratchArray(scratchIndex);
-    int row = 0;
+    int row = firstRow;
     for (ByteRange range : ranges) {
       scatterLongs(range, order.getPositions(), row, sorted);
       row += range.length() / Long.BYTES;

@@ -3,6 +3,7 @@ package io.lineal.shuffle.encoding;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
@@ -19,6 +20,14 @@ final class NumberEncoder implements ColumnEncoder {
   private final BitSet nullRows = new BitSet();
   private int rowCount;
 
+  /**
+   * The first rows, while they all come from equal constant columns, are neither buffered nor
+   * sorted.
+   */
+  private int constantRowCount;
+
+  private long constantValue;
+
   NumberEncoder(int wordCount, BlockArena arena) {
     words = new LongSequence[wordCount];
     Arrays.setAll(words, _ -> new LongSequence(arena));
@@ -26,6 +35,12 @@ final class NumberEncoder implements ColumnEncoder {
 
   @Override
   public void appendColumn(Column column) {
+    if (column instanceof ConstantColumn(int count, LongColumn value) && continuesConstant(value)) {
+      constantValue = value.values()[0];
+      constantRowCount += count;
+      rowCount += count;
+      return;
+    }
     FlatColumn flat = column.flatten();
     if (flat instanceof Int128Column decimals) {
       words[0].appendLongs(decimals.high(), flat.rowCount());
@@ -53,13 +68,22 @@ final class NumberEncoder implements ColumnEncoder {
       nullPositions.set(order.getPositions()[row]);
     }
     long[][] sortedWords = new long[words.length][];
-    Arrays.setAll(sortedWords, word -> words[word].sortLongs(order, word));
+    if (constantRowCount > 0) {
+      Arrays.fill(order.getScratchArray(0), 0, rowCount, constantValue);
+    }
+    Arrays.setAll(sortedWords, word -> words[word].sortLongs(order, word, constantRowCount));
     for (int page = 0; page < order.getPageCount(); page++) {
       int start = order.getPageStart(page);
       int end = order.getPageStart(page + 1);
       writeChunk(sortedWords, start, end, nullPositions.get(start, end), chunks.getOutput());
       chunks.endChunk();
     }
+  }
+
+  private boolean continuesConstant(LongColumn value) {
+    return constantRowCount == rowCount
+        && !value.isNull(0)
+        && (rowCount == 0 || value.values()[0] == constantValue);
   }
 
   private void appendNulls(boolean[] nulls, int count) {

@@ -79,7 +79,7 @@ final class StringEncoder implements ColumnEncoder {
     chunks.getOutput().writeByte(StringEncoding.DICTIONARY);
     ColumnCodec.writeColumn(dictionary.getEntries(), chunks.getOutput());
     chunks.endChunk();
-    long[] sorted = ids.sortLongs(order, 0);
+    long[] sorted = ids.sortLongs(order, 0, 0);
     for (int page = 0; page < order.getPageCount(); page++) {
       PackedLongWriter.writeLongs(
           sorted, order.getPageStart(page), order.getPageStart(page + 1), chunks.getOutput());

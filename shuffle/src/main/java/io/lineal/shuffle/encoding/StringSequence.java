@@ -85,7 +85,7 @@ final class StringSequence {
       output.writeByte(usesZstd ? StringEncoding.ZSTD : StringEncoding.PLAIN);
     }
     chunks.endChunk();
-    Words sorted = new Words(lows.sortLongs(order, 0), highs.sortLongs(order, 1));
+    Words sorted = new Words(lows.sortLongs(order, 0, 0), highs.sortLongs(order, 1, 0));
     try (ChunkCompressor compressor = usesZstd ? new ChunkCompressor() : null) {
       for (int page = 0; page < order.getPageCount(); page++) {
         writeChunk(sorted, order.getPageStart(page), order.getPageStart(page + 1), output);
