@@ -1,5 +1,4 @@
 package io.lineal.shuffle;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.shuffle.read.ShuffleInput;
 import io.lineal.shuffle.segment.LocalSegment;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

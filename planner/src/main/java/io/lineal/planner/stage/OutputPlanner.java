@@ -25,7 +25,10 @@ record OutputPlanner(StageContext context) {
   /** A batch keeps one file open per table partition; this many cost little memory. */
   private static final int MAX_UNCLUSTERED_PARTITION_COUNT = 4;
 
-  private static final double BYTES_PER_BUCKET = 256 << 20;
+  private static final int ASSUMED_PARTITION_COUNT = 8;
+  private static final int MIN_ROWS_PER_PARTITION = 100;
+  private static final double MIN_BYTES_PER_BUCKET = 64 << 20;
+  private static final double MAX_BYTES_PER_BUCKET = 256 << 20;
 
   Fragment planOutput(QueryOutput output) {
     Fragment rows = context.planInput(output.plan(), List.of());
@@ -53,29 +56,30 @@ record OutputPlanner(StageContext context) {
   private Fragment clusterRows(Fragment rows, List<ColumnReference> keys, Estimate size) {
     Fragment clustered = rows;
     if (!rows.isGroupedBy(keys)) {
-      double taskCount =
-          Math.max(
-              size.getByteCount() / BYTES_PER_BUCKET,
-              context.sizing().countForParallelism(size.getByteCount() / 16));
-      // Without a measured count, assume few partitions: too many buckets cost less than too few.
-      double partitionCount =
-          Math.max(
-              size.countMeasuredGroups(keys),
-              Math.min(size.countGroups(keys), 2 * MAX_UNCLUSTERED_PARTITION_COUNT));
+      long bucketCount = countBuckets(keys, size);
       List<Assignment> assignments = new ArrayList<>();
       List<ColumnReference> shuffleKeys = new ArrayList<>(keys);
-      if (taskCount > partitionCount) {
+      if (bucketCount > 1) {
         ExpressionFactory factory = context.factory();
         Expression hash = factory.createCall("xxhash64", List.copyOf(rows.columns()), null);
-        Expression bucket =
-            factory.createCall(
-                "pmod",
-                hash,
-                Expressions.createBigint((long) Math.ceil(taskCount / partitionCount)));
+        Expression bucket = factory.createCall("pmod", hash, Expressions.createBigint(bucketCount));
         shuffleKeys.add(context.registry().assignColumn(bucket, assignments));
       }
       clustered = context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
     }
     return SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending));
+  }
+
+  /** Returns the number of tasks among which one table partition is divided. */
+  private long countBuckets(List<ColumnReference> keys, Estimate size) {
+    double groupCount = size.countGroups(keys);
+    if (groupCount > size.rowCount() / MIN_ROWS_PER_PARTITION) {
+      // Such a count is only an upper bound. Too many buckets cost less than too few.
+      return (long) Math.ceil(size.getByteCount() / ASSUMED_PARTITION_COUNT / MAX_BYTES_PER_BUCKET);
+    }
+    double parallelCount =
+        Math.min(context.sizing().slotCount(), size.getByteCount() / MIN_BYTES_PER_BUCKET);
+    return (long)
+        Math.ceil(Math.max(parallelCount, size.getByteCount() / MAX_BYTES_PER_BUCKET) / groupCount);
   }
 }
