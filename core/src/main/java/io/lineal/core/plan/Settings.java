@@ -44,7 +44,7 @@ public record Settings(Map<String, String> values) {
           "scan.tasks",
           "auto",
           Settings::parseTaskCount,
-          "Exact task count of scan stages; auto derives it from the input size.");
+          "Exact task count of scan stages other than broadcasts; auto derives it from the input size.");
   public static final Key<Long> BROADCAST_THRESHOLD =
       defineKey(
           "join.broadcast_threshold",

@@ -122,6 +122,7 @@ final class StageGraph {
 
   /** Returns a fragment whose root is a {@code BroadcastRead} of all rows of {@code producer}. */
   Fragment broadcast(Fragment producer, Estimate size) {
+    producer.taskCount().markBroadcast();
     Fragment stored =
         producer.root() instanceof PlanNode.ShuffleRead
             ? producer

@@ -11,6 +11,7 @@ final class TaskCount {
   private int pinnedCount;
   private int estimatedCount = 1;
   private boolean readsShuffle;
+  private boolean broadcast;
 
   /**
    * Creates the count of a stage that reads a shuffle; a {@code pinnedCount} of 0 leaves it open.
@@ -55,6 +56,11 @@ final class TaskCount {
     }
   }
 
+  /** Exempts a scan from {@code scan.tasks}: every worker reads every segment of a broadcast. */
+  void markBroadcast() {
+    findRepresentative().broadcast = true;
+  }
+
   boolean canMerge(TaskCount other) {
     return getPinnedCount() == other.getPinnedCount()
         || Math.min(getPinnedCount(), other.getPinnedCount()) == 0;
@@ -73,7 +79,9 @@ final class TaskCount {
   int resolveCount(Settings settings) {
     TaskCount count = findRepresentative();
     int configured =
-        settings.getValue(count.readsShuffle ? Settings.SHUFFLE_PARTITIONS : Settings.SCAN_TASKS);
+        count.readsShuffle
+            ? settings.getValue(Settings.SHUFFLE_PARTITIONS)
+            : count.broadcast ? 0 : settings.getValue(Settings.SCAN_TASKS);
     return count.pinnedCount > 0
         ? count.pinnedCount
         : configured > 0 ? configured : count.estimatedCount;
