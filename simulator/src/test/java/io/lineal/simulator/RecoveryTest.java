@@ -243,6 +243,22 @@ class RecoveryTest {
   }
 
   @Test
+  void aNewLeaderWaitsWhileHoldersKeepRegistering() {
+    submitTwoStages(RANDOM, "never");
+    cluster.completeStagesBelow(2);
+
+    cluster.replaceLeader();
+    cluster.advanceTime(2000);
+    for (long workerId = 1; workerId <= 4; workerId++) {
+      cluster.advanceTime(750);
+      cluster.registerWorker(workerId);
+    }
+    cluster.advanceTime(2000);
+
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
   void aNewLeaderRollsBackAfterTheRegistrationTimeoutF14() {
     submitTwoStages(RANDOM, "never");
     cluster.completeStagesBelow(2);

@@ -80,11 +80,28 @@ final class Checkpoints {
         || holder.getPendingCopies().contains(segment.id())) {
       return;
     }
+    boolean replicated =
+        CheckpointPolicy.usesPeers(run) && run.locations.getHolders(segment).size() > 1;
     if (holder.hasCondition(Worker.Condition.DRAINING)
         || (CheckpointPolicy.isCheckpointed(run)
-            && run.locations.getHolders(segment).size() == 1
+            && !replicated
             && !peerCopies.tryStartCopy(run, segment.id(), holder))) {
       requestCopy(run, segment, holder);
+    }
+  }
+
+  /**
+   * A commit waits for the checkpoints of shared stages, so they are requested again from the
+   * state, whichever change of holders has ended an earlier request.
+   */
+  void requestSharedCheckpoints(JobRun job) {
+    for (StageRun run : job.getRuns()) {
+      if (run.needed
+          && job.state.getGraph().isSharedAcrossCommits(run.stage.getId())
+          && run.attempt.isSealed()
+          && !run.attempt.isFullyCheckpointed()) {
+        run.attempt.getSegments().forEach(segment -> copyIfRequired(run, segment));
+      }
     }
   }
 

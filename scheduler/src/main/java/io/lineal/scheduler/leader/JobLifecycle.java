@@ -76,11 +76,21 @@ final class JobLifecycle {
           job.markChanged();
         });
     context.timers.scheduleAction(
-        context.config.registrationTimeoutMillis(),
-        () -> {
-          job.awaitingRegistrations = false;
-          job.markChanged();
-        });
+        context.config.registrationTimeoutMillis(), () -> endRegistrationWait(job));
+  }
+
+  /**
+   * A large cluster may take longer than the timeout, so the wait lasts while holders keep coming.
+   */
+  private void endRegistrationWait(JobRun job) {
+    long remainingMillis =
+        job.lastAdoptionMillis + context.config.reconnectTimeoutMillis() - context.getNowMillis();
+    if (remainingMillis > 0) {
+      context.timers.scheduleAction(remainingMillis, () -> endRegistrationWait(job));
+    } else {
+      job.awaitingRegistrations = false;
+      job.markChanged();
+    }
   }
 
   private JobRun addJob(DurableJob state) {

@@ -49,6 +49,7 @@ final class JobRun {
   long commitRequestId;
 
   long lastProgressMillis;
+  long lastAdoptionMillis;
   long lastChargedRollbackMillis = Long.MIN_VALUE;
   @Nullable String lastError;
 

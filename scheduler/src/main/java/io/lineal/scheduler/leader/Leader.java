@@ -109,6 +109,7 @@ public final class Leader {
       for (JobRun job : List.copyOf(context.jobs.values())) {
         speculator.duplicateSlowBatches(job);
         checkpoints.evaluatePolicy(job);
+        checkpoints.requestSharedCheckpoints(job);
         lifecycle.checkProgress(job);
       }
     }

@@ -56,12 +56,12 @@ final class Registrations {
     registration.jobIds().forEach(jobId -> reconcileJob(worker, jobId));
     Set<BatchId> runningBatches = new HashSet<>(registration.runningBatches());
     for (BatchId id : registration.segments()) {
-      if (!tryAdoptSegment(worker, id) && !runningBatches.contains(id)) {
+      if (!tryAdoptSegment(worker, id, previous != null) && !runningBatches.contains(id)) {
         dropBatch(worker, id, new CoordinatorMessage.FreeSegments(List.of(id)));
       }
     }
     for (BatchId id : registration.runningBatches()) {
-      if (!tryAdoptSegment(worker, id)) {
+      if (!tryAdoptSegment(worker, id, previous != null)) {
         adoptExecution(worker, id);
       }
     }
@@ -85,13 +85,16 @@ final class Registrations {
   }
 
   /** Returns whether the batch is accepted, and if so records the worker as its holder. */
-  private boolean tryAdoptSegment(Worker worker, BatchId id) {
+  private boolean tryAdoptSegment(Worker worker, BatchId id, boolean reconnected) {
     StageRun run = context.findCurrentRun(id.stage());
     Segment segment = run == null ? null : run.locations.findAcceptedSegment(id);
     if (run == null || segment == null) {
       return false;
     }
     if (run.stage.isShuffle()) {
+      if (!reconnected) {
+        run.job.lastAdoptionMillis = context.getNowMillis();
+      }
       run.locations.addHolder(segment, worker);
       run.publisher.markChanged(segment.getTasks().start(), true);
       checkpoints.copyIfRequired(run, segment);

@@ -69,6 +69,8 @@ final class StageRun {
     this.publisher = new SegmentPublisher(context, job, attempt, this::findHolder);
     this.locations =
         new SegmentLocations(context.config, job, attempt, claims, publisher, isRecomputable());
+    this.measuredNanos = attempt.getMetrics().wallNanos();
+    this.measuredWeight = weights.getTotalWeight() - claims.pending.getWeight();
     if (stage.isShuffle()) {
       attempt.getSegments().forEach(locations::updateAvailability);
     }
