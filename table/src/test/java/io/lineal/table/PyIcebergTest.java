@@ -16,8 +16,10 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.fixtures.MinioServer;
+import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
 import io.lineal.table.maintenance.Verification;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -89,7 +91,7 @@ class PyIcebergTest {
 
   @Test
   void weReadAndAppendToPyIcebergTables() throws Exception {
-    try (RestCatalogServer server = new RestCatalogServer(directory)) {
+    try (RestCatalogServer server = new RestCatalogServer(Uris.convertToUri(directory))) {
       runScript("write_tables.py", server.getUrl(), directory.toString());
       TestWarehouse warehouse = new TestWarehouse(store, server.getUrl() + "?namespace=analytics");
       Catalog catalog = warehouse.createCatalog();

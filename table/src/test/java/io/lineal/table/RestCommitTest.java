@@ -10,7 +10,9 @@ import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
+import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
@@ -26,7 +28,7 @@ class RestCommitTest extends CommitContract {
 
   @Override
   TestWarehouse createWarehouse(Path directory) throws Exception {
-    server = new RestCatalogServer(directory);
+    server = new RestCatalogServer(Uris.convertToUri(directory));
     proxy = new FaultyProxy(server.getUrl());
     return new TestWarehouse(Stores.create(), proxy.getUrl() + "?namespace=analytics");
   }

@@ -83,7 +83,8 @@ final class Rollbacks {
       JobRun job, BitSet rootIds, @Nullable Integer reclassifiedStageId, String cause) {
     List<StageRun> runs = findAffectedRuns(job, rootIds);
     boolean charged = job.lastChargedRollbackMillis + LOSS_EVENT_MILLIS <= context.getNowMillis();
-    if (failIfPublished(job, runs, cause) || (charged && failIfOverLimit(job, rootIds, cause))) {
+    if (failIfPublished(job, runs, cause, reclassifiedStageId != null)
+        || (charged && failIfOverLimit(job, rootIds, cause))) {
       return;
     }
     // Only without the protection can a published output be among them.
@@ -136,7 +137,8 @@ final class Rollbacks {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private boolean failIfPublished(JobRun job, List<StageRun> runs, String cause) {
+  private boolean failIfPublished(
+      JobRun job, List<StageRun> runs, String cause, boolean reclassified) {
     for (StageRun run : runs) {
       TableCommit commit = run.stage.findCommit();
       if (commit != null && context.config.isEnabled(Protection.PUBLISHED_CONSUMER_CHECK)) {
@@ -144,13 +146,25 @@ final class Rollbacks {
             job,
             ErrorCode.CONSUMER_ALREADY_COMMITTED,
             ("A later statement needs a rollback because %s, but snapshot %d of table %s was already published"
-                    + " from that output. Run the job again with checkpoint=auto or always, or remove the COMMIT"
-                    + " between the statements that share the stage.")
-                .formatted(cause, commit.snapshotId(), commit.tableName()));
+                    + " from that output. %s, or remove the COMMIT between the statements that share the stage.")
+                .formatted(
+                    cause,
+                    commit.snapshotId(),
+                    commit.tableName(),
+                    describeRemedy(job, reclassified)));
         return true;
       }
     }
     return false;
+  }
+
+  private static String describeRemedy(JobRun job, boolean reclassified) {
+    if (reclassified) {
+      return "Declare the function as RANDOM and run the job again";
+    }
+    return job.checkpointMode == Settings.CheckpointMode.NEVER
+        ? "Run the job again with checkpoint=auto or always"
+        : "Its checkpoint was missing or corrupt too. Check that nothing else changes the checkpoint directory and run the job again";
   }
 
   private boolean failIfOverLimit(JobRun job, BitSet rootIds, String cause) {

@@ -80,6 +80,11 @@ public final class FaultTestCommand implements Callable<Integer> {
   StoreKind storeKind = StoreKind.FILE;
 
   @Option(
+      names = "--rest-catalog",
+      description = "The local cluster commits through an Iceberg REST catalog.")
+  boolean restCatalog;
+
+  @Option(
       names = "--workers",
       paramLabel = "N",
       description = "The two-core workers of the local cluster.")

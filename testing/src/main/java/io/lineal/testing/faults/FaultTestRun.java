@@ -2,7 +2,9 @@ package io.lineal.testing.faults;
 
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.client.LinealClient;
+import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.MinioServer;
+import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -57,7 +59,8 @@ final class FaultTestRun {
             ? null
             : getCheckpointUri(Uris.normalizeUri(options.checkpointDirectory));
     try (Stores store = Stores.create()) {
-      Load load = createLoad(store, rootUri, checkpointUri);
+      Load load =
+          createLoad(store, rootUri, new Warehouse(rootUri + "/warehouse", null), checkpointUri);
       load.generator()
           .runJobs(
               () -> new LinealClient(urls, System.getenv(SecurityOptions.TOKEN_VARIABLE)),
@@ -72,11 +75,18 @@ final class FaultTestRun {
     try (Stores store = Stores.create(minio == null ? Map.of() : minio.getEnvironment());
         ProxiedCluster cluster =
             new ProxiedCluster(
-                options.directory, stateUri, minio, options.workerCount, options.workerHeap)) {
-      Load load = createLoad(store, rootUri, checkpointUri);
+                options.directory, stateUri, minio, options.workerCount, options.workerHeap);
+        RestCatalogServer catalog = options.restCatalog ? new RestCatalogServer(rootUri) : null;
+        FaultyProxy catalogProxy = catalog == null ? null : new FaultyProxy(catalog.getUrl())) {
+      Warehouse warehouse =
+          new Warehouse(
+              Uris.resolveUri(rootUri, RestCatalogServer.NAMESPACE),
+              catalogProxy == null ? null : catalogProxy.getUrl());
+      Load load = createLoad(store, rootUri, warehouse, checkpointUri);
       try (var _ =
           new FaultInjector(
               cluster,
+              catalogProxy,
               store,
               checkpointUri,
               history,
@@ -96,14 +106,15 @@ final class FaultTestRun {
 
   private record Load(LoadGenerator generator, Supplier<List<String>> storeLister) {}
 
-  private Load createLoad(Store store, String rootUri, @Nullable String checkpointUri)
+  private Load createLoad(
+      Store store, String rootUri, Warehouse warehouse, @Nullable String checkpointUri)
       throws Exception {
     WorkloadData data =
         new WorkloadData(
             reference, store, rootUri, options.directory, options.clickCount, options.seed);
     TableObserver observer =
-        new TableObserver(store, data.getWarehouseUri(), reference, history, options.directory);
-    System.out.println("Running jobs in " + data.getWarehouseUri());
+        new TableObserver(store, warehouse, reference, history, options.directory);
+    System.out.println("Running jobs in " + warehouse.getAddress());
     return new Load(
         new LoadGenerator(options, data, observer, history),
         () -> {

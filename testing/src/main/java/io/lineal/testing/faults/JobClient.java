@@ -48,12 +48,19 @@ final class JobClient {
   private final int clientIndex;
   private final JobService service;
   private final WorkloadData data;
+  private final String warehouse;
   private final HistoryFile history;
 
-  JobClient(int clientIndex, JobService service, WorkloadData data, HistoryFile history) {
+  JobClient(
+      int clientIndex,
+      JobService service,
+      WorkloadData data,
+      String warehouse,
+      HistoryFile history) {
     this.clientIndex = clientIndex;
     this.service = service;
     this.data = data;
+    this.warehouse = warehouse;
     this.history = history;
   }
 
@@ -65,7 +72,8 @@ final class JobClient {
     settings.putAll(PLAN_SETTINGS.get(random.nextInt(PLAN_SETTINGS.size())));
     List<ExpectedOutput> outputs = data.getExpectedOutputs(workload, clientIndex);
     List<String> tables = outputs.stream().map(ExpectedOutput::table).toList();
-    JobRequest request = data.createRequest(workload.createScript(tables, marker), settings);
+    JobRequest request =
+        data.createRequest(workload.createScript(tables, marker), warehouse, settings);
     long deadlineMillis = history.getTimeMillis() + JOB_TIMEOUT.toMillis();
 
     history.recordEvent(

@@ -56,7 +56,9 @@ final class LoadGenerator {
       throws InterruptedException, ExecutionException {
     List<Callable<Void>> tasks = new ArrayList<>();
     for (int index = 0; index < options.clientCount; index++) {
-      JobClient client = new JobClient(index, serviceFactory.get(), data, history);
+      JobClient client =
+          new JobClient(
+              index, serviceFactory.get(), data, observer.getWarehouse().getAddress(), history);
       tasks.add(() -> runClient(client));
     }
     tasks.addAll(Collections.nCopies(READER_COUNT, this::readTables));

@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
@@ -18,41 +17,40 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.io.CloseableIterable;
 
 /** Reads tables as another engine does, with Iceberg's scan planning and DuckDB. Thread-safe. */
 final class TableObserver {
-  private static final Pattern VERSION_FILE =
-      Pattern.compile(".*/metadata/v(\\d+)\\.metadata\\.json");
 
   private final Store store;
-  private final String warehouseUri;
+  private final Warehouse warehouse;
   private final ReferenceEngine reference;
   private final HistoryFile history;
   private final Path scratchDirectory;
 
   TableObserver(
       Store store,
-      String warehouseUri,
+      Warehouse warehouse,
       ReferenceEngine reference,
       HistoryFile history,
       Path scratchDirectory) {
     this.store = store;
-    this.warehouseUri = warehouseUri;
+    this.warehouse = warehouse;
     this.reference = reference;
     this.history = history;
     this.scratchDirectory = scratchDirectory;
+  }
+
+  Warehouse getWarehouse() {
+    return warehouse;
   }
 
   /** Records a read of the latest version, and repeats it while the store is unavailable. */
@@ -60,9 +58,9 @@ final class TableObserver {
     while (true) {
       long startMillis = history.getTimeMillis();
       try {
-        String tableUri = Uris.resolveUri(warehouseUri, tableName);
-        int version = findLatestVersion(tableUri);
-        List<JobRows> jobRows = version == 0 ? List.of() : readRows(loadTable(tableUri, version));
+        Table table = warehouse.loadTable(store, tableName);
+        long version = table == null ? 0 : table.currentSnapshot().sequenceNumber();
+        List<JobRows> jobRows = table == null ? List.of() : readRows(table);
         history.recordEvent(
             new TableRead(startMillis, history.getTimeMillis(), tableName, version, jobRows));
         return;
@@ -78,18 +76,18 @@ final class TableObserver {
   /** Lists the files in the warehouse that belong to no version of a table. */
   List<String> listUnreferencedFiles() {
     Set<String> files =
-        store.listObjects(warehouseUri).stream()
+        store.listObjects(warehouse.directoryUri()).stream()
             .map(Store.ObjectInfo::uri)
             .collect(Collectors.toCollection(TreeSet::new));
     files.removeIf(
         file ->
-            VERSION_FILE.matcher(file).matches() || file.endsWith("/metadata/version-hint.text"));
-    for (String tableUri : store.listDirectory(warehouseUri).directoryUris()) {
-      int version = findLatestVersion(tableUri);
-      if (version == 0) {
+            Warehouse.VERSION_FILE.matcher(file).matches()
+                || file.endsWith("/metadata/version-hint.text"));
+    for (String tableUri : store.listDirectory(warehouse.directoryUri()).directoryUris()) {
+      Table table = warehouse.loadTable(store, Uris.getFileName(tableUri));
+      if (table == null) {
         continue;
       }
-      Table table = loadTable(tableUri, version);
       for (Snapshot snapshot : table.snapshots()) {
         files.removeIf(file -> file.endsWith("/consistency-" + snapshot.snapshotId() + ".json"));
         files.remove(Uris.normalizeUri(snapshot.manifestListLocation()));
@@ -97,10 +95,7 @@ final class TableObserver {
           files.remove(Uris.normalizeUri(manifest.path()));
         }
         for (DataFile file :
-            org.apache.iceberg.SnapshotChanges.builderFor(table)
-                .snapshot(snapshot)
-                .build()
-                .addedDataFiles()) {
+            SnapshotChanges.builderFor(table).snapshot(snapshot).build().addedDataFiles()) {
           files.remove(Uris.normalizeUri(file.location()));
         }
       }
@@ -114,22 +109,6 @@ final class TableObserver {
             cause ->
                 cause instanceof LinealException error
                     && error.getCode() == ErrorCode.STORE_UNAVAILABLE);
-  }
-
-  private int findLatestVersion(String tableUri) {
-    return store.listDirectory(tableUri + "/metadata").objects().stream()
-        .map(object -> VERSION_FILE.matcher(object.uri()))
-        .filter(Matcher::matches)
-        .mapToInt(matcher -> Integer.parseInt(matcher.group(1)))
-        .max()
-        .orElse(0);
-  }
-
-  private Table loadTable(String tableUri, int version) {
-    return new BaseTable(
-        new StaticTableOperations(
-            tableUri + "/metadata/v" + version + ".metadata.json", new StoreFileIO(store)),
-        tableUri);
   }
 
   /** Downloads the files, because DuckDB reads S3 only with an extension. */

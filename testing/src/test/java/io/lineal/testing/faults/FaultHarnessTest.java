@@ -11,15 +11,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A short run of {@code bin/fault-test} on each store. */
+/** A short run of {@code bin/fault-test} on MinIO, and on the file store with a REST catalog. */
 class FaultHarnessTest {
   @ParameterizedTest
-  @ValueSource(strings = {"file", "minio"})
-  void keepsPromisesUnderFaults(String storeKind, @TempDir Path directory) throws IOException {
+  @ValueSource(strings = {"--store=minio", "--rest-catalog"})
+  void keepsPromisesUnderFaults(String storeOption, @TempDir Path directory) throws IOException {
     int exitCode =
         FaultTestCommand.runCommand(
             "--directory=" + directory,
-            "--store=" + storeKind,
+            storeOption,
             "--jobs=9",
             "--clicks=100000",
             "--workers=3",

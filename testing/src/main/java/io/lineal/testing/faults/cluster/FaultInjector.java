@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.cluster;
 
+import io.lineal.fixtures.FaultyProxy;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.cluster.Node.Link;
@@ -20,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a fault at random intervals. Faults overlap, but a node has at most one at a time. */
 public final class FaultInjector implements AutoCloseable {
@@ -36,7 +38,15 @@ public final class FaultInjector implements AutoCloseable {
           new Link[] {Link.INBOUND},
           new Link[] {Link.STORE, Link.INBOUND});
 
+  private static final List<FaultyProxy.Fault> CATALOG_FAULTS =
+      List.of(
+          FaultyProxy.Fault.REPLY_503,
+          FaultyProxy.Fault.REPLY_409,
+          FaultyProxy.Fault.LOSE_REPLY,
+          FaultyProxy.Fault.REPLACE_REPLY_WITH_503);
+
   private final ProxiedCluster cluster;
+  private final @Nullable FaultyProxy catalogProxy;
   private final Store store;
   private final String checkpointUri;
   private final HistoryFile history;
@@ -47,6 +57,7 @@ public final class FaultInjector implements AutoCloseable {
 
   public FaultInjector(
       ProxiedCluster cluster,
+      @Nullable FaultyProxy catalogProxy,
       Store store,
       String checkpointUri,
       HistoryFile history,
@@ -54,6 +65,7 @@ public final class FaultInjector implements AutoCloseable {
       Duration meanInterval,
       long seed) {
     this.cluster = cluster;
+    this.catalogProxy = catalogProxy;
     this.store = store;
     this.checkpointUri = checkpointUri;
     this.history = history;
@@ -119,6 +131,8 @@ public final class FaultInjector implements AutoCloseable {
       case KILL_LEADER, PAUSE_LEADER, PARTITION_LEADER -> reserveFreeNodes(cluster.findLeader(), 1);
       case PAUSE_STORE ->
           reserveFreeNodes(cluster.getMinio() == null ? List.of() : cluster.findLeader(), 1);
+      case FAIL_CATALOG_REQUESTS ->
+          reserveFreeNodes(catalogProxy == null ? List.of() : cluster.findLeader(), 1);
       case RESET_CONNECTIONS ->
           reserveFreeNodes(random.nextBoolean() ? workers : cluster.findLeader(), 1);
       case KILL_30_PERCENT -> reserveFreeNodes(workers, Math.ceilDiv(3 * workers.size(), 10));
@@ -161,6 +175,13 @@ public final class FaultInjector implements AutoCloseable {
       case PAUSE_WORKER, PAUSE_LEADER -> pauseProcess(node.getProcess().pid(), random);
       case PAUSE_STORE ->
           pauseProcess(Objects.requireNonNull(cluster.getMinio()).getProcessId(), random);
+      case FAIL_CATALOG_REQUESTS ->
+          random
+              .ints(6, 0, CATALOG_FAULTS.size())
+              .forEach(
+                  index ->
+                      Objects.requireNonNull(catalogProxy)
+                          .addFaults("POST", CATALOG_FAULTS.get(index)));
       case DAMAGE_WORKER_FILES -> {
         for (Path file : Disks.listFiles(node.getDataDirectory())) {
           // A JVM maps the jars that it has opened, and a change to one crashes it.

@@ -23,7 +23,9 @@ public enum FaultKind {
   PARTITION_LEADER(2),
   KILL_ALL_PROCESSES(1),
   /** SIGSTOP to MinIO; it has no effect on the file store. */
-  PAUSE_STORE(1);
+  PAUSE_STORE(1),
+  /** Error replies and lost replies for commits; it has no effect without a REST catalog. */
+  FAIL_CATALOG_REQUESTS(6);
 
   private final int weight;
 

@@ -37,9 +37,12 @@ public sealed interface HistoryEvent {
       Map<String, Long> recoveryCounts)
       implements HistoryEvent {}
 
-  /** A complete read of a table's latest version, which is 0 if the table does not exist. */
+  /**
+   * A complete read of a table's latest snapshot; the version is its sequence number, or 0 without
+   * a table.
+   */
   record TableRead(
-      long startMillis, long endMillis, String table, int version, List<JobRows> jobRows)
+      long startMillis, long endMillis, String table, long version, List<JobRows> jobRows)
       implements HistoryEvent {}
 
   /** A published version could not be read, although the store was available. */

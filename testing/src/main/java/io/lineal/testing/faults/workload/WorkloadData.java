@@ -5,7 +5,6 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
 import io.lineal.testing.faults.history.HistoryEvent.JobRows;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.Collectors;
 
 /** The input tables and user functions of a run in its store, and the expected outputs. */
@@ -54,7 +51,9 @@ public final class WorkloadData {
           getInputUri(table + ".parquet"), List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
       Files.delete(file);
     }
-    store.putObject(getInputUri("functions.jar"), List.of(ByteBuffer.wrap(createFunctionJar())));
+    store.putObject(
+        getInputUri("functions.jar"),
+        List.of(ByteBuffer.wrap(FunctionJars.createJar(TestFunctions.class))));
     for (Workload workload : Workload.values()) {
       for (Workload.Output output : workload.getOutputs()) {
         expectedRows.put(
@@ -64,10 +63,6 @@ public final class WorkloadData {
                 .getFirst());
       }
     }
-  }
-
-  public String getWarehouseUri() {
-    return Uris.resolveUri(rootUri, "warehouse");
   }
 
   /** Overwritten tables belong to one client, so that it can read each version before the next. */
@@ -89,14 +84,14 @@ public final class WorkloadData {
     return outputs;
   }
 
-  public JobRequest createRequest(String script, Map<String, String> settings) {
+  public JobRequest createRequest(String script, String warehouse, Map<String, String> settings) {
     Map<String, String> tables =
         TABLES.stream()
             .collect(Collectors.toMap(table -> table, table -> getInputUri(table + ".parquet")));
     return new JobRequest(
         script,
         tables,
-        getWarehouseUri(),
+        warehouse,
         settings,
         Map.of(),
         List.of(getInputUri("functions.jar")),
@@ -105,15 +100,6 @@ public final class WorkloadData {
 
   private String getInputUri(String name) {
     return Uris.resolveUri(rootUri, "input/" + name);
-  }
-
-  private static byte[] createFunctionJar() throws IOException {
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
-    try (JarOutputStream jar = new JarOutputStream(content)) {
-      jar.putNextEntry(new JarEntry(TestFunctions.class.getName().replace('.', '/') + ".class"));
-      jar.write(readResource(TestFunctions.class.getSimpleName() + ".class"));
-    }
-    return content.toByteArray();
   }
 
   private static byte[] readResource(String name) throws IOException {
