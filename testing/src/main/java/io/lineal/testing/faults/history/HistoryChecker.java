@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.history;
 
+import com.google.errorprone.annotations.FormatMethod;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.faults.history.HistoryEvent.*;
@@ -191,8 +192,7 @@ public final class HistoryChecker {
           jobs.stream()
               .filter(
                   job ->
-                      history.findOutcome(job.marker()) instanceof Outcome outcome
-                          && scan.startMillis() - outcome.timeMillis() > CLEANUP_TIMEOUT.toMillis())
+                      hasEndedBefore(job.marker(), scan.startMillis() - CLEANUP_TIMEOUT.toMillis()))
               .map(Acknowledgement::jobId)
               .toList();
       scan.files().stream()
@@ -201,11 +201,16 @@ public final class HistoryChecker {
     }
   }
 
+  private boolean hasEndedBefore(long marker, long timeMillis) {
+    Outcome outcome = history.findOutcome(marker);
+    return outcome != null && outcome.timeMillis() < timeMillis;
+  }
+
   private static boolean containsJob(TableRead read, long marker) {
     return read.jobRows().stream().anyMatch(rows -> rows.marker() == marker);
   }
 
-  @com.google.errorprone.annotations.FormatMethod
+  @FormatMethod
   private void addViolation(String format, @Nullable Object... arguments) {
     violations.add(String.format(format, arguments));
   }

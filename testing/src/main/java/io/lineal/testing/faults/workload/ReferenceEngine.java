@@ -2,6 +2,7 @@ package io.lineal.testing.faults.workload;
 
 import io.lineal.testing.faults.history.HistoryEvent.JobRows;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -32,7 +33,7 @@ public final class ReferenceEngine implements AutoCloseable {
   }
 
   void executeScript(String script) throws SQLException {
-    try (java.sql.Connection connection = database.duplicate();
+    try (Connection connection = database.duplicate();
         Statement statement = connection.createStatement()) {
       statement.execute(script);
     }
@@ -40,7 +41,7 @@ public final class ReferenceEngine implements AutoCloseable {
 
   /** Returns the count and checksum of the rows of {@code query} for each {@code job_marker}. */
   public List<JobRows> summarizeRows(String query) throws SQLException {
-    try (java.sql.Connection connection = database.duplicate();
+    try (Connection connection = database.duplicate();
         Statement statement = connection.createStatement()) {
       List<String> columns = new ArrayList<>();
       try (ResultSet result = statement.executeQuery("DESCRIBE " + query)) {

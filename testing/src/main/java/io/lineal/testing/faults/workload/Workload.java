@@ -123,7 +123,6 @@ public enum Workload {
   }
 
   /** A query, and the DuckDB query for those of its columns that do not vary. */
-  @com.google.errorprone.annotations.Immutable
   public record Output(Kind kind, String query, String referenceQuery) {
     static final Output DRAWN_ROWS =
         new Output(
