@@ -8,7 +8,7 @@ File footers give row counts, sizes and value ranges. They give a distinct count
 
 - A partial aggregation is skipped only if a counted key shows that it cannot halve the rows. The first idea was to skip it when the value range of a key exceeds the row count, as for the main job's `click_id`. A hashed campaign id with 100 values looks the same, and would shuffle every row. The operator bypasses itself at run time instead.
 - A join assumes a foreign key and divides by the smaller key domain. Dividing by the larger one estimates `lineitem` joined with `orders` at a quarter of its size, because `l_orderkey` looks unique.
-- **Wrong guess: multiply the domains of a composite key.** For `(visitor_id, salt)` that estimated the main job's join at a few thousand rows of 100 million clicks, gave the next stage 2 tasks, and broadcast the credits. Keys from different tables now count as correlated.
+- **Wrong guess: multiply the domains of a composite key.** For `(visitor_id, salt)` that estimated the result of the main job's join on 100 million clicks at a few megabytes, gave the next stage 2 tasks, and broadcast the credits. Keys from different tables now count as correlated.
 - **Wrong guess: a semi join only scales the row count.** A later join on the same key then applied the selectivity again, and TPC-H query 21 ran its anti join in one task. A semi join now narrows the key's domain.
 - A consumer gets at least the parallelism of a 32nd of its producer's input, whatever the filters are estimated to keep. Tasks cost microseconds, so this insurance is nearly free.
 

@@ -24,6 +24,9 @@
     <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         match="E\(\) \{(\s+fromClause = null;)\s+where = null;"
         replace="( where = Where() | { where = null; } ) {\1"/>
+    <!-- In Spark, two slashes do not start a comment. -->
+    <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        token='("//"|"--")' value='"--"'/>
     <taskdef name="fmpp" classname="fmpp.tools.AntTask" classpathref="maven.plugin.classpath"/>
     <fmpp configuration="${work.directory}/config.fmpp"/>
     <java classname="org.javacc.parser.Main" classpathref="maven.plugin.classpath" fork="true"

@@ -10,6 +10,7 @@ SqlBinaryOperator BinaryRowOperator() :
 |   <DIV> { return ScriptParser.createOperator("div", 60); }
 |   <CONCAT> { return ScriptParser.createOperator("concat", 40); }
 |   <LEFTSHIFT> { return ScriptParser.createOperator("shiftleft", 38); }
+|   LOOKAHEAD(2) <GT> <GT> { return ScriptParser.createOperator("shiftright", 38); }
 |   <AMPERSAND> { return ScriptParser.createOperator("&", 36); }
 |   <CARET> { return ScriptParser.createOperator("^", 34); }
 |   <VERTICAL_BAR> { return ScriptParser.createOperator("|", 32); }

@@ -67,7 +67,8 @@ class PlanShapeTest {
           SELECT /*+ BROADCAST(u) */ b FROM t JOIN u USING (a)                            | BroadcastRead
           SELECT b FROM t QUALIFY row_number() OVER (PARTITION BY a ORDER BY b) <= 3      | TopN PARTIAL 3
           SELECT b FROM t ORDER BY b                                                      | range of ($0) sampled by stage
-          SELECT c, sum(b) FROM t GROUP BY c                                              | Aggregate PARTIAL
+          SELECT e FROM u WHERE f IN (SELECT c FROM t)                                    | BroadcastRead
+          SELECT c, sum(b) FROM t GROUP BY c                                               | Aggregate PARTIAL
           SELECT b FROM t WHERE 1 + 1 = 3                                                 | Values ()
           """)
   void choosesTheOperator(String sql, String expected) {

@@ -27,7 +27,8 @@ class RefusalTest {
           SELECT a,, b FROM t                               | SQL_SYNTAX      | 10 | Unexpected ','
           SELECT 'open                                      | SQL_SYNTAX      | 8  | not closed
           SELECT 1 /* open                                  | SQL_SYNTAX      | 10 | not closed
-          SELECT 12abc                                      | SQL_SYNTAX      | 10 | separator
+          SELECT 7 // 2                                     | SQL_SYNTAX      | 10 | Unexpected '/'
+          SELECT 12abc                                       | SQL_SYNTAX      | 10 | separator
           SELECT transform(items, x -> x) FROM t            | SQL_SYNTAX      | 27 | '->'
           SELECT 300Y                                       | SQL_INVALID     | 8  | out of range
           SELECT INTERVAL 1 MONTH 2 DAYS                    | SQL_INVALID     | 8  | either years and months

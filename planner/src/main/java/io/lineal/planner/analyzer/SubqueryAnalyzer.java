@@ -3,13 +3,16 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +45,27 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
         || (plan instanceof Limit limit && limit.offset() == 0 && limit.limit() > 0)) {
       plan = plan.getInputs().getFirst();
     }
-    return addMark(plan, List.of(), false, query);
+    if (!Plans.findOuterColumns(plan).isEmpty()) {
+      return addMark(plan, List.of(), false, query);
+    }
+    // A count keeps the subquery's rows from being broadcast.
+    QueryContext context = analyzer.context();
+    Aggregation count =
+        context
+            .factory()
+            .createAggregation(
+                context.registry(), "count", List.of(), null, SqlErrors.getPosition(query));
+    analyzer
+        .builder()
+        .defer(
+            new Deferred.Subquery(
+                new Aggregate(plan, List.of(), List.of(count)),
+                count.column(),
+                false,
+                List.of(),
+                false,
+                query));
+    return Expressions.createPredicate(">", count.column(), Expressions.createBigint(0));
   }
 
   /** Analyzes [NOT] IN; {@code inFilter} says that a NULL result may be replaced by FALSE. */

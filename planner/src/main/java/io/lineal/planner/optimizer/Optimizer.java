@@ -1,18 +1,24 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.util.List;
 
 /** Rewrites logical plans. No rule copies, merges, folds or moves a volatile call (F37 to F40). */
 public final class Optimizer {
+  private static final int MIN_DUPLICATION = 32;
+
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
   private final long broadcastThreshold;
@@ -49,14 +55,35 @@ public final class Optimizer {
   }
 
   private LogicalNode optimizeJoins(LogicalNode plan, Estimator estimator) {
+    LogicalNode deduplicated =
+        Plans.rewriteBottomUp(plan, node -> deduplicateSubquery(node, estimator));
     LogicalNode partitionable =
         Plans.rewriteBottomUp(
-            plan,
+            deduplicated,
             new LargeMembershipTests(registry, factory, estimator, broadcastThreshold)::rewrite);
     LogicalNode ordered =
         new JoinReordering(estimator, broadcastThreshold).reorderJoins(partitionable);
     LogicalNode merged = Plans.rewriteBottomUp(ordered, new ProjectMerging(factory)::rewrite);
     return Plans.rewriteBottomUp(
         merged, new SemiJoinReduction(registry, estimator, broadcastThreshold)::rewrite);
+  }
+
+  /** Duplicates do not affect EXISTS or IN, and a few distinct rows can be broadcast. */
+  private LogicalNode deduplicateSubquery(LogicalNode node, Estimator estimator) {
+    if (!(node instanceof Join join)
+        || join.kind().emitsRightColumns()
+        || Plans.hasVolatileCall(join)
+        || join.right() instanceof BroadcastHint) {
+      return node;
+    }
+    List<ColumnReference> columns = join.right().getColumns();
+    Estimate size = estimator.estimate(join.right());
+    boolean pays =
+        !columns.isEmpty()
+            && size.getByteCount() > broadcastThreshold
+            && size.rowCount() > size.countGroups(columns) * MIN_DUPLICATION;
+    return pays
+        ? join.with(join.left(), Plans.createDistinct(join.right(), columns), join.conditions())
+        : join;
   }
 }

@@ -38,8 +38,7 @@ final class Intervals {
 
   static boolean isUnit(Token token) {
     String unit = getSingular(token.image);
-    return token.kind == SparkGrammarConstants.IDENTIFIER
-        && (MONTHS.containsKey(unit) || MICROS.containsKey(unit));
+    return Keywords.isWord(token) && (MONTHS.containsKey(unit) || MICROS.containsKey(unit));
   }
 
   /** Returns whether {@code token} starts a further pair of amount and unit. */

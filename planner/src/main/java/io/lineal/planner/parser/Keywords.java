@@ -132,7 +132,10 @@ final class Keywords implements SparkGrammarConstants {
       case ROWS, RANGE -> isFrameStart(index + 1);
       case LIMIT, OFFSET -> isConstant(index + 1) || isAnyOf(next, ALL, LPAREN, CAST);
       case VALUES -> isConstant(index + 1) || isAnyOf(next, LPAREN, NULL, TRUE, FALSE, MINUS);
-      case INTERVAL -> isConstant(isAnyOf(next, PLUS, MINUS) ? index + 2 : index + 1);
+      case INTERVAL ->
+          isAnyOf(next, PLUS, MINUS)
+              ? isConstant(index + 2) && Intervals.isUnit(tokens.get(index + 3))
+              : isConstant(index + 1);
       default -> RESERVED.contains(kind);
     };
   }

@@ -27,6 +27,7 @@ record SortPlanner(StageContext context) {
   private static final long MAX_SINGLE_TASK_BYTE_COUNT = 32 << 20;
 
   private static final long MAX_SEQUENTIAL_SCAN_ROW_COUNT = 100_000;
+  private static final int SAMPLE_MARGIN = 8;
   private static final int SAMPLE_ROWS_PER_PARTITION = 50;
   private static final int MIN_SAMPLE_ROW_COUNT = 2000;
   private static final int MAX_SAMPLE_ROW_COUNT = 200_000;
@@ -60,8 +61,10 @@ record SortPlanner(StageContext context) {
   private Fragment partitionByRange(Fragment source, Sort sort) {
     Estimate size = context.estimate(sort);
     // The sample and the shuffle must see the same rows.
+    boolean selective = size.getByteCount() < source.traits().inputBytes() / 4;
     boolean repeatable =
-        Plans.isCheapToRepeat(sort.input()) || source.root() instanceof PlanNode.ShuffleRead;
+        (Plans.isCheapToRepeat(sort.input()) && !selective)
+            || source.root() instanceof PlanNode.ShuffleRead;
     Fragment input = repeatable ? source : context.graph().materialize(source, size, "");
     int partitionCount = context.sizing().countForState(size.getByteCount());
     PlanNode.BroadcastRead sample =
@@ -100,12 +103,16 @@ record SortPlanner(StageContext context) {
     TopN top =
         new TopN(
             project, List.of(), List.of(Ordering.createAscending(hashColumn)), rowCount, rowNumber);
+    // Without this bound, every batch would send a full sample to one task.
+    double fraction =
+        Math.min(1, (double) SAMPLE_MARGIN * rowCount / context.estimate(sort).rowCount());
+    Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
+    Fragment candidates =
+        input
+            .addProject(project.assignments())
+            .addFilter(Expressions.createPredicate("<=", hashColumn, bound));
     Fragment sample =
-        new WindowPlanner(context)
-            .addTopN(
-                input.addProject(project.assignments()).addStep("sample sort keys"),
-                top,
-                List.of());
+        new WindowPlanner(context).addTopN(candidates.addStep("sample sort keys"), top, List.of());
     return (PlanNode.BroadcastRead)
         context.graph().broadcast(sample.selectColumns(keys), context.estimate(top)).root();
   }
