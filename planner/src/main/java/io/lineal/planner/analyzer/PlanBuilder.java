@@ -26,6 +26,7 @@ import org.apache.calcite.sql.SqlNode;
 final class PlanBuilder {
   private final QueryContext context;
   private final Map<ColumnReference, Deferred> deferred = new LinkedHashMap<>();
+  private final Map<List<Object>, ColumnReference> windowColumns = new HashMap<>();
   private LogicalNode plan;
   private Map<Expression, ColumnReference> groupKeys = Map.of();
   private String groupingClause = "";
@@ -51,6 +52,18 @@ final class PlanBuilder {
 
   void defer(Deferred operator) {
     operator.getOutputColumns().forEach(column -> deferred.put(column, operator));
+  }
+
+  /**
+   * Defers a window call, or returns the column of an earlier call with an equal {@code
+   * definition}.
+   */
+  ColumnReference deferWindow(List<Object> definition, Deferred.WindowValue value) {
+    ColumnReference earlier = windowColumns.putIfAbsent(definition, value.column());
+    if (earlier == null) {
+      defer(value);
+    }
+    return earlier == null ? value.column() : earlier;
   }
 
   List<Deferred> getDeferredOperators() {
@@ -177,6 +190,19 @@ final class PlanBuilder {
     }
     if (values.isEmpty()) {
       return;
+    }
+    // Windows in other clauses come along, because equal windows must see ties in the same order.
+    List<ColumnReference> available = plan.getColumns();
+    for (Deferred operator : getDeferredOperators()) {
+      if (operator instanceof Deferred.WindowValue value
+          && !columns.contains(value.column())
+          && value.operands().stream()
+              .allMatch(
+                  operand ->
+                      Expressions.usesOnly(
+                          Expressions.replaceSubexpressions(operand, groupKeys), available))) {
+        values.add(value);
+      }
     }
     List<Expression> operands = Lists.flatMap(values, Deferred.WindowValue::operands);
     // A window in these operands, reached through an alias, is added by this call.

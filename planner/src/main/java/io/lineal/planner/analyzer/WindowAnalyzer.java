@@ -142,9 +142,12 @@ final class WindowAnalyzer {
     SourcePosition position = SqlErrors.getPosition(node);
     ColumnReference column =
         analyzer.context().registry().createResult(signature.type(), operands, position);
-    analyzer
+    List<Boolean> directions =
+        Lists.flatMap(sortItems, item -> List.of(item.descending(), item.nullsFirst()));
+    return analyzer
         .builder()
-        .defer(
+        .deferWindow(
+            List.of(signature, partitionKeys, sortKeys, directions, frame),
             new Deferred.WindowValue(
                 column,
                 operands,
@@ -162,7 +165,6 @@ final class WindowAnalyzer {
                             signature.ignoreNulls(),
                             signature.determinism(),
                             position))));
-    return column;
   }
 
   /** Replaces a reference by the named window; a definition sees only the ones before it. */

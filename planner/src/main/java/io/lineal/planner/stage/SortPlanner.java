@@ -8,6 +8,7 @@ import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Limit;
