@@ -213,6 +213,25 @@ class JobLifecycleTest {
   }
 
   @Test
+  void aSmallStageStartsAtOnceBesideALargeOne() {
+    PlanBuilder plan = new PlanBuilder(6000);
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(30L << 30);
+    plan.addStage(DETERMINISTIC).setTaskCount(1).setEstimatedBytes(1000);
+    plan.addStage(DETERMINISTIC)
+        .setTaskCount(1)
+        .setEstimatedBytes(1000)
+        .addInput(new StageInput(2, true, false));
+    plan.addStage(DETERMINISTIC, 1, 3).writeTable("output", 0);
+    cluster.submitJob(plan);
+
+    cluster.completeBatches(assignment -> assignment.getStageId() == 2);
+    cluster.completeBatches(
+        assignment -> assignment.getStageId() == 3 && assignment.run().immediate());
+
+    assertThat(cluster.getStage(3).completedTaskCount()).isEqualTo(1);
+  }
+
+  @Test
   void twoLargeJobsConvergeToEqualShares() {
     cluster.submitJob("first", createWrite(6000, 30L << 30));
     cluster.submitJob("second", createWrite(6000, 30L << 30));

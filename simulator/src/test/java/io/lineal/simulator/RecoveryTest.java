@@ -16,6 +16,7 @@ import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -120,6 +121,38 @@ class RecoveryTest {
 
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
     assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
+  void lateHeartbeatsRaiseTheSuspicionTimeoutForAWhile() {
+    List<String> states = new ArrayList<>();
+    for (long quietMillis : new long[] {0, 1000, 600_000}) {
+      cluster.advanceTime(quietMillis);
+      cluster.pauseWorker(1);
+      cluster.advanceTime(2000);
+      states.add(cluster.getWorkerStates().getFirst());
+      cluster.resumeWorker(1);
+    }
+
+    assertThat(states).containsExactly("SUSPECTED", "ACTIVE", "SUSPECTED");
+  }
+
+  @Test
+  void timeInTheQueueDoesNotMakeAStraggler() {
+    submitTwoStages(DETERMINISTIC, "never");
+    Assignment running = cluster.getAssignmentOn(1);
+    Assignment queued =
+        cluster.assignments.stream()
+            .filter(assignment -> assignment.workerId() == 1)
+            .toList()
+            .getLast();
+    cluster.advanceTime(60_000);
+
+    cluster.reportSuccess(running);
+    cluster.completeBatches(assignment -> !assignment.equals(queued));
+    cluster.advanceTime(2000);
+
+    assertThat(cluster.getStage(1).speculativeBatchCount()).isZero();
   }
 
   @Test

@@ -1,37 +1,77 @@
 package io.lineal.scheduler.batching;
 
+import io.lineal.core.message.BatchMetrics;
 import io.lineal.scheduler.cluster.WorkerPool;
 
 /**
- * Chooses batch weights by guided self-scheduling: each batch takes a fixed share of the pending
- * work, so batches shrink toward the end of a stage and all slots finish together. See
- * journal/batch-size.md.
- *
- * @param fetchesInput whether a batch reads a shuffle, which it fetches whole before it computes
+ * Chooses the batch weights of one stage attempt by guided self-scheduling: each batch takes a
+ * fixed share of the pending work, so batches shrink toward the end and all slots finish together.
+ * See journal/batch-size.md.
  */
-public record BatchSizer(long totalWeight, long minSliceBytes, boolean fetchesInput) {
-  /** Bounds the work that one lost scan batch costs, where fragmentation permits. */
+public final class BatchSizer {
+  // These two bound the work that one lost batch costs, where fragmentation permits.
   private static final long MAX_SCAN_BYTES = 1L << 30;
+  private static final double MAX_BATCH_NANOS = 20e9;
 
   /** Workers buffer fetched input in a tenth of their memory, prefetched batches included. */
   private static final int FETCH_MEMORY_DIVISOR = 16;
+
+  /** The CPU time that makes the fixed cost of reading one slice negligible, whatever its size. */
+  private static final double MIN_SLICE_NANOS = 2.5e6;
 
   /** Few bytes can still be much CPU time, so a small cluster always gets several waves. */
   private static final int MIN_WAVE_COUNT = 4;
 
   private static final int SMALL_BATCH_COUNT = 128;
 
+  private final long totalWeight;
+  private final long minSliceBytes;
+  private final boolean fetchesInput;
+  private long measuredWeight;
+  private double measuredNanos;
+  private double measuredCpuNanos;
+
+  /** {@code fetchesInput} says whether a batch reads a shuffle, which it fetches whole at first. */
+  public BatchSizer(long totalWeight, long minSliceBytes, boolean fetchesInput) {
+    this.totalWeight = totalWeight;
+    this.minSliceBytes = minSliceBytes;
+    this.fetchesInput = fetchesInput;
+  }
+
+  public void addMeasurement(long weight, BatchMetrics metrics) {
+    measuredWeight += weight;
+    measuredNanos += (double) metrics.wallNanos();
+    measuredCpuNanos += (double) metrics.cpuNanos();
+  }
+
+  private double getNanosPerWeight() {
+    return measuredNanos / Math.max(1, measuredWeight);
+  }
+
+  /** Returns the duration that the finished batches predict, or -1 if there are none. */
+  public long estimateMillis(long weight) {
+    return measuredWeight == 0 ? -1 : (long) (getNanosPerWeight() * weight / 1e6);
+  }
+
   /**
    * Returns the weight below which batches would fragment reads: with n batches on both sides of a
    * shuffle, each reads 1/n² of it from each segment. The stage is a whole number of waves of it.
    */
   public long getMinWeight(int slotCount) {
+    // Not wall time: fragmented fetches would raise it, and so cause more fragmentation.
+    double cpuNanosPerWeight = measuredCpuNanos / Math.max(1, measuredWeight);
+    double sliceCount =
+        totalWeight * Math.max(1.0 / minSliceBytes, cpuNanosPerWeight / MIN_SLICE_NANOS);
     double batchCount =
-        Math.max(
-            Math.sqrt((double) totalWeight / minSliceBytes),
-            Math.min(MIN_WAVE_COUNT * slotCount, SMALL_BATCH_COUNT));
+        Math.max(Math.sqrt(sliceCount), Math.min(MIN_WAVE_COUNT * slotCount, SMALL_BATCH_COUNT));
     long waveCount = Math.max(1, (long) batchCount / slotCount);
     return Math.ceilDiv(totalWeight, waveCount * slotCount);
+  }
+
+  private long getMaxWeight(WorkerPool workers) {
+    long maxBytes =
+        fetchesInput ? workers.getSlotMemoryBytes() / FETCH_MEMORY_DIVISOR : MAX_SCAN_BYTES;
+    return Math.min(maxBytes, (long) (MAX_BATCH_NANOS / getNanosPerWeight()));
   }
 
   /**
@@ -44,13 +84,11 @@ public record BatchSizer(long totalWeight, long minSliceBytes, boolean fetchesIn
       long pendingWeight, WorkerPool workers, boolean repair, boolean warmingUp) {
     int slotCount = Math.max(1, workers.getSlotCount());
     long minWeight = getMinWeight(slotCount);
-    long maxWeight =
-        fetchesInput ? workers.getSlotMemoryBytes() / FETCH_MEMORY_DIVISOR : MAX_SCAN_BYTES;
     long shareWeight = pendingWeight / (2L * slotCount);
     long guidedWeight =
         warmingUp
-            ? Math.max(minWeight / 2, Math.min(shareWeight / 4, maxWeight))
-            : Math.max(minWeight, Math.min(shareWeight, maxWeight));
+            ? Math.max(minWeight / 2, Math.min(shareWeight / 4, getMaxWeight(workers)))
+            : Math.max(minWeight, Math.min(shareWeight, getMaxWeight(workers)));
     long spreadWeight =
         pendingWeight / (repair ? slotCount : Math.max(1, workers.getFreeSlotCount()));
     return Math.min(guidedWeight, Math.max(spreadWeight, minWeight / 4));

@@ -11,16 +11,15 @@ public final class Execution {
   private final BatchId batch;
   private final Worker worker;
   private final boolean immediate;
-  private final long assignTimeMillis;
+  private long startTimeMillis = Long.MAX_VALUE;
   private boolean cancelled;
   private WorkerMessage.@Nullable BatchSucceeded report;
   private @Nullable String unreachableWorkerId;
 
-  public Execution(BatchId batch, Worker worker, boolean immediate, long assignTimeMillis) {
+  public Execution(BatchId batch, Worker worker, boolean immediate) {
     this.batch = batch;
     this.worker = worker;
     this.immediate = immediate;
-    this.assignTimeMillis = assignTimeMillis;
   }
 
   public BatchId getBatch() {
@@ -31,8 +30,9 @@ public final class Execution {
     return worker;
   }
 
-  public long getAssignTimeMillis() {
-    return assignTimeMillis;
+  /** Returns the time since it got a slot, or 0 while it is queued. */
+  public long getAgeMillis(long nowMillis) {
+    return nowMillis < startTimeMillis ? 0 : nowMillis - startTimeMillis;
   }
 
   /** Returns whether the worker was told to stop it. It keeps its slot until the worker answers. */
@@ -60,6 +60,10 @@ public final class Execution {
 
   boolean isImmediate() {
     return immediate;
+  }
+
+  void markStarted(long nowMillis) {
+    startTimeMillis = nowMillis;
   }
 
   void setReport(WorkerMessage.BatchSucceeded report) {

@@ -5,13 +5,14 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.ExecutionId;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of one registration of a worker. {@link WorkerPool} makes all changes of load.
@@ -47,6 +48,10 @@ public final class Worker {
   private final Set<BatchId> segments = new LinkedHashSet<>();
   private final Set<BatchId> pendingCopies = new HashSet<>();
   final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
+
+  /** The executions that wait for a slot, judging by the order of assignments and reports. */
+  final Deque<Execution> queue = new ArrayDeque<>();
+
   int slotBatchCount;
   int immediateBatchCount;
 
@@ -108,21 +113,6 @@ public final class Worker {
   /** Returns the executions that are running, queued or waiting for their checkpoint. */
   public Map<ExecutionId, Execution> getExecutions() {
     return executions;
-  }
-
-  /** Returns the latest execution that waits for a slot, judging by the order of assignment. */
-  @Nullable Execution findQueuedExecution() {
-    Execution queued = null;
-    int position = 0;
-    for (Execution execution : executions.values()) {
-      if (!execution.isImmediate()
-          && execution.findReport() == null
-          && position++ >= slotCount
-          && !execution.isCancelled()) {
-        queued = execution;
-      }
-    }
-    return queued;
   }
 
   /** Returns the accepted segments that it holds. */

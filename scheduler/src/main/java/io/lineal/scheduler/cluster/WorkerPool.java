@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class WorkerPool {
   private static final long WARM_UP_MILLIS = 30_000;
   private static final long SIMULTANEOUS_START_MILLIS = 2_000;
 
+  private final LongSupplier clock;
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
   private final NavigableMap<Long, Worker> workersByConnection = new TreeMap<>();
   private final Map<Worker, Rank> ranks = new HashMap<>();
@@ -36,6 +38,10 @@ public final class WorkerPool {
   private long memoryBytes;
   private int slotCount;
   private int freeSlotCount;
+
+  public WorkerPool(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   public void addWorker(Worker worker) {
     workersById.put(worker.getId(), worker);
@@ -85,8 +91,17 @@ public final class WorkerPool {
     Worker worker = execution.getWorker();
     if (execution.isImmediate()) {
       worker.immediateBatchCount += change;
+      execution.markStarted(clock.getAsLong());
     } else {
       worker.slotBatchCount += change;
+      if (change > 0) {
+        worker.queue.add(execution);
+      } else {
+        worker.queue.remove(execution);
+      }
+      while (worker.queue.size() > Math.max(0, worker.slotBatchCount - worker.getSlotCount())) {
+        worker.queue.removeFirst().markStarted(clock.getAsLong());
+      }
     }
     updateRank(worker);
   }
@@ -129,9 +144,10 @@ public final class WorkerPool {
       if (worker.slotBatchCount <= worker.getSlotCount()) {
         break;
       }
-      Execution queued = worker.findQueuedExecution();
-      if (queued != null) {
-        return queued;
+      for (Execution queued : worker.queue.reversed()) {
+        if (!queued.isCancelled()) {
+          return queued;
+        }
       }
     }
     return null;
@@ -141,9 +157,9 @@ public final class WorkerPool {
    * Returns whether a worker joined recently and after others, so that its code is not compiled
    * yet.
    */
-  public boolean isWarmingUp(Worker worker, long nowMillis) {
+  public boolean isWarmingUp(Worker worker) {
     long firstRegistrationMillis = workersByConnection.firstEntry().getValue().registrationMillis;
-    return nowMillis - worker.registrationMillis < WARM_UP_MILLIS
+    return clock.getAsLong() - worker.registrationMillis < WARM_UP_MILLIS
         && worker.registrationMillis - firstRegistrationMillis > SIMULTANEOUS_START_MILLIS;
   }
 

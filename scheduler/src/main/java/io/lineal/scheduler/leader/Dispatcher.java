@@ -88,13 +88,14 @@ final class Dispatcher {
   }
 
   /**
-   * A repair must not wait for slots, which its blocked readers may hold. A small job must not wait
-   * for a large job's batches at each of its stages.
+   * A repair must not wait for slots, which its blocked readers may hold. A small stage or job must
+   * not wait for the batches of a large one at each step.
    */
   private boolean isUrgent(StageRun run) {
     int slotCount = context.getSlotCount();
     int jobCount = context.jobs.size();
     return run.attempt.isSealed()
+        || (run.isSmall() && run.job.runnableStages.stream().anyMatch(other -> !other.isSmall()))
         || (jobCount > 1
             && run.job.executionCount < Math.ceilDiv(slotCount, jobCount)
             && run.weights.getTotalWeight() <= SMALL_STAGE_BYTES_PER_SLOT * slotCount);
@@ -115,7 +116,7 @@ final class Dispatcher {
     announceRepair(run, tasks);
     BatchId batch =
         new BatchId(run.getId(), new ExecutionId(context.epoch, context.allocateSequence()), tasks);
-    Execution execution = new Execution(batch, worker, immediate, context.getNowMillis());
+    Execution execution = new Execution(batch, worker, immediate);
     if (!run.claims.tryClaim(execution)) {
       throw new IllegalStateException(
           "The tasks of " + batch + " are neither pending nor one claim");

@@ -15,12 +15,10 @@ import java.util.List;
 
 /** Derives a job's next steps from its state, after each event that changed its structure. */
 final class JobReconciler {
-  /** A stage below this weight runs before larger ones, since it delays them little. */
-  private static final long SMALL_STAGE_BYTES = 8L << 20;
 
   private static final Comparator<StageRun> URGENCY_ORDER =
       Comparator.<StageRun, Boolean>comparing(run -> !run.attempt.isSealed())
-          .thenComparing(run -> run.weights.getTotalWeight() > SMALL_STAGE_BYTES)
+          .thenComparing(run -> !run.isSmall())
           .thenComparingDouble(
               run -> -run.job.state.getGraph().getCriticalPathBytes(run.stage.getId()));
 

@@ -21,7 +21,7 @@ final class LeaderContext {
   final JobTable jobTable;
   final Outbox outbox;
   final Timers timers;
-  final WorkerPool workers = new WorkerPool();
+  final WorkerPool workers = new WorkerPool(this::getNowMillis);
   final LossRate lossRate = new LossRate();
   final Map<String, JobRun> jobs = new LinkedHashMap<>();
 

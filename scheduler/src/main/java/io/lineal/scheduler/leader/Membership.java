@@ -4,8 +4,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.scheduler.api.Command;
-import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.cluster.Execution;
+import io.lineal.scheduler.cluster.SilenceTimeouts;
 import io.lineal.scheduler.cluster.Worker;
 import io.lineal.scheduler.state.Segment;
 import java.util.ArrayList;
@@ -40,12 +40,14 @@ final class Membership {
   private final Map<Worker, Long> silentSinceMillis = new LinkedHashMap<>();
   private final Map<Worker, Disconnection> disconnections = new LinkedHashMap<>();
 
+  private final SilenceTimeouts timeouts;
   private long resumeTimeMillis = Long.MIN_VALUE;
 
   Membership(LeaderContext context, JobLifecycle lifecycle, Checkpoints checkpoints) {
     this.context = context;
     this.lifecycle = lifecycle;
     this.checkpoints = checkpoints;
+    this.timeouts = new SilenceTimeouts(context.config);
   }
 
   /** Restarts all timeouts after a pause of the leader, whose workers were not silent. */
@@ -56,27 +58,32 @@ final class Membership {
   }
 
   void observeMessage(Worker worker) {
-    lastMessageMillis.remove(worker);
-    lastMessageMillis.put(worker, context.getNowMillis());
-    if (silentSinceMillis.remove(worker) != null) {
+    long nowMillis = context.getNowMillis();
+    Long previousMillis = lastMessageMillis.remove(worker);
+    lastMessageMillis.put(worker, nowMillis);
+    if (worker.hasCondition(Worker.Condition.SILENT)) {
+      previousMillis = silentSinceMillis.remove(worker);
       setCondition(worker, Worker.Condition.SILENT, false);
+    }
+    if (previousMillis != null) {
+      timeouts.observeGap(nowMillis - Math.max(previousMillis, resumeTimeMillis), nowMillis);
     }
   }
 
   void checkTimeouts() {
-    SchedulerConfig config = context.config;
-    for (Worker worker :
-        findExpired(lastMessageMillis, Long::longValue, config.suspicionTimeoutMillis())) {
+    long suspicionMillis = timeouts.getSuspicionMillis(context.getNowMillis());
+    long lossMillis = timeouts.getLossMillis(context.getNowMillis());
+    for (Worker worker : findExpired(lastMessageMillis, Long::longValue, suspicionMillis)) {
       silentSinceMillis.put(worker, lastMessageMillis.remove(worker));
       setCondition(worker, Worker.Condition.SILENT, true);
     }
-    for (Worker worker :
-        findExpired(silentSinceMillis, Long::longValue, config.lossTimeoutMillis())) {
+    for (Worker worker : findExpired(silentSinceMillis, Long::longValue, lossMillis)) {
       closeConnection(worker);
-      declareLoss(worker, "it sent nothing for " + config.lossTimeoutMillis() + " ms");
+      declareLoss(worker, "it sent nothing for " + lossMillis + " ms");
     }
     for (Worker worker :
-        findExpired(disconnections, Disconnection::timeMillis, config.reconnectTimeoutMillis())) {
+        findExpired(
+            disconnections, Disconnection::timeMillis, context.config.reconnectTimeoutMillis())) {
       declareLoss(worker, "its connection closed and it did not register again");
     }
   }

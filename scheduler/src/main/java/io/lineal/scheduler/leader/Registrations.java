@@ -103,7 +103,7 @@ final class Registrations {
   }
 
   private void adoptExecution(Worker worker, BatchId id) {
-    Execution execution = new Execution(id, worker, false, context.getNowMillis());
+    Execution execution = new Execution(id, worker, false);
     context.workers.addExecution(execution);
     StageRun run = context.findCurrentRun(id.stage());
     if (run != null && run.claims.tryClaim(execution)) {

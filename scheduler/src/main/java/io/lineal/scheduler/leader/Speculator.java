@@ -48,11 +48,12 @@ final class Speculator {
 
   private boolean isStraggler(StageRun run, Execution execution) {
 
-    long ageMillis = context.getNowMillis() - execution.getAssignTimeMillis();
+    long ageMillis = execution.getAgeMillis(context.getNowMillis());
     if (ageMillis <= context.config.speculationDelayMillis() || execution.findReport() != null) {
       return false;
     }
-    long expectedMillis = run.estimateMillis(execution.getBatch().tasks());
+    long expectedMillis =
+        run.sizer.estimateMillis(run.weights.getWeight(execution.getBatch().tasks()));
     return expectedMillis >= 0
         && ageMillis > context.config.speculationDelayMillis() + SLOWDOWN_FACTOR * expectedMillis;
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the whole object, so nothing of an old attempt can count for the new one (F6, F7).
  */
 final class StageRun {
+  private static final long SMALL_STAGE_BYTES = 8L << 20;
   private static final int MAX_DIRECT_READ_COUNT = 16;
 
   final JobRun job;
@@ -48,8 +49,6 @@ final class StageRun {
 
   private final LeaderContext context;
   private int restoreCount;
-  private long measuredNanos;
-  private long measuredWeight;
 
   /** Derives the pending tasks from the durable state. No holder of a segment is known yet. */
   StageRun(LeaderContext context, JobRun job, StageState stage) {
@@ -69,8 +68,8 @@ final class StageRun {
     this.publisher = new SegmentPublisher(context, job, attempt, this::findHolder);
     this.locations =
         new SegmentLocations(context.config, job, attempt, claims, publisher, isRecomputable());
-    this.measuredNanos = attempt.getMetrics().wallNanos();
-    this.measuredWeight = weights.getTotalWeight() - claims.pending.getWeight();
+    sizer.addMeasurement(
+        weights.getTotalWeight() - claims.pending.getWeight(), attempt.getMetrics());
     if (stage.isShuffle()) {
       attempt.getSegments().forEach(locations::updateAvailability);
     }
@@ -121,6 +120,11 @@ final class StageRun {
     return count > MAX_DIRECT_READ_COUNT;
   }
 
+  /** Returns whether the stage is so small that running it first delays the others little. */
+  boolean isSmall() {
+    return weights.getTotalWeight() <= SMALL_STAGE_BYTES;
+  }
+
   int getMissingTaskCount() {
     int unacceptedCount = attempt.getTaskCount() - attempt.getAcceptedTaskCount();
     return active ? claims.pending.getCount() + claims.getClaimedTaskCount() - unacceptedCount : 0;
@@ -139,23 +143,11 @@ final class StageRun {
             pending.getWeight(),
             context.workers,
             attempt.isSealed(),
-            context.workers.isWarmingUp(worker, context.getNowMillis()));
+            context.workers.isWarmingUp(worker));
     int start = pending.getFirstTask();
     // Halving after repeated failures narrows down the task that causes them.
     int halvingCount = failureCounts.getCount(start) + Math.max(0, crashCounts.getCount(start) - 1);
     return pending.selectRange(start, attempt.getBatchLimit(start), targetWeight >> halvingCount);
-  }
-
-  void addMeasurement(TaskRange tasks, long wallNanos) {
-    measuredNanos += wallNanos;
-    measuredWeight += weights.getWeight(tasks);
-  }
-
-  /** Returns the duration that the attempt's finished batches predict, or -1 if there are none. */
-  long estimateMillis(TaskRange tasks) {
-    return measuredWeight == 0
-        ? -1
-        : (long) (measuredNanos / 1e6 * weights.getWeight(tasks) / measuredWeight);
   }
 
   /** Releases the attempt's share of all workers' state, at a rollback or at the job's end. */

@@ -44,6 +44,7 @@ final class TimedWorker {
     long fetchEndMillis;
     long endMillis;
     long stalledMillis;
+    long cpuNanos;
     double ingressBytes;
     double egressBytes;
 
@@ -163,6 +164,7 @@ final class TimedWorker {
             + SECONDS_PER_SLICE * inputs.segmentCount();
     batch.startMillis = cluster.loop.getNowMillis();
     batch.fetchEndMillis = batch.startMillis + fetchMillis;
+    batch.cpuNanos = (long) (1e9 * cpuSeconds);
     long cpuMillis = (long) (1000 * cpuSeconds);
     batch.endMillis =
         batch.startMillis
@@ -218,7 +220,7 @@ final class TimedWorker {
               new TaskResults(new long[taskCount], new long[taskCount]),
               List.of(),
               createSizes(batch.run),
-              new BatchMetrics(nanos, nanos, nanos, 0, 0, 0, 0, 0, 0)));
+              new BatchMetrics(nanos, batch.cpuNanos, batch.cpuNanos, 0, 0, 0, 0, 0, 0)));
     }
   }
 
