@@ -47,3 +47,6 @@ loop calls should stay under 100 bytes of bytecode.
 
 A second finding misled at first: 10 s of samples had a C1 or interpreted frame on top. About half
 were native zstd calls, whose Java callers run too rarely to reach C2.
+
+Tier 4 thresholds of 100,000 invocations were tried again with the cache trained under them. They saved
+1.4 s of compilation per worker and added about 2.5 s in C1 code, so they are not set.

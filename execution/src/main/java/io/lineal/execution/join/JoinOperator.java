@@ -4,18 +4,21 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A hash or nested loop join. A broadcast build side uses the worker's shared table; if it is too
- * large for that, each task joins it like any other build side.
+ * A hash or nested loop join. A broadcast build side uses the worker's shared table. If it is too
+ * large for that, each task hashes its own probe rows, which are likely to be fewer, and streams
+ * the broadcast past them.
  */
 public final class JoinOperator implements Operator {
+  private final BatchResources resources;
   private final Operator probe;
   private final Operator build;
   private final PlanNode.Join node;
   private final BroadcastTables broadcastTables;
   private final SpillingJoin join;
+  private @Nullable Operator oversizedJoin;
 
   public JoinOperator(
       BatchResources resources,
@@ -23,6 +26,7 @@ public final class JoinOperator implements Operator {
       Operator build,
       PlanNode.Join node,
       BroadcastTables broadcastTables) {
+    this.resources = resources;
     this.probe = probe;
     this.build = build;
     this.node = node;
@@ -32,13 +36,30 @@ public final class JoinOperator implements Operator {
 
   @Override
   public PageSource openTask(int taskIndex) {
-    Supplier<PageSource> openProbe = () -> probe.openTask(taskIndex);
-    if (node.build() instanceof PlanNode.BroadcastRead) {
-      JoinTable table = broadcastTables.getTable(node, () -> build.openTask(taskIndex));
-      if (table != null) {
-        return join.joinTable(table, openProbe);
-      }
+    if (!(node.build() instanceof PlanNode.BroadcastRead)) {
+      return joinInputs(taskIndex);
     }
-    return join.joinSources(build.openTask(taskIndex), openProbe);
+    JoinTable table = broadcastTables.getTable(node, () -> build.openTask(taskIndex));
+    if (table != null) {
+      return join.joinTable(table, () -> probe.openTask(taskIndex));
+    }
+    if (oversizedJoin == null) {
+      oversizedJoin = createOversizedJoin();
+    }
+    return oversizedJoin.openTask(taskIndex);
+  }
+
+  private PageSource joinInputs(int taskIndex) {
+    return join.joinSources(build.openTask(taskIndex), () -> probe.openTask(taskIndex));
+  }
+
+  private Operator createOversizedJoin() {
+    PlanNode.Join mirrored = JoinMirror.mirrorJoin(node);
+    if (mirrored == null) {
+      return this::joinInputs;
+    }
+    SpillingJoin mirroredJoin = new SpillingJoin(resources, new JoinLayout(mirrored));
+    return taskIndex ->
+        mirroredJoin.joinSources(probe.openTask(taskIndex), () -> build.openTask(taskIndex));
   }
 }

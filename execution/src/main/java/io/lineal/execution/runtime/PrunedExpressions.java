@@ -32,7 +32,8 @@ public record PrunedExpressions(List<Integer> columns, List<Expression> expressi
     return expressions.stream().map(expression -> remapColumns(expression, columns)).toList();
   }
 
-  private static Expression remapColumns(Expression expression, List<Integer> columns) {
+  /** Replaces each referenced column by its position in {@code columns}. */
+  public static Expression remapColumns(Expression expression, List<Integer> columns) {
     return switch (expression) {
       case Expression.ColumnReference(int index, DataType type) ->
           new Expression.ColumnReference(columns.indexOf(index), type);

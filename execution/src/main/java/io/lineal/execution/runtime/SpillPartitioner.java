@@ -8,14 +8,15 @@ import io.lineal.execution.key.RowHasher;
 import java.util.Arrays;
 import java.util.List;
 
-/** Divides rows among spill files by the hash of their keys. Its buffers take at most 4 MiB. */
+/** Divides rows among spill files by the hash of their keys. Its buffers take at most 8 MiB. */
 public final class SpillPartitioner {
   public static final int PARTITION_COUNT = 32;
 
   /** At this recursion level, hashing has separated all keys that it can separate. */
   public static final int MAX_LEVEL = 6;
 
-  private static final long BUFFER_BYTES = 128 << 10;
+  private static final long BUFFER_BYTES = 256 << 10;
+  private static final int MIN_PAGE_ROW_COUNT = 256;
 
   private final List<DataType> types;
   private final List<Integer> keyColumns;
@@ -23,6 +24,9 @@ public final class SpillPartitioner {
   private final RowHasher hasher;
   private final PageBuilder[] buffers = new PageBuilder[PARTITION_COUNT];
   private final SpillFile[] files = new SpillFile[PARTITION_COUNT];
+
+  /** Falls until the buffers no longer outgrow their limit, and so can be reused. */
+  private int pageRowCount = Page.TARGET_ROW_COUNT;
 
   public SpillPartitioner(
       BatchResources resources, List<DataType> types, List<Integer> keyColumns, int level) {
@@ -45,7 +49,7 @@ public final class SpillPartitioner {
     CountingSort.sortRows(partitions, partitions.length, PARTITION_COUNT, offsets, rows);
     for (int i = 0; i < PARTITION_COUNT; i++) {
       buffers[i].appendRows(page, rows, offsets[i], offsets[i + 1] - offsets[i]);
-      if (buffers[i].getRowCount() >= Page.TARGET_ROW_COUNT
+      if (buffers[i].getRowCount() >= pageRowCount
           || buffers[i].getRetainedBytes() > BUFFER_BYTES) {
         flushBuffer(i);
       }
@@ -62,8 +66,14 @@ public final class SpillPartitioner {
   }
 
   private void flushBuffer(int partition) {
-    if (buffers[partition].getRowCount() > 0) {
-      files[partition].appendPage(buffers[partition].build());
+    Page page = buffers[partition].build();
+    if (page.rowCount() > 0) {
+      files[partition].appendPage(page);
+    }
+    if (page.getRetainedBytes() <= BUFFER_BYTES) {
+      buffers[partition].clear();
+    } else {
+      pageRowCount = Math.max(MIN_PAGE_ROW_COUNT, Math.min(pageRowCount, page.rowCount() / 2));
       buffers[partition] = new PageBuilder(types);
     }
   }
