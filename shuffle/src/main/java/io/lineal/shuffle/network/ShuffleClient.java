@@ -13,7 +13,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,13 @@ public final class ShuffleClient implements Closeable {
   private static final int MAX_IDLE_CONNECTIONS_PER_PEER = 8;
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
 
+  /** Bounds an attempt that its reader has abandoned. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The first packet to a peer can take seconds, while the network resolves the path. */
+  private static final Duration FIRST_CONNECTION_ALLOWANCE = Duration.ofSeconds(8);
+
+  private final LatencyAllowance allowance = new LatencyAllowance(System::nanoTime);
   private final TransportSecurity security;
   private final Map<WorkerAddress, Deque<Connection>> idleConnections = new HashMap<>();
   private final Map<WorkerAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
@@ -103,10 +114,11 @@ public final class ShuffleClient implements Closeable {
       throws IOException {
     boolean isReusable = false;
     try {
-      connection.setReadTimeout(ShuffleResponse.POLL_INTERVAL);
-      connection.setWriteTimeout(policy.getTimeout().plus(ShuffleResponse.POLL_INTERVAL));
+      PollingWait wait = new PollingWait(policy, allowance);
+      connection.setReadTimeout(PollingWait.POLL_INTERVAL);
+      connection.setWriteTimeout(wait.getTimeout().plus(PollingWait.POLL_INTERVAL));
       connection.sendFrame(Serialization.BINARY.writeValueAsBytes(request));
-      handler.readResponse(new ShuffleResponse(connection, policy));
+      handler.readResponse(new ShuffleResponse(connection, wait));
       isReusable = true;
     } finally {
       if (!isReusable || !offerConnection(peer, connection)) {
@@ -115,18 +127,51 @@ public final class ShuffleClient implements Closeable {
     }
   }
 
-  /** Connects in steps of at most one second, so that the policy can end the wait. */
+  /**
+   * Connects on another thread, so that the policy can end the wait without restarting a slow
+   * handshake.
+   */
   private Connection openConnection(WorkerAddress peer, StallPolicy policy) throws IOException {
     InetSocketAddress address = InetSocketAddress.createUnresolved(peer.host(), peer.port());
-    for (int elapsedSeconds = 1; ; elapsedSeconds++) {
-      try {
-        return Connection.connectTo(address, security, Duration.ofSeconds(1));
-      } catch (SocketTimeoutException e) {
-        if (Duration.ofSeconds(elapsedSeconds).compareTo(policy.getTimeout()) >= 0) {
-          throw e;
-        }
-      }
+    CompletableFuture<Connection> attempt = new CompletableFuture<>();
+    Thread.ofVirtual().name("connect").start(() -> completeAttempt(attempt, address));
+    StallPolicy connectPolicy =
+        wasContacted(peer) ? policy : () -> addFirstConnectionAllowance(policy.getTimeout());
+    try {
+      return new PollingWait(connectPolicy, allowance).awaitResult(() -> pollAttempt(attempt));
+    } catch (IOException | RuntimeException e) {
+      var _ = attempt.thenAccept(Connection::close);
+      throw e;
     }
+  }
+
+  private static Duration addFirstConnectionAllowance(Duration timeout) {
+    return timeout.isZero() ? timeout : timeout.plus(FIRST_CONNECTION_ALLOWANCE);
+  }
+
+  private void completeAttempt(CompletableFuture<Connection> attempt, InetSocketAddress address) {
+    try {
+      attempt.complete(Connection.connectTo(address, security, CONNECT_TIMEOUT));
+    } catch (IOException | RuntimeException e) {
+      attempt.completeExceptionally(e);
+    }
+  }
+
+  private static Connection pollAttempt(CompletableFuture<Connection> attempt) throws IOException {
+    try {
+      return attempt.get(PollingWait.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new SocketTimeoutException();
+    } catch (ExecutionException e) {
+      throw new IOException("Cannot connect: " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("Interrupted while connecting", e);
+    }
+  }
+
+  private synchronized boolean wasContacted(WorkerAddress peer) {
+    return idleConnections.containsKey(peer) || failureTimesNanos.containsKey(peer);
   }
 
   private synchronized @Nullable Connection pollConnection(WorkerAddress peer) {

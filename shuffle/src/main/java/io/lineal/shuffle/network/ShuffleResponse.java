@@ -11,23 +11,21 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
-import java.net.SocketTimeoutException;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The response to one request, read one segment at a time. After an exception it is unusable. */
 public final class ShuffleResponse {
-  static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private static final int MAX_ADDRESS_BYTES = 4 << 10;
 
   private final DataInputStream input;
-  private final StallPolicy policy;
+  private final PollingWait wait;
   private final ByteWriter buffer = new ByteWriter();
   private int peekedTag = -1;
 
-  ShuffleResponse(Connection connection, StallPolicy policy) {
-    this.policy = policy;
-    input = new DataInputStream(new PollingStream(connection.getInput(), policy));
+  ShuffleResponse(Connection connection, PollingWait wait) {
+    this.wait = wait;
+    input = new DataInputStream(new PollingStream(connection.getInput(), wait));
   }
 
   /**
@@ -82,7 +80,7 @@ public final class ShuffleResponse {
     int tag = peekedTag >= 0 ? peekedTag : input.readUnsignedByte();
     peekedTag = -1;
     while (tag == ResponseTag.PENDING) {
-      var _ = policy.getTimeout();
+      var _ = wait.getTimeout();
       tag = input.readUnsignedByte();
     }
     return tag;
@@ -97,18 +95,14 @@ public final class ShuffleResponse {
     return new ByteRange(bytes, 0, length);
   }
 
-  /**
-   * Counts poll intervals instead of reading a clock, so a pause of this process is not blamed on
-   * the peer.
-   */
   private static final class PollingStream extends InputStream {
     private final InputStream source;
-    private final StallPolicy policy;
+    private final PollingWait wait;
     private final byte[] oneByte = new byte[1];
 
-    PollingStream(InputStream source, StallPolicy policy) {
+    PollingStream(InputStream source, PollingWait wait) {
       this.source = source;
-      this.policy = policy;
+      this.wait = wait;
     }
 
     @Override
@@ -118,15 +112,7 @@ public final class ShuffleResponse {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
-      for (int pollCount = 1; ; pollCount++) {
-        try {
-          return source.read(target, offset, length);
-        } catch (SocketTimeoutException e) {
-          if (POLL_INTERVAL.multipliedBy(pollCount).compareTo(policy.getTimeout()) >= 0) {
-            throw e;
-          }
-        }
-      }
+      return wait.awaitResult(() -> source.read(target, offset, length));
     }
   }
 }

@@ -12,17 +12,25 @@ import org.jspecify.annotations.Nullable;
  * interrupt closes the file that they share.
  */
 final class FetchGroup {
-  private static final int MAX_THREAD_COUNT = 16;
+  private static final int MIN_THREAD_LIMIT = 16;
+  private static final int MAX_THREAD_LIMIT = 128;
+
+  /** Many sources mean small slices, whose time is latency, so the limit grows with the steps. */
+  private static final int STEPS_PER_THREAD = 4;
+
   private static final long POLL_MILLIS = 50;
 
   private final Deque<Runnable> steps = new ArrayDeque<>();
   private int threadCount;
+  private int addedStepCount;
   private volatile @Nullable Throwable failure;
   private @Nullable Runnable cleanup;
 
   synchronized void addStep(Runnable step) {
     steps.add(step);
-    if (threadCount < MAX_THREAD_COUNT) {
+    addedStepCount++;
+    if (threadCount
+        < Math.clamp(addedStepCount / STEPS_PER_THREAD, MIN_THREAD_LIMIT, MAX_THREAD_LIMIT)) {
       threadCount++;
       Thread.ofVirtual().name("fetch").start(this::runSteps);
     }
