@@ -2,6 +2,7 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Sends SIGKILL to a worker during each stage of the main job, and checks the output with DuckDB.
  */
 class WorkerLossTest {
+  private record KilledRun(JobStatus statusAtKill, JobStatus finalStatus) {
+    long sumOverStages(ToLongFunction<StageStatus> counter) {
+      return finalStatus.stages().stream().mapToLong(counter).sum();
+    }
+  }
+
   private static final String[] CLUSTER_OPTIONS = {
     "--workers=3", "--worker-cores=1", "--restart-delay=200ms"
   };
@@ -33,7 +41,7 @@ class WorkerLossTest {
   private static final int JOIN = 4;
   private static final int WRITE = 6;
 
-  /** A short stage can end between the status request and the kill; the job then runs again. */
+  /** A short stage can end between the status request and the signal; the job then runs again. */
   private static final int MAX_RUN_COUNT = 10;
 
   @TempDir static Path directory;
@@ -57,33 +65,41 @@ class WorkerLossTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void recomputesOrRollsBackWithoutCheckpoints(int stageNumber) throws Exception {
-    JobStatus status = runUntilKillHitsStage(stageNumber, "never");
+    KilledRun run = runAndCheckOutput(stageNumber, "never");
 
-    List<StageStatus> stages = getMainStages(status);
+    List<StageStatus> stages = getMainStages(run.finalStatus());
+    List<Integer> attemptCounts = stages.stream().map(StageStatus::attemptCount).toList();
     if (stageNumber >= JOIN) {
-      assertThat(status.rollbackCount()).isEqualTo(1);
-      assertThat(stages).extracting(StageStatus::attemptCount).containsExactly(1, 2, 1, 2, 2, 2);
+      // A consumer that has not started has no attempt to discard.
+      assertThat(attemptCounts.subList(0, stageNumber))
+          .isEqualTo(List.of(1, 2, 1, 2, 2, 2).subList(0, stageNumber));
+      assertThat(run.finalStatus().rollbackCount()).isEqualTo(1);
     } else if (stageNumber == SALT) {
-      assertThat(status.rollbackCount()).isEqualTo(1);
+      assertThat(run.finalStatus().rollbackCount()).isEqualTo(1);
       assertThat(stages.getFirst().recomputedTaskCount())
           .isBetween(1L, stages.getFirst().taskCount() - 1L);
     } else {
-      assertThat(status.rollbackCount()).isZero();
-      assertThat(
-              stages.get(SCAN_CLICKS - 1).recomputedTaskCount()
-                  + stages.get(SCAN_ORDERS - 1).recomputedTaskCount())
-          .isPositive();
+      // The orders may be scanned while the salts are drawn.
+      boolean saltStarted = getMainStages(run.statusAtKill()).get(SALT - 1).startSeconds() != null;
+      assertThat(run.finalStatus().rollbackCount()).isLessThanOrEqualTo(saltStarted ? 1 : 0);
+      assertThat(run.sumOverStages(StageStatus::recomputedTaskCount)).isPositive();
     }
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void readsCheckpointsInsteadOfRollingBack(int stageNumber) throws Exception {
-    JobStatus status = runUntilKillHitsStage(stageNumber, "always");
+    KilledRun run = runAndCheckOutput(stageNumber, "always");
 
-    assertThat(status.rollbackCount()).isZero();
-    assertThat(status.stages().stream().mapToLong(StageStatus::checkpointReadCount).sum())
-        .isPositive();
+    assertThat(run.finalStatus().rollbackCount()).isZero();
+    long checkpointReadCount = run.sumOverStages(StageStatus::checkpointReadCount);
+    if (stageNumber == SCAN_CLICKS || stageNumber == SCAN_ORDERS) {
+      // A deterministic stage is copied in the background, and lineage covers the delay.
+      assertThat(checkpointReadCount + run.sumOverStages(StageStatus::recomputedTaskCount))
+          .isPositive();
+    } else {
+      assertThat(checkpointReadCount).isPositive();
+    }
   }
 
   /** Proves that the tests above can fail: a partial rerun draws new salts, as Spark 3.5 does. */
@@ -94,45 +110,51 @@ class WorkerLossTest {
             Map.of("LINEAL_JAVA_OPTIONS", "-Dlineal.test.disabledProtections=ROLLBACK"));
     try (ProcessCluster unsafeCluster =
         new ProcessCluster(command, directory.resolve("unsafe-cluster"), CLUSTER_OPTIONS)) {
-      JobStatus status = runWithKill(unsafeCluster, WRITE, "never");
-
-      assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
+      assertThat(runWithKill(unsafeCluster, WRITE, "never").finalStatus().state())
+          .isEqualTo(JobState.SUCCEEDED);
       LinealCommand.Result check = data.checkOutput(warehouse);
       assertThat(check.exitCode()).isEqualTo(1);
       assertThat(check.output()).contains("credited_click_count: expected");
     }
   }
 
-  private JobStatus runUntilKillHitsStage(int stageNumber, String checkpoint) throws Exception {
+  private KilledRun runAndCheckOutput(int stageNumber, String checkpoint) throws Exception {
+    KilledRun run = runWithKill(cluster, stageNumber, checkpoint);
+    assertThat(run.finalStatus().state())
+        .as(run.finalStatus().errorMessage())
+        .isEqualTo(JobState.SUCCEEDED);
+    assertThat(data.checkOutput(warehouse).getCheckedOutput())
+        .contains("output matches the reference");
+    return run;
+  }
+
+  /**
+   * Kills a worker once half of the stage's tasks are complete, so that it holds some output. The
+   * worker is stopped first, so that the status shows the stage in which the kill falls.
+   */
+  private KilledRun runWithKill(ProcessCluster target, int stageNumber, String checkpoint)
+      throws Exception {
+    JobService client = target.createClient();
+    JobRequest request =
+        data.createRequest(
+            warehouse, Map.of("checkpoint", checkpoint, "join.broadcast_threshold", "4m"));
     for (int run = 0; run < MAX_RUN_COUNT; run++) {
-      JobStatus status = runWithKill(cluster, stageNumber, checkpoint);
-      assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
-      assertThat(data.checkOutput(warehouse).getCheckedOutput())
-          .contains("output matches the reference");
-      double endSeconds = getMainStages(status).get(stageNumber - 1).endSeconds();
-      if (status.timeline().stream()
-          .anyMatch(event -> event.kind().equals("WORKER_LOST") && event.seconds() < endSeconds)) {
-        return status;
+      List<Long> workerIds = target.waitForWorkers().subList(0, 1);
+      JobStatus status = client.submitJob(request);
+      while (!status.state().isTerminal()
+          && !isHalfComplete(getMainStages(status).get(stageNumber - 1))) {
+        status = client.waitForJob(status.jobId(), Duration.ofMillis(1));
+      }
+      LinealCommand.sendSignal("STOP", workerIds);
+      JobStatus statusAtKill = client.getJobStatus(status.jobId());
+      boolean inStage = getMainStages(statusAtKill).get(stageNumber - 1).endSeconds() == null;
+      LinealCommand.sendSignal(inStage ? "KILL" : "CONT", workerIds);
+      JobStatus finalStatus = client.followJob(status.jobId(), Duration.ofSeconds(1), _ -> {});
+      if (inStage) {
+        return new KilledRun(statusAtKill, finalStatus);
       }
     }
     throw new AssertionError("No kill hit stage " + stageNumber + " in " + MAX_RUN_COUNT + " runs");
-  }
-
-  /** Kills a worker once half of the stage's tasks are complete, so that it holds some output. */
-  private JobStatus runWithKill(ProcessCluster target, int stageNumber, String checkpoint)
-      throws Exception {
-    ProcessHandle worker = ProcessHandle.of(target.waitForWorkers().getFirst()).orElseThrow();
-    JobService client = target.createClient();
-    JobStatus status =
-        client.submitJob(
-            data.createRequest(
-                warehouse, Map.of("checkpoint", checkpoint, "join.broadcast_threshold", "4m")));
-    while (!status.state().isTerminal()
-        && !isHalfComplete(getMainStages(status).get(stageNumber - 1))) {
-      status = client.waitForJob(status.jobId(), Duration.ofMillis(1));
-    }
-    worker.destroyForcibly();
-    return client.followJob(status.jobId(), Duration.ofSeconds(1), _ -> {});
   }
 
   private static boolean isHalfComplete(StageStatus stage) {
