@@ -66,7 +66,7 @@ def check_and_delete_output(data_directory: Path, output_directory: Path) -> int
     if differences := attribution.check_output(data_directory, output_directory):
         sys.exit(f"{output_directory} differs from the reference: {differences}")
     byte_count = sum(path.stat().st_size for path in output_directory.rglob("*.parquet"))
-    shutil.rmtree(output_directory)
+    shutil.rmtree(output_directory, ignore_errors=True)  # The job's cleanup may be removing empty directories too.
     return byte_count
 
 

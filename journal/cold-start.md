@@ -1,0 +1,41 @@
+# Cold start and small jobs
+
+## Problem
+
+The main job on 100,000 clicks must take under 3 s from a cold `lineal run`. With the JDK's ahead-of-time cache it took 2.2 to 2.5 s on 32 cores and 2.5 to 3.2 s on 4, of which the job itself was 1.3 to 2.1 s. All figures here are from a shared machine with a load average of 15 to 30, so only alternating runs are compared.
+
+| Phase | Seconds |
+| --- | --- |
+| Launcher script and JVM, until the first picocli class | 0.25 |
+| Parsing options and starting the coordinator and worker | 0.3 |
+| Planning and logging the job | 0.5 |
+| First stage | 0.55, against 0.06 on a warm cluster |
+| Other stages and the commit | 0.45 |
+| From the last loaded class to the exit | 0.35 |
+
+## The exit: 0.3 s
+
+The first guess was the removal of the run's state. It was the JVM, which waits up to 0.3 s at exit for threads in native code. Any socket I/O on a virtual thread starts a poller that stays in `epoll_wait`. A standalone coordinator and the client now use platform threads, and the exit fell from 0.34 to 0.37 s to 0.03 to 0.06 s (five runs each). A cluster's coordinator keeps virtual threads.
+
+## Preloading
+
+Jackson builds each record's codec at its first use, on the log writer and then again on the worker, and every slot waits in the first batch while one links zstd's native functions. Both are now done on background threads at start.
+
+| Medians of alternating runs, job seconds | Without | With |
+| --- | --- | --- |
+| One process, 8 slots (7 runs) | 1.38 | 1.47 |
+| One process, pinned to 4 cores (7 runs) | 2.25 | 2.34 |
+| One process, 4 slots (9 runs, later) | 1.95 | 1.72 |
+| 4 worker processes (9 runs) | 1.54 | 1.37 |
+
+The expected gain of 0.3 s in one process did not appear: the first stage ran sooner, but planning ended 0.25 s later, and the difference is within the noise. Preloading only the codecs gave 1.45 and 2.19. With worker processes, which are idle until the submit, the first stage ended at 0.54 s instead of 0.85 s, so it stays. That work is moved before the submit, not saved.
+
+## Not improved
+
+- picocli's classes are compiled for Java 5, which the cache excludes. Loading them and building the command model takes about 0.1 s of every command.
+- Adding the HTTP client and server to the cache's training run changed the overhead of `run --coordinator` by less than the noise (0.83 and 0.94 s before, 0.78 and 0.99 s after). `lineal --version` alone takes 0.55 s on that machine.
+- On 4 cores the JIT compilers use 56% of the CPU of such a run.
+
+## A small query beside the main job
+
+The scheduler starts a small job's batches at once on extra threads, and the median latency rose only from 63 to about 180 ms. But the slowest took 1 to 2 s. The first suspect, deleting large segments on the worker's control thread, was already asynchronous. The stage times showed batches of 15 ms that ended 0.5 to 1 s after their dispatch, and the safepoint log showed why: young collections of 0.4 to 1.7 s in the workers, whose young generation was a third of the heap. The second cause is the log's fsync on a disk that the main job is writing to.
