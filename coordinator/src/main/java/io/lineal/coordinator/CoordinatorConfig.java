@@ -62,16 +62,19 @@ public record CoordinatorConfig(
     }
   }
 
-  /** Returns the configuration of one run, with a state directory of its own in the warehouse. */
+  /**
+   * Returns the configuration of one run, with a state directory of its own below {@code rootUri}.
+   * The root may be temporary, so it is not the default warehouse.
+   */
   public static CoordinatorConfig createStandalone(
-      String warehouseUri, TransportSecurity workerSecurity, int slotCount) {
+      String rootUri, TransportSecurity workerSecurity, int slotCount) {
     return new CoordinatorConfig(
-        Uris.resolveUri(warehouseUri, "_lineal/runs/" + UUID.randomUUID()),
+        Uris.resolveUri(rootUri, "_lineal/runs/" + UUID.randomUUID()),
         null,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         workerSecurity,
         null,
-        warehouseUri,
+        null,
         slotCount,
         Duration.ZERO,
         true);

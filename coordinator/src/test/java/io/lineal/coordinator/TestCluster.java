@@ -121,8 +121,20 @@ final class TestCluster implements AutoCloseable {
   }
 
   Coordinator startStandalone(FaultyStore store) {
+    String stateUri =
+        CoordinatorConfig.createStandalone(getUri("warehouse"), workerSecurity, 2).stateUri();
     return startCoordinator(
-        store, CoordinatorConfig.createStandalone(getUri("warehouse"), workerSecurity, 2));
+        store,
+        new CoordinatorConfig(
+            stateUri,
+            null,
+            ANY_PORT,
+            workerSecurity,
+            null,
+            getUri("warehouse"),
+            2,
+            Duration.ZERO,
+            true));
   }
 
   Worker startWorker(FaultyStore store, Coordinator... targets) {

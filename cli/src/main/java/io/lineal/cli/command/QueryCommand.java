@@ -7,6 +7,7 @@ import io.lineal.cli.option.JobOptions;
 import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ResultFormat;
 import io.lineal.cli.output.ResultPrinter;
+import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.core.plan.Settings;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,7 +26,13 @@ import picocli.CommandLine.Parameters;
 @Command(name = "query", description = "Runs a query and prints its rows.")
 @SuppressWarnings("NullAway.Init")
 public final class QueryCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "SQL", description = "The query; - reads standard input.")
+  private static final Pattern EXPLAIN_PREFIX =
+      Pattern.compile("(?i)\\s*EXPLAIN\\b(?<analyze>\\s+ANALYZE\\b)?");
+
+  @Parameters(
+      paramLabel = "SQL",
+      description =
+          "The query, optionally after EXPLAIN or EXPLAIN ANALYZE; - reads standard input.")
   String sql;
 
   @Mixin JobOptions job;
@@ -34,13 +43,37 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    JobRequest request =
-        job.createRequest(sql.equals("-") ? TextFiles.readText(Path.of(sql)) : sql);
+    String text = sql.equals("-") ? TextFiles.readText(Path.of(sql)) : sql;
+    Matcher explain = EXPLAIN_PREFIX.matcher(text);
+    if (!explain.lookingAt()) {
+      return runQuery(createReadOnlyRequest(text), false);
+    }
+    // Spaces replace the prefix, so that lines and columns still refer to the user's text.
+    String statement = explain.group().replaceAll("\\S", " ") + text.substring(explain.end());
+    if (explain.group("analyze") != null) {
+      return runQuery(createReadOnlyRequest(statement), true);
+    }
+    ExplainFormat planFormat =
+        format == ResultFormat.JSON ? ExplainFormat.JSON : ExplainFormat.TEXT;
+    System.out.println(engineOptions.explainJob(job.createRequest(statement), planFormat));
+    return ExitCodes.SUCCESS;
+  }
+
+  private JobRequest createReadOnlyRequest(String text) {
+    JobRequest request = job.createRequest(text);
     Map<String, String> settings = new HashMap<>(request.settings());
     settings.put(Settings.READ_ONLY.name(), "true");
+    return request.withSettings(settings);
+  }
+
+  private int runQuery(JobRequest request, boolean analyze) throws IOException {
     try (Engine engine = engineOptions.openEngine(null)) {
-      JobStatus status = engine.runJob(request.withSettings(settings), _ -> {});
-      ResultPrinter.printResult(engine.getJobService(), request, status, format);
+      JobStatus status = engine.runJob(request, _ -> {});
+      if (analyze) {
+        System.out.println(engine.getJobService().getAnalyzedPlan(status.jobId()));
+      } else {
+        ResultPrinter.printResult(engine.getJobService(), request, status, format);
+      }
       return ExitCodes.reportOutcome(status);
     }
   }

@@ -40,29 +40,41 @@ public final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    JobRequest request = job.createRequest(TextFiles.readText(sqlFile));
-    // An unwritable report file is refused before the job commits, and an old report is removed.
+    // Opened first: an unwritable file is refused before the job commits, and no old report stays.
     try (OutputStream report = openReport()) {
-      try (Engine engine = engineOptions.openEngine(request.warehouse())) {
-        JobStatus status = engine.runJob(request, new ProgressPrinter());
-        report.write(Serialization.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(status));
-        ResultPrinter.printResult(engine.getJobService(), request, status, ResultFormat.TABLE);
-        return ExitCodes.reportOutcome(status);
+      boolean reported = false;
+      try {
+        JobRequest request = job.createRequest(TextFiles.readText(sqlFile));
+        try (Engine engine = engineOptions.openEngine(request.warehouse())) {
+          JobStatus status = engine.runJob(request, new ProgressPrinter());
+          writeReport(report, status);
+          reported = true;
+          ResultPrinter.printResult(engine.getJobService(), request, status, ResultFormat.TABLE);
+          return ExitCodes.reportOutcome(status);
+        }
       } catch (LinealException e) {
-        String state =
-            e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? "UNKNOWN" : JobState.FAILED.name();
-        report.write(
-            Serialization.JSON.writeValueAsBytes(
-                Map.of(
-                    "state",
-                    state,
-                    "error_code",
-                    e.getCode(),
-                    "error_message",
-                    String.valueOf(e.getMessage()))));
+        if (!reported) {
+          writeReport(report, describeFailure(e));
+        }
         throw e;
       }
     }
+  }
+
+  private static Map<String, Object> describeFailure(LinealException failure) {
+    String state =
+        failure.getCode() == ErrorCode.OUTCOME_UNKNOWN ? "UNKNOWN" : JobState.FAILED.name();
+    return Map.of(
+        "state",
+        state,
+        "error_code",
+        failure.getCode(),
+        "error_message",
+        String.valueOf(failure.getMessage()));
+  }
+
+  private static void writeReport(OutputStream report, Object content) throws IOException {
+    report.write(Serialization.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(content));
   }
 
   private OutputStream openReport() {

@@ -9,6 +9,7 @@ import io.lineal.testing.process.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,32 @@ class CommandLineTest {
     assertThat(result.errorOutput()).contains(message);
     assertThat(result.exitCode()).isEqualTo(exitCode);
     assertThat(result.output()).isEmpty();
+  }
+
+  @Test
+  void refusesAWriteWithoutAWarehouseAndReplacesAnOldReport() throws IOException {
+    String job =
+        Files.writeString(directory.resolve("job.sql"), "INSERT OVERWRITE t SELECT 1 AS n")
+            .toString();
+    for (String option : List.of("--worker-cores=1", "--set=checkpoint=sometimes")) {
+      Path report =
+          Files.writeString(directory.resolve("report.json"), "{\"state\": \"SUCCEEDED\"}");
+      assertThat(LINEAL.runCommand("run", job, option, "--report=" + report).exitCode())
+          .isEqualTo(2);
+      assertThat(Files.readString(report)).contains("FAILED").doesNotContain("SUCCEEDED");
+    }
+  }
+
+  @Test
+  void explainsAndAnalyzesAQuery() {
+    assertThat(LINEAL.runCommand("query", "explain SELECT RAND() AS r").getCheckedOutput())
+        .contains("RAND() at 1:16")
+        .doesNotContain("SUCCEEDED");
+    assertThat(
+            LINEAL
+                .runCommand("query", "EXPLAIN ANALYZE SELECT id FROM range(1234)")
+                .getCheckedOutput())
+        .contains("output 1,234 rows");
   }
 
   @Test
