@@ -43,7 +43,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   Path directory;
 
   @Option(names = "--jobs", paramLabel = "N", description = "The number of jobs.")
-  int jobCount = 45;
+  int jobCount = 52;
 
   @Option(
       names = "--duration",

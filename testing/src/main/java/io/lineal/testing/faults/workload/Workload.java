@@ -70,7 +70,55 @@ public enum Workload {
     }
   },
 
-  /** Round-robin repartitioning after a shuffle (F1). */
+  /** A scalar subquery and a semi join filter on the attempt that the main query reads (F10). */
+  SUBQUERIES(
+      createDrawnView("FLOOR(RAND() * 64)"),
+      new Output(
+          Kind.TAGGED,
+          """
+          SELECT click_id, attempt_tag, (SELECT MAX(attempt_tag) FROM drawn) AS max_attempt_tag
+          FROM drawn
+          WHERE click_id * 64 + salt IN (SELECT click_id * 64 + salt FROM drawn WHERE campaign_id < 50)
+            AND DELAY_ROW(click_id)""",
+          "SELECT DISTINCT click_id FROM clicks WHERE campaign_id < 50")),
+
+  /** The rows of an unordered LIMIT and the remaining rows must together be all rows. */
+  UNORDERED_LIMIT(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+          WITH ids AS (SELECT DISTINCT click_id FROM clicks), sampled AS (SELECT * FROM ids LIMIT 40000)
+          SELECT click_id FROM sampled
+          UNION ALL
+          SELECT click_id FROM ids LEFT ANTI JOIN sampled USING (click_id) WHERE DELAY_ROW(click_id)""",
+          "SELECT DISTINCT click_id FROM clicks")),
+
+  /** Range partitioning on a random key, whose bounds come from a sample. */
+  RANDOM_SORT(
+      createDrawnView("FLOOR(RAND() * 1000000)"),
+      new Output(
+          Kind.TAGGED,
+          """
+          SELECT click_id, salt, attempt_tag
+          FROM (SELECT /*+ REPARTITION_BY_RANGE(salt) */ * FROM drawn) s WHERE DELAY_ROW(click_id)""",
+          "SELECT DISTINCT click_id FROM clicks")),
+
+  /** Most of the wide rows have one join key, so that their partition is split (F22). */
+  SKEWED_JOIN(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+          SELECT c.click_id, o.revenue, RIGHT(c.digests || o.status, 24) AS digest_suffix
+          FROM (SELECT click_id, CASE WHEN click_id % 4 = 0 THEN click_id ELSE 7 END AS order_id,
+                       CONCAT(MD5(CAST(click_id AS STRING)), MD5(landing_url), MD5(CAST(cost_micros AS STRING)),
+                              MD5(CAST(-click_id AS STRING)), MD5(CAST(-cost_micros AS STRING))) AS digests
+                FROM clicks) c
+          LEFT JOIN orders o ON c.order_id = o.order_id
+          WHERE DELAY_ROW(c.click_id + COALESCE(o.visitor_id, 0))""")),
+
+  /** Round-robin repartitioning after a shuffle (F1), of CSV input. */
   ROUND_ROBIN(
       "",
       new Output(
@@ -78,7 +126,7 @@ public enum Workload {
           """
       SELECT click_id, landing_url FROM (
         SELECT /*+ REPARTITION(7) */ click_id, landing_url
-        FROM (SELECT DISTINCT click_id, landing_url FROM clicks) d) r
+        FROM (SELECT DISTINCT click_id, landing_url FROM click_urls) d) r
       WHERE DELAY_ROW(click_id)""")),
 
   WINDOWS(

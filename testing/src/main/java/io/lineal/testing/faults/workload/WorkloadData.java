@@ -18,11 +18,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Collectors;
 
 /** The input tables and user functions of a run in its store, and the expected outputs. */
 public final class WorkloadData {
-  private static final List<String> TABLES = List.of("clicks", "orders", "hot_visitors", "salts");
+  private static final Map<String, String> FILE_NAMES_BY_TABLE =
+      Map.of(
+          "clicks",
+          "clicks.parquet",
+          "orders",
+          "orders.parquet",
+          "hot_visitors",
+          "hot_visitors.parquet",
+          "salts",
+          "salts.parquet",
+          "click_urls",
+          "click_urls.csv");
 
   private final String rootUri;
   private final Map<Workload.Output, JobRows> expectedRows = new HashMap<>();
@@ -41,14 +51,17 @@ public final class WorkloadData {
         "SET VARIABLE seed = %d; SET VARIABLE click_count = %d; %s"
             .formatted(
                 seed, clickCount, new String(readResource("input.sql"), StandardCharsets.UTF_8)));
-    for (String table : TABLES) {
-      Path file = scratchDirectory.resolve(table + ".parquet");
+    for (Map.Entry<String, String> input : FILE_NAMES_BY_TABLE.entrySet()) {
+      Path file = scratchDirectory.resolve(input.getValue());
+      String option =
+          input.getValue().endsWith(".csv")
+              ? "HEADER"
+              : "ROW_GROUP_SIZE " + Math.max(2048, clickCount / 32);
       reference.executeScript(
-          "COPY %s TO %s (ROW_GROUP_SIZE %d)"
-              .formatted(
-                  table, ReferenceEngine.quoteLiteral(file), Math.max(2048, clickCount / 32)));
+          "COPY %s TO %s (%s)"
+              .formatted(input.getKey(), ReferenceEngine.quoteLiteral(file), option));
       store.putObject(
-          getInputUri(table + ".parquet"), List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
+          getInputUri(input.getValue()), List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
       Files.delete(file);
     }
     store.putObject(
@@ -85,9 +98,8 @@ public final class WorkloadData {
   }
 
   public JobRequest createRequest(String script, String warehouse, Map<String, String> settings) {
-    Map<String, String> tables =
-        TABLES.stream()
-            .collect(Collectors.toMap(table -> table, table -> getInputUri(table + ".parquet")));
+    Map<String, String> tables = new HashMap<>(FILE_NAMES_BY_TABLE);
+    tables.replaceAll((_, fileName) -> getInputUri(fileName));
     return new JobRequest(
         script,
         tables,

@@ -27,3 +27,4 @@ FROM range(getvariable('click_count') // 10);
 
 CREATE TABLE hot_visitors AS SELECT range AS visitor_id FROM range(20);
 CREATE TABLE salts AS SELECT CAST(range AS INT) AS salt FROM range(64);
+CREATE TABLE click_urls AS SELECT click_id, landing_url FROM clicks;
