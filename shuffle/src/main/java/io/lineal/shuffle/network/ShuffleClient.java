@@ -42,6 +42,7 @@ public final class ShuffleClient implements Closeable {
   private final LatencyAllowance allowance = new LatencyAllowance(System::nanoTime);
   private final TransportSecurity security;
   private final Map<WorkerAddress, Deque<Connection>> idleConnections = new HashMap<>();
+  private final Map<WorkerAddress, CompletableFuture<Connection>> earlyAttempts = new HashMap<>();
   private final Map<WorkerAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
 
   public ShuffleClient(TransportSecurity security) {
@@ -80,11 +81,23 @@ public final class ShuffleClient implements Closeable {
     }
   }
 
+  /**
+   * Starts the first connection to a peer ahead of its request, so that all peers' set-up delays
+   * overlap.
+   */
+  public synchronized void connectEarly(WorkerAddress peer) {
+    if (!wasContacted(peer)) {
+      earlyAttempts.computeIfAbsent(peer, this::startAttempt);
+    }
+  }
+
   /** Closes the idle connections. The client stays usable. */
   @Override
   public synchronized void close() {
     idleConnections.values().forEach(connections -> connections.forEach(Connection::close));
     idleConnections.clear();
+    earlyAttempts.values().forEach(ShuffleClient::abandonAttempt);
+    earlyAttempts.clear();
     failureTimesNanos.clear();
   }
 
@@ -132,17 +145,31 @@ public final class ShuffleClient implements Closeable {
    * handshake.
    */
   private Connection openConnection(WorkerAddress peer, StallPolicy policy) throws IOException {
-    InetSocketAddress address = InetSocketAddress.createUnresolved(peer.host(), peer.port());
-    CompletableFuture<Connection> attempt = new CompletableFuture<>();
-    Thread.ofVirtual().name("connect").start(() -> completeAttempt(attempt, address));
+    CompletableFuture<Connection> attempt = takeAttempt(peer);
     StallPolicy connectPolicy =
         wasContacted(peer) ? policy : () -> addFirstConnectionAllowance(policy.getTimeout());
     try {
       return new PollingWait(connectPolicy, allowance).awaitResult(() -> pollAttempt(attempt));
     } catch (IOException | RuntimeException e) {
-      var _ = attempt.thenAccept(Connection::close);
+      abandonAttempt(attempt);
       throw e;
     }
+  }
+
+  private synchronized CompletableFuture<Connection> takeAttempt(WorkerAddress peer) {
+    CompletableFuture<Connection> early = earlyAttempts.remove(peer);
+    return early != null && !early.isCompletedExceptionally() ? early : startAttempt(peer);
+  }
+
+  private CompletableFuture<Connection> startAttempt(WorkerAddress peer) {
+    InetSocketAddress address = InetSocketAddress.createUnresolved(peer.host(), peer.port());
+    CompletableFuture<Connection> attempt = new CompletableFuture<>();
+    Thread.ofVirtual().name("connect").start(() -> completeAttempt(attempt, address));
+    return attempt;
+  }
+
+  private static void abandonAttempt(CompletableFuture<Connection> attempt) {
+    var _ = attempt.thenAccept(Connection::close);
   }
 
   private static Duration addFirstConnectionAllowance(Duration timeout) {

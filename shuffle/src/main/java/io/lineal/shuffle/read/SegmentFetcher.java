@@ -109,6 +109,9 @@ final class SegmentFetcher {
       }
     }
     idsByWorker.forEach((worker, ids) -> steps.add(() -> readFromWorker(worker, ids)));
+    idsByWorker.keySet().stream()
+        .filter(worker -> !worker.equals(environment.self()))
+        .forEach(environment.client()::connectEarly);
     // In list order, all readers would load the same worker at the same time.
     Collections.shuffle(steps, ThreadLocalRandom.current());
     steps.forEach(group::addStep);
