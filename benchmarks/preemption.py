@@ -64,6 +64,8 @@ def measure_with_kills(args: argparse.Namespace, base_seconds: float) -> None:
             for _ in range(run_count):
                 for (pattern, configuration), runs in reports.items():
                     runs.append(run_main_job(cluster, args, configuration, *schedules[pattern]))
+                    print(f"{pattern} {configuration}: {runs[-1]['wall_seconds']:.1f} s, "
+                          f"{runs[-1]['cpu_seconds']:.0f} CPU s, {runs[-1]['rollback_count']} rollbacks")
     print(f"{args.workers} workers, {round_kill_count} killed every {round_seconds:.2f} s, base {base_seconds:.2f} s")
     for (pattern, configuration), runs in reports.items():
         seconds = [run["wall_seconds"] for run in runs]

@@ -30,7 +30,11 @@ public final class WorkerPool {
 
   private final LongSupplier clock;
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
-  private final NavigableMap<Long, Worker> workersByConnection = new TreeMap<>();
+  private final Map<Long, Worker> workersByConnection = new HashMap<>();
+
+  /** The connected workers, oldest connection first. */
+  private final NavigableMap<Long, Worker> ring = new TreeMap<>();
+
   private final Map<Worker, Rank> ranks = new HashMap<>();
   private final NavigableMap<Rank, Worker> eligibleWorkers = new TreeMap<>();
   private final Set<Worker> immediateWorkers = new LinkedHashSet<>();
@@ -46,6 +50,7 @@ public final class WorkerPool {
   public void addWorker(Worker worker) {
     workersById.put(worker.getId(), worker);
     workersByConnection.put(worker.getConnectionId(), worker);
+    ring.put(worker.getConnectionId(), worker);
     slotCount += worker.getSlotCount();
     memoryBytes += worker.memoryBytes;
     updateRank(worker);
@@ -54,6 +59,7 @@ public final class WorkerPool {
   /** Stops the worker's messages and assignments. It stays known until {@link #removeWorker}. */
   public void disconnectWorker(Worker worker) {
     workersByConnection.remove(worker.getConnectionId());
+    ring.remove(worker.getConnectionId());
     slotCount -= worker.getSlotCount();
     memoryBytes -= worker.memoryBytes;
     setCondition(worker, Worker.Condition.DISCONNECTED, true);
@@ -158,7 +164,7 @@ public final class WorkerPool {
    * yet.
    */
   public boolean isWarmingUp(Worker worker) {
-    long firstRegistrationMillis = workersByConnection.firstEntry().getValue().registrationMillis;
+    long firstRegistrationMillis = ring.firstEntry().getValue().registrationMillis;
     return clock.getAsLong() - worker.registrationMillis < WARM_UP_MILLIS
         && worker.registrationMillis - firstRegistrationMillis > SIMULTANEOUS_START_MILLIS;
   }
@@ -174,9 +180,7 @@ public final class WorkerPool {
   public @Nullable Worker findNeighbour(Worker worker) {
     long connectionId = worker.getConnectionId();
     for (Map<Long, Worker> arc :
-        List.of(
-            workersByConnection.tailMap(connectionId, false),
-            workersByConnection.headMap(connectionId, false))) {
+        List.of(ring.tailMap(connectionId, false), ring.headMap(connectionId, false))) {
       for (Worker candidate : arc.values()) {
         if (ranks.containsKey(candidate)) {
           return candidate;

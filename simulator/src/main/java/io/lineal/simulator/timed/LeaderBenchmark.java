@@ -14,16 +14,21 @@ public final class LeaderBenchmark {
 
   public static void printMeasurements() {
     Hardware hardware = new Hardware(1000, 1, 125e6, 20e9, 50e3);
-    // Near-infinite hardware keeps heartbeats from outnumbering the completions.
-    Hardware fastHardware = new Hardware(1000, 16, 1e12, 1e15, 1e9);
+    // With a slot for every other task and no bound on fragmentation, each task is a batch.
+    Hardware fastHardware = new Hardware(1000, 30, 1e12, 1e15, 1e9);
     for (int run = 0; run < RUN_COUNT; run++) {
-      printRun("2 billion clicks", new Workload(20, TASK_COUNT), hardware);
-      printRun("one task per batch", new Workload(50_000, TASK_COUNT), fastHardware);
+      printRun("2 billion clicks", new Workload(20, TASK_COUNT), hardware, SchedulerConfig.DEFAULT);
+      printRun(
+          "one task per batch",
+          new Workload(20, TASK_COUNT),
+          fastHardware,
+          SchedulerConfig.DEFAULT.withMinSliceBytes(1));
     }
   }
 
-  private static void printRun(String name, Workload workload, Hardware hardware) {
-    TimedCluster cluster = new TimedCluster(workload, hardware, SchedulerConfig.DEFAULT, 0);
+  private static void printRun(
+      String name, Workload workload, Hardware hardware, SchedulerConfig config) {
+    TimedCluster cluster = new TimedCluster(workload, hardware, config, 0);
     AtomicLong heapBytes = new AtomicLong();
     cluster.setCommitListener(
         () -> {
