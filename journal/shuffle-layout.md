@@ -77,6 +77,8 @@ million rows, and more only with many partitions or readers.
 | Separate decoding loops for constants and 64-bit values | No change: the loop waits for memory |
 | Verifying a page when the cursor opens it, as a sequential prefetch | Decoding fell by 3%, within noise |
 | Promoting survivors at once (`-XX:+AlwaysTenure`) | Up to 35 s of collection time, against 14 with a tenuring threshold of 1 |
+| A young generation of 900 MB per worker | Looked like a large gain on the shared machine. On a quiet one: 175, 182 and 188 CPU seconds against 174, 182 and 184 |
+| Higher thresholds for the optimizing compiler, on top of the inlining limits | Also looked like a gain. On a quiet machine: 188, 191 and 208 CPU seconds |
 
 ## Distance to the roofline
 

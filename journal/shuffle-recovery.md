@@ -23,6 +23,12 @@ giving up fails the batch and casts suspicion on the source, so the reader waits
 polls every 100 ms and asks again, because a checkpoint or a replacement may be listed while it waits. It counts polls instead of
 reading a clock: a reader that was itself paused would otherwise blame all its sources on resuming.
 
+Fixed timeouts suit a quiet network. On hundreds of one-core VMs the first packet to a peer can take seconds, and the first
+version, which restarted its handshake every second, would never have connected. Worse, an overloaded cluster would send every reader
+to the store at once. So a worker now adds three times the longest recent delay of a peer that did answer, and opens its first
+connections to all sources together. A longer timeout is safe, because the leader's heartbeats also find a paused worker, and a reader
+leaves a delisted source at its next poll. The gain of these changes was not measured separately.
+
 ## A bug that the fault test found
 
 The first checkpoint writer verified the file and then uploaded it. A test that flipped bytes in a worker's newest files caused a

@@ -31,6 +31,12 @@ public final class ShuffleServer implements Closeable {
 
   private static final Duration PENDING_INTERVAL = Duration.ofMillis(20);
 
+  /**
+   * After a minute the requester is sent elsewhere, so that no chain of waiting relays can last
+   * forever.
+   */
+  private static final int MAX_PENDING_COUNT = 3000;
+
   private final String workerId;
   private final LocalSegments segments;
   private final RelayTree relayTree = new RelayTree();
@@ -111,7 +117,7 @@ public final class ShuffleServer implements Closeable {
       return;
     }
     for (BatchId id : request.segments()) {
-      while (segments.isCopyPending(id)) {
+      for (int count = 0; count < MAX_PENDING_COUNT && segments.isCopyPending(id); count++) {
         connection.getOutput().writeByte(ResponseTag.PENDING);
         connection.getOutput().flush();
         Thread.sleep(PENDING_INTERVAL);
