@@ -3,6 +3,8 @@ package io.lineal.core;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -11,6 +13,8 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.dataformat.smile.SmileFactory;
+import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -27,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * its simple class name in {@code @type}, and only permitted subclasses can be instantiated.
  */
 public final class Serialization {
+  /** Above the deepest plan that the planner allows, with the deepest type in it. */
+  private static final int MAX_NESTING_DEPTH = 2000;
+
   public static final ObjectMapper JSON = configureMapper(new ObjectMapper());
-  public static final ObjectMapper BINARY = configureMapper(new SmileMapper());
+  public static final ObjectMapper BINARY = configureMapper(new SmileMapper(createSmileFactory()));
 
   private Serialization() {}
 
@@ -54,6 +61,24 @@ public final class Serialization {
         }
       }
     }
+  }
+
+  /**
+   * Any text must be writable, and whatever was written must be readable. Otherwise one job could
+   * end each leader's term, or leave a log entry that no coordinator can replay.
+   */
+  private static SmileFactory createSmileFactory() {
+    return SmileFactory.builder()
+        .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
+        .streamWriteConstraints(
+            StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(MAX_NESTING_DEPTH)
+                .maxNameLength(Integer.MAX_VALUE)
+                .maxStringLength(Integer.MAX_VALUE)
+                .build())
+        .build();
   }
 
   private static ObjectMapper configureMapper(ObjectMapper mapper) {

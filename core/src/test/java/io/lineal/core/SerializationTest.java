@@ -8,6 +8,7 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SerializationTest {
@@ -42,5 +43,21 @@ class SerializationTest {
                 Serialization.JSON.readValue(
                     "{\"@type\":\"java.lang.ProcessBuilder\"}", PlanNode.class))
         .hasMessageContaining("Could not resolve type id");
+  }
+
+  @Test
+  void binaryFormReadsEveryNameAndStringThatItWrites() throws IOException {
+    Map<String, String> value = Map.of("k".repeat(60_000), "v".repeat(21_000_000));
+
+    byte[] content = Serialization.BINARY.writeValueAsBytes(value);
+
+    assertThat(Serialization.BINARY.readValue(content, Map.class).equals(value)).isTrue();
+  }
+
+  @Test
+  void binaryFormReplacesAnUnpairedSurrogate() throws IOException {
+    byte[] content = Serialization.BINARY.writeValueAsBytes("a\ud800b");
+
+    assertThat(Serialization.BINARY.readValue(content, String.class)).isEqualTo("a\ufffdb");
   }
 }
