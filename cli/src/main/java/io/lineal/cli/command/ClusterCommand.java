@@ -89,6 +89,8 @@ public final class ClusterCommand {
                   coordinatorCount,
                   workers.getResources(DEFAULT_WORKER_COUNT),
                   restartDelay,
+                  options.security.getOrGenerateToken(),
+                  options.security.getOrGenerateWorkerSecret(),
                   options.security.getTlsArguments()))
           .runCluster();
       return;

@@ -22,13 +22,15 @@ import java.util.stream.Stream;
 
 /** Runs the coordinators and workers of a local cluster, and restarts each one that exits. */
 public final class ClusterSupervisor {
-  /** The shape of a local cluster; {@code stateUri} holds its job log and checkpoints. */
+  /** The shape and credentials of a cluster; {@code stateUri} holds its job log and checkpoints. */
   public record Config(
       Path directory,
       String stateUri,
       int coordinatorCount,
       WorkerResources workers,
       Duration restartDelay,
+      Secret token,
+      Secret workerSecret,
       List<String> tlsArguments) {}
 
   private final Config config;
@@ -53,9 +55,8 @@ public final class ClusterSupervisor {
             ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + config.directory());
       }
       Termination.addSignalAction(() -> stopRequest.complete(null));
-      Secret token = Secret.generateRandom();
-      createProcesses(cluster, token);
-      new LocalCredentials(List.copyOf(coordinatorsByUrl.keySet()), token.revealText())
+      createProcesses(cluster);
+      new LocalCredentials(List.copyOf(coordinatorsByUrl.keySet()), config.token().revealText())
           .saveCredentials();
       List<SupervisedProcess> processes =
           Stream.concat(coordinatorsByUrl.values().stream(), workers.stream()).toList();
@@ -73,8 +74,8 @@ public final class ClusterSupervisor {
     }
   }
 
-  private void createProcesses(LocalCluster cluster, Secret token) throws IOException {
-    Secret workerSecret = Secret.generateRandom();
+  private void createProcesses(LocalCluster cluster) throws IOException {
+    Secret workerSecret = config.workerSecret();
     List<Integer> ports = findFreePorts(2 * config.coordinatorCount());
     List<String> workerArguments = new ArrayList<>(config.tlsArguments());
     for (int index = 0; index < config.coordinatorCount(); index++) {
@@ -95,7 +96,7 @@ public final class ClusterSupervisor {
               List.of("-Xmx2g", "-XX:ParallelGCThreads=2"),
               arguments,
               cluster.getLogFile("coordinator-" + index));
-      command.environment().put(SecurityOptions.TOKEN_VARIABLE, token.revealText());
+      command.environment().put(SecurityOptions.TOKEN_VARIABLE, config.token().revealText());
       command.environment().put(SecurityOptions.WORKER_SECRET_VARIABLE, workerSecret.revealText());
       command.environment().remove("LINEAL_CONFIG");
       coordinatorsByUrl.put(

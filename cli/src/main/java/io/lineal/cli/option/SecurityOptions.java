@@ -4,6 +4,7 @@ import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -38,6 +39,16 @@ public final class SecurityOptions {
   public TransportSecurity getWorkerSecurity() {
     return new TransportSecurity(
         findSecret(workerSecretFile, WORKER_SECRET_VARIABLE), loadTlsContext());
+  }
+
+  public Secret getOrGenerateToken() {
+    return Objects.requireNonNullElseGet(
+        findSecret(tokenFile, TOKEN_VARIABLE), Secret::generateRandom);
+  }
+
+  public Secret getOrGenerateWorkerSecret() {
+    return Objects.requireNonNullElseGet(
+        findSecret(workerSecretFile, WORKER_SECRET_VARIABLE), Secret::generateRandom);
   }
 
   /** Returns the arguments that enable the same TLS configuration in a child process. */
