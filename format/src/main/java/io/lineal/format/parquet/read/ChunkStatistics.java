@@ -46,7 +46,7 @@ final class ChunkStatistics {
         !hasNullCount || statistics.getNull_count() < rowGroup.getNum_rows());
   }
 
-  private static boolean isSignedInteger(SchemaElement element) {
+  static boolean isSignedInteger(SchemaElement element) {
     boolean isUnsigned =
         (element.isSetConverted_type() && element.getConverted_type().name().startsWith("UINT"))
             || (element.isSetLogicalType()

@@ -93,6 +93,7 @@ final class ParquetFile {
     FileMetaData footer =
         Util.readFileMetaData(
             new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - footerBytes, footerBytes));
+    UnreliableBounds.removeBounds(footer);
     FOOTERS.addFooter(file, footer, footerBytes);
     return footer;
   }
