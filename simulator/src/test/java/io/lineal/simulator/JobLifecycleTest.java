@@ -49,6 +49,21 @@ class JobLifecycleTest {
     assertThat(cluster.getScheduler().getJobIds()).containsExactly("first");
   }
 
+  @Test
+  void aRefusedCommitFailsTheJobWithoutAnotherIntent() {
+    cluster.submitJob(createWrite(4, 1));
+    cluster.completeBatches(_ -> true);
+    long requestId = cluster.completePrepare().requestId();
+
+    cluster.handleEvent(
+        new Event.CommitRefused(
+            ManualCluster.JOB_ID, requestId, ErrorCode.TABLE_UNSUPPORTED, "HTTP 400"));
+
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.FAILED);
+    assertThat(cluster.getCommands(Command.PrepareCommit.class)).hasSize(1);
+    assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().commits()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"true, SUCCEEDED", "false, CANCELLED"})
   void cancellationWaitsForTheIntentAcrossAFailoverF30(boolean committed, JobState expectedState) {

@@ -73,6 +73,11 @@ public final class Uris {
     return uri.substring(uri.lastIndexOf('/') + 1);
   }
 
+  /** Returns whether an object only stands for a directory, as the S3 console and EMR write it. */
+  public static boolean isDirectoryMarker(String uri) {
+    return uri.endsWith("/") || uri.endsWith("_$folder$");
+  }
+
   private static LinealException createInvalidLocationException(String location, String reason) {
     return new LinealException(
         ErrorCode.INVALID_ARGUMENT, "Invalid location '%s': %s".formatted(location, reason));

@@ -170,6 +170,14 @@ class S3StoreTest extends StoreContract {
     assertThat(store.listObjects("s3://sharded")).isEmpty();
   }
 
+  @Test
+  void listsKeysThatXmlCannotRepresent() {
+    String uri = root + "/a\u0001b.csv";
+    store.putObject(uri, wrapText("x"));
+
+    assertThat(store.listObjects(root)).extracting(Store.ObjectInfo::uri).containsExactly(uri);
+  }
+
   private S3Store createStore(String variable, String value, S3Store.Timeouts timeouts) {
     Map<String, String> environment = server.getEnvironment();
     environment.put(variable, value);

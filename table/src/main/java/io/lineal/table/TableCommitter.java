@@ -10,6 +10,7 @@ import io.lineal.core.type.Field;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.SnapshotWriter;
+import io.lineal.table.iceberg.CommitRefusedException;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
@@ -82,8 +83,9 @@ public final class TableCommitter {
 
   /**
    * Makes or resolves a logged intent. Returns true if it is committed, and false if it never can
-   * be, in which case the caller prepares another. After any exception the outcome is unknown: the
-   * caller repeats this call, and deletes nothing until it returns.
+   * be, in which case the caller prepares another. After any exception but {@link
+   * CommitRefusedException} the outcome is unknown: the caller repeats this call, and deletes
+   * nothing until it returns.
    */
   public boolean publishCommit(CommitIntent intent) {
     MetadataCatalog catalog =

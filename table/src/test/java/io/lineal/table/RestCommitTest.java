@@ -89,6 +89,26 @@ class RestCommitTest extends CommitContract {
     assertFailure(ErrorCode.TABLE_NOT_FOUND, "missing", () -> other.planWrite(CREATE));
   }
 
+  @Test
+  void refusedCommitIsNotALostRace() {
+    CommitIntent intent = prepareAppend("a", 1);
+    proxy.addFaults("POST", Fault.REPLY_CATALOG_400);
+
+    assertFailure(
+        ErrorCode.TABLE_UNSUPPORTED,
+        "injected refusal",
+        () -> warehouse.committer.publishCommit(intent));
+  }
+
+  @Test
+  void throttledReadIsRetried() {
+    warehouse.commitRow(CREATE, "a", 1);
+    proxy.addFaults("GET", Fault.REPLY_503, Fault.REPLY_503);
+
+    assertThat(warehouse.readIds()).containsExactly(1L);
+    assertThat(proxy.countPendingFaults()).isZero();
+  }
+
   private CommitIntent prepareAppend(String jobId, long id) {
     TableTarget target = warehouse.planWrite(APPEND);
     return warehouse.prepareCommit(target, jobId, warehouse.stageFile(target, jobId, id));

@@ -7,6 +7,7 @@ import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
@@ -23,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.DataFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,5 +127,45 @@ class TableMaintenanceTest {
         () ->
             new TableMaintenance(warehouse.store, "copy", Map.of(), warehouse.location)
                 .expireSnapshots(FUTURE, 1));
+  }
+
+  @Test
+  void expiryKeepsAFileImportedFromAnotherTable() {
+    TableTarget source =
+        warehouse.createCatalog().planWrite("source", CREATE, TestWarehouse.SCHEMA, null, false);
+    DataFile file = warehouse.stageFile(source, "a", 1);
+    warehouse.commitFiles(source, "a", file);
+    warehouse.commitRow(CREATE, "b", 2);
+    warehouse.commitForeignSnapshot(
+        table ->
+            table
+                .newAppend()
+                .appendFile(
+                    DataFiles.builder(table.spec())
+                        .withPath(file.uri())
+                        .withFileSizeInBytes(file.size())
+                        .withRecordCount(1)
+                        .build()));
+    warehouse.commitRow(OVERWRITE, "c", 3);
+
+    assertThat(maintenance.expireSnapshots(FUTURE, 1).snapshotIds()).hasSize(2);
+
+    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Test
+  void expiryDeletesTheTablesOwnFilesInAnotherDataDirectory() {
+    String definition = directory.resolve("t") + "?data_directory=" + directory.resolve("bulk");
+    TableTarget target =
+        new WarehouseCatalog(warehouse.store, Map.of("t", definition), null, Settings.DEFAULT)
+            .planWrite("t", CREATE, TestWarehouse.SCHEMA, null, false);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    warehouse.commitFiles(target, "a", file);
+    warehouse.commitRow(OVERWRITE, "b", 2);
+
+    maintenance.expireSnapshots(FUTURE, 1);
+
+    assertThat(file.uri()).contains("/bulk/");
+    assertThat(warehouse.store.findObject(file.uri())).isNull();
   }
 }

@@ -16,6 +16,9 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.StagingOperations;
+import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +26,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** A warehouse whose data files are opaque bytes, for tests of metadata alone. */
@@ -101,6 +110,30 @@ class TestWarehouse {
   TableCommit commitRow(WriteMode mode, String jobId, long id) {
     TableTarget target = planWrite(mode);
     return commitFiles(target, jobId, stageFile(target, jobId, id));
+  }
+
+  /** Commits a snapshot to the table directory as another engine would, without a record. */
+  void commitForeignSnapshot(Function<Table, SnapshotUpdate<?>> createUpdate) {
+    DirectoryCatalog catalog = openDirectoryCatalog();
+    Table table =
+        StagingOperations.createTable(
+            store,
+            catalog.loadMetadata(),
+            catalog.getMetadataDirectory(),
+            LAST_FILE_NUMBER.incrementAndGet());
+    Snapshot snapshot = createUpdate.apply(table).apply();
+    changeMetadata(builder -> builder.setBranchSnapshot(snapshot, "main"));
+  }
+
+  void changeMetadata(UnaryOperator<TableMetadata.Builder> change) {
+    DirectoryCatalog catalog = openDirectoryCatalog();
+    TableMetadata base = catalog.loadMetadata();
+    TableMetadata updated = change.apply(TableMetadata.buildFrom(base)).build();
+    assertThat(catalog.applyProposal(catalog.proposeChange(base, updated))).isTrue();
+  }
+
+  private DirectoryCatalog openDirectoryCatalog() {
+    return new DirectoryCatalog(store, Uris.normalizeUri(location) + "/t");
   }
 
   List<Long> readIds() {

@@ -14,6 +14,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.TableCommitter;
+import io.lineal.table.iceberg.CommitRefusedException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -56,6 +57,9 @@ final class StoreTasks {
     try {
       boolean committed = committer.publishCommit(command.intent());
       return new Event.CommitResolved(jobId, command.requestId(), committed);
+    } catch (CommitRefusedException e) {
+      return new Event.CommitRefused(
+          jobId, command.requestId(), e.getCode(), String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "commit", e);
       return new Event.CommitOutcomeUnknown(

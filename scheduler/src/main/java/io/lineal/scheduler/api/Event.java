@@ -33,7 +33,11 @@ public sealed interface Event {
   /** Answers {@link Command.PublishCommit}: the intent is committed, or never can be. */
   record CommitResolved(String jobId, long requestId, boolean committed) implements Event {}
 
-  /** Answers {@link Command.PublishCommit} after any exception. The scheduler repeats it. */
+  /** Answers {@link Command.PublishCommit}: the catalog would refuse a new intent too. */
+  record CommitRefused(String jobId, long requestId, ErrorCode code, String message)
+      implements Event {}
+
+  /** Answers {@link Command.PublishCommit} after any other exception. The scheduler repeats it. */
   record CommitOutcomeUnknown(String jobId, long requestId, String message) implements Event {}
 
   /** Answers {@link Command.CleanJob}. The scheduler repeats a pass that has not succeeded. */

@@ -178,6 +178,14 @@ final class Commits {
     }
   }
 
+  void handleRefusal(Event.CommitRefused event) {
+    JobRun job = takeRequest(event.jobId(), event.requestId());
+    if (job != null) {
+      job.emitDecision(new LogRecord.IntentResolved(job.getId(), false));
+      lifecycle.stopJob(job, event.code(), event.message());
+    }
+  }
+
   /** Repeats the prepare or publish step after a delay. */
   void retryLater(String jobId, long requestId, String message) {
     JobRun job = takeRequest(jobId, requestId);

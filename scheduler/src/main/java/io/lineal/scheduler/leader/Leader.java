@@ -83,6 +83,7 @@ public final class Leader {
       case Event.CommitPrepared prepared -> commits.handlePrepared(prepared);
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
       case Event.CommitResolved resolved -> commits.handleResolution(resolved);
+      case Event.CommitRefused refused -> commits.handleRefusal(refused);
       case Event.CommitOutcomeUnknown unknown ->
           commits.retryLater(unknown.jobId(), unknown.requestId(), unknown.message());
       case Event.CleanupFinished finished -> cleanup.handleFinishedPass(finished);

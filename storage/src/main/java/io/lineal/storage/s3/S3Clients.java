@@ -3,6 +3,7 @@ package io.lineal.storage.s3;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -29,8 +30,8 @@ final class S3Clients implements AutoCloseable {
     credentials = createCredentials(environment);
     region =
         Region.of(
-            environment.getOrDefault(
-                "AWS_REGION", environment.getOrDefault("AWS_DEFAULT_REGION", "us-east-1")));
+            Objects.requireNonNullElse(
+                Variables.findValue(environment, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"));
     httpClient = new PooledHttpClient(socketTimeout);
   }
 
@@ -62,14 +63,14 @@ final class S3Clients implements AutoCloseable {
   }
 
   private static AwsCredentialsProvider createCredentials(Map<String, String> environment) {
-    String keyId = environment.get("AWS_ACCESS_KEY_ID");
-    String secret = environment.get("AWS_SECRET_ACCESS_KEY");
-    String token = environment.getOrDefault("AWS_SESSION_TOKEN", "");
+    String keyId = Variables.findValue(environment, "AWS_ACCESS_KEY_ID");
+    String secret = Variables.findValue(environment, "AWS_SECRET_ACCESS_KEY");
+    String token = Variables.findValue(environment, "AWS_SESSION_TOKEN");
     if (keyId == null || secret == null) {
       return DefaultCredentialsProvider.builder().build();
     }
     return StaticCredentialsProvider.create(
-        token.isEmpty()
+        token == null
             ? AwsBasicCredentials.create(keyId, secret)
             : AwsSessionCredentials.create(keyId, secret, token));
   }

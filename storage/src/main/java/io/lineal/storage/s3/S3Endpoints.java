@@ -25,11 +25,9 @@ final class S3Endpoints {
   private final List<URI> defaultEndpoints;
 
   S3Endpoints(Map<String, String> environment) {
-    String defaultUrl =
-        environment.getOrDefault(
-            "AWS_ENDPOINT_URL_S3", environment.getOrDefault("AWS_ENDPOINT_URL", ""));
+    String defaultUrl = Variables.findValue(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
     defaultEndpoints =
-        List.of(defaultUrl.isBlank() ? AMAZON : parseEndpoint("AWS_ENDPOINT_URL", defaultUrl));
+        List.of(defaultUrl == null ? AMAZON : parseEndpoint("AWS_ENDPOINT_URL", defaultUrl));
     for (String entry : environment.getOrDefault(VARIABLE, "").split(";", -1)) {
       if (!entry.isBlank()) {
         addBucket(entry);

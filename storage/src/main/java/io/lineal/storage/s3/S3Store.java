@@ -26,6 +26,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -284,6 +285,8 @@ public final class S3Store implements Store, AutoCloseable {
               .bucket(prefix.bucket())
               .prefix(prefix.key())
               .delimiter(delimiter)
+              // XML cannot represent every character of a key. The SDK decodes the reply.
+              .encodingType(EncodingType.URL)
               .continuationToken(pages.isEmpty() ? null : pages.getLast().nextContinuationToken())
               .build();
       pages.add(

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -84,16 +85,17 @@ public record ConsistencyRecord(
   }
 
   public static ConsistencyRecord decodeRecord(String uri, byte[] content) {
-    ConsistencyRecord record =
-        IcebergErrors.translateErrors(
-            uri, () -> Serialization.JSON.readValue(content, ConsistencyRecord.class));
-    if (record.formatVersion != FORMAT_VERSION) {
+    JsonNode json = IcebergErrors.translateErrors(uri, () -> Serialization.JSON.readTree(content));
+    int formatVersion =
+        IcebergErrors.translateErrors(uri, () -> json.required("format_version").asInt());
+    if (formatVersion != FORMAT_VERSION) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "%s has format version %d, but this release reads version %d"
-              .formatted(uri, record.formatVersion, FORMAT_VERSION));
+              .formatted(uri, formatVersion, FORMAT_VERSION));
     }
-    return record;
+    return IcebergErrors.translateErrors(
+        uri, () -> Serialization.JSON.treeToValue(json, ConsistencyRecord.class));
   }
 
   public static String computeDigest(byte[] content) {

@@ -31,6 +31,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.NaNUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one snapshot in the job's own metadata directory. */
@@ -136,12 +137,16 @@ public final class SnapshotWriter {
     for (int i = 0; i < target.partitionColumns().size(); i++) {
       String column = target.schema().get(target.partitionColumns().get(i)).name();
       Object value = IcebergValues.convertLiteral(partitions.getFirst().get(i));
-      filter =
-          Expressions.and(
-              filter,
-              value == null ? Expressions.isNull(column) : Expressions.equal(column, value));
+      filter = Expressions.and(filter, createValueFilter(column, value));
     }
     return filter;
+  }
+
+  private static Expression createValueFilter(String column, @Nullable Object value) {
+    if (value == null) {
+      return Expressions.isNull(column);
+    }
+    return NaNUtil.isNaN(value) ? Expressions.isNaN(column) : Expressions.equal(column, value);
   }
 
   /** Returns metadata that configures Iceberg's manifest writers and is never published. */

@@ -69,6 +69,8 @@ public final class FileLister {
           .forEach(objects::add);
     }
     listing.directoryUris().stream()
+        // An empty segment of an S3 key would resolve to this directory again.
+        .filter(uri -> !uri.endsWith("/"))
         .filter(uri -> matcher.test(Uris.getFileName(uri)) && !isHiddenName(Uris.getFileName(uri)))
         .gather(
             Gatherers.mapConcurrent(
@@ -88,14 +90,11 @@ public final class FileLister {
     }
     // The files of a job are visible only through a commit (P3).
     return !(path.contains(JobLayout.JOB_DIRECTORY_PREFIX) && JOB_DIRECTORY.matcher(path).find())
+        && !Uris.isDirectoryMarker(path)
         && Arrays.stream(file.relativePath().split("/", -1)).noneMatch(FileLister::isHiddenName);
   }
 
-  /** An empty name and the suffix _$folder$ mark a directory in S3. */
   private static boolean isHiddenName(String name) {
-    return name.isEmpty()
-        || name.startsWith(".")
-        || (name.startsWith("_") && !name.contains("="))
-        || name.endsWith("_$folder$");
+    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
   }
 }

@@ -71,7 +71,9 @@ public final class DirectoryCatalog implements MetadataCatalog {
     Store.DirectoryListing listing = store.listDirectory(location);
     Stream<String> foreignUris =
         Stream.concat(
-            listing.objects().stream().map(Store.ObjectInfo::uri),
+            listing.objects().stream()
+                .map(Store.ObjectInfo::uri)
+                .filter(uri -> !Uris.isDirectoryMarker(uri)),
             listing.directoryUris().stream()
                 .filter(uri -> !uri.endsWith("/data") && !uri.endsWith("/metadata")));
     if (store.findObject(location) != null

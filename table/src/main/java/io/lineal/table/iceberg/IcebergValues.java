@@ -2,12 +2,14 @@ package io.lineal.table.iceberg;
 
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,12 @@ public final class IcebergValues {
     if (type.kind() == TypeKind.STRING) {
       String text = StandardCharsets.UTF_8.decode(bound.duplicate()).toString();
       return text.indexOf('\uFFFD') < 0 ? new Expression.Literal(text, type) : null;
+    }
+    if (type.kind() == TypeKind.TIMESTAMP_NTZ && bound.remaining() == Integer.BYTES) {
+      // The column was a date when the file was written. Iceberg would return its days as
+      // microseconds.
+      int epochDay = Conversions.fromByteBuffer(Types.DateType.get(), bound);
+      return createLiteral(type, Math.multiplyExact(Dates.MICROS_PER_DAY, epochDay));
     }
     return createLiteral(type, Conversions.fromByteBuffer(storedType, bound));
   }

@@ -30,7 +30,7 @@ public interface MetadataCatalog {
 
   /**
    * Applies a proposal, idempotently. Returns true if it is applied, and false if it never can be.
-   * After an exception the outcome is unknown.
+   * After an exception other than {@link CommitRefusedException} the outcome is unknown.
    */
   boolean applyProposal(Proposal proposal);
 }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class RestCatalog implements MetadataCatalog {
   private static final Pattern CATALOG_URL =
       Pattern.compile("(?i)https?://[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?");
-  private static final System.Logger LOGGER = System.getLogger(RestCatalog.class.getName());
+
   private static final int LAST_ADDED = -1;
 
   private final Store store;
@@ -61,7 +61,7 @@ public final class RestCatalog implements MetadataCatalog {
     String apiUrl = Uris.resolveUri(catalogUrl, "v1/");
     String configUrl =
         apiUrl + "config" + (warehouse == null ? "" : "?warehouse=" + encodeText(warehouse));
-    String body = RestClient.sendRequest(configUrl, null).getSuccessBody();
+    String body = RestClient.fetchResource(configUrl).getSuccessBody();
     Map<String, String> config =
         IcebergErrors.translateErrors(configUrl, () -> ConfigResponseParser.fromJson(body))
             .merge(Map.of());
@@ -82,7 +82,7 @@ public final class RestCatalog implements MetadataCatalog {
 
   @Override
   public @Nullable TableMetadata loadMetadata() {
-    Response response = RestClient.sendRequest(tableUrl, null);
+    Response response = RestClient.fetchResource(tableUrl);
     return response.isCatalogError(404) ? null : parseMetadata(response);
   }
 
@@ -98,12 +98,12 @@ public final class RestCatalog implements MetadataCatalog {
           .put("stage-create", true);
       request.putObject("schema").put("type", "struct").putArray("fields");
       response =
-          RestClient.sendRequest(
+          RestClient.postRequest(
               tableUrl.substring(0, tableUrl.lastIndexOf('/')),
               request.toString().getBytes(StandardCharsets.UTF_8));
     } else {
       response =
-          RestClient.sendRequest(
+          RestClient.postRequest(
               tableUrl,
               encodeRequest(UpdateRequirements.forUpdateTable(base, List.of()), List.of()));
     }
@@ -140,7 +140,7 @@ public final class RestCatalog implements MetadataCatalog {
 
   @Override
   public boolean applyProposal(Proposal proposal) {
-    Response response = RestClient.sendRequest(tableUrl, proposal.content());
+    Response response = RestClient.postRequest(tableUrl, proposal.content());
     if (response.isSuccess()) {
       return true;
     }
@@ -157,15 +157,14 @@ public final class RestCatalog implements MetadataCatalog {
     }
     if (response.isCatalogError(400) || response.isCatalogError(404)) {
       // Every copy of the request has the same bytes, so the catalog refuses them all.
-      LOGGER.log(System.Logger.Level.WARNING, response.createException().getMessage());
-      return false;
+      throw new CommitRefusedException(response.createException());
     }
     throw response.createException();
   }
 
   private void checkNamespaceExists() {
     Response response =
-        RestClient.sendRequest(tableUrl.substring(0, tableUrl.lastIndexOf("/tables/")), null);
+        RestClient.fetchResource(tableUrl.substring(0, tableUrl.lastIndexOf("/tables/")));
     if (!response.isSuccess()) {
       throw response.createException();
     }

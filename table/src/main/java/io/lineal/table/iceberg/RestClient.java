@@ -12,9 +12,14 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Sends single requests to a REST catalog. It never retries, so callers see each outcome (F31). */
+/** Sends requests to a REST catalog. It never repeats a POST, so callers see each outcome (F31). */
 final class RestClient {
   record Response(String url, int status, String body) {
     boolean isSuccess() {
@@ -65,17 +70,39 @@ final class RestClient {
   private static final String URL_VARIABLE = "LINEAL_CATALOG_URL";
   private static final String TOKEN_VARIABLE = "LINEAL_CATALOG_TOKEN";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Set<Integer> RETRIED_STATUSES = Set.of(429, 502, 503, 504);
+  private static final long FIRST_DELAY_MILLIS = 100;
+  private static final long MAX_DELAY_MILLIS = 2000;
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
 
   private RestClient() {}
 
+  /** Sends a GET, and repeats it with backoff while the catalog is throttled or unavailable. */
+  static Response fetchResource(String url) {
+    for (long delayMillis = FIRST_DELAY_MILLIS; ; delayMillis *= 2) {
+      Response response = sendRequest(url, null, TIMEOUT);
+      if (!RETRIED_STATUSES.contains(response.status()) || delayMillis > MAX_DELAY_MILLIS) {
+        return response;
+      }
+      try {
+        Thread.sleep(delayMillis);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return response;
+      }
+    }
+  }
+
+  static Response postRequest(String url, byte[] body) {
+    return sendRequest(url, body, TIMEOUT);
+  }
+
   /** Sends a GET, or a POST if {@code body} is not null. */
-  static Response sendRequest(String url, byte @Nullable [] body) {
+  static Response sendRequest(String url, byte @Nullable [] body, Duration timeout) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url))
-            .timeout(TIMEOUT)
-            .header("Accept", "application/json");
+        HttpRequest.newBuilder(URI.create(url)).header("Accept", "application/json");
+
     if (body != null) {
       request
           .header("Content-Type", "application/json")
@@ -85,16 +112,22 @@ final class RestClient {
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
+    // A request's own timeout ends when the headers arrive, so it would not cover a stalled body.
+    Future<HttpResponse<String>> pending =
+        CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
-      HttpResponse<String> response =
-          CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return new Response(url, response.statusCode(), response.body());
-    } catch (IOException | InterruptedException e) {
+    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      pending.cancel(true);
       if (e instanceof InterruptedException) {
         Thread.currentThread().interrupt();
       }
       throw new LinealException(
-          ErrorCode.STORE_UNAVAILABLE, "Catalog request %s failed: %s".formatted(url, e), e);
+          ErrorCode.STORE_UNAVAILABLE,
+          "Catalog request %s failed: %s"
+              .formatted(url, Objects.requireNonNullElse(e.getCause(), e)),
+          e);
     }
   }
 

@@ -3,7 +3,6 @@ package io.lineal.table.maintenance;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.Manifests;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,29 +22,28 @@ final class ExpiredFiles {
     // Compared by name, so that another spelling of a retained file's directory is safe (F34).
     Set<String> retainedNames =
         retainedUris.stream().map(ExpiredFiles::getShortName).collect(Collectors.toSet());
+    Set<String> expiredUris =
+        manifests.collectReachableUris(expired).stream()
+            .filter(uri -> !retainedNames.contains(getShortName(uri)))
+            .collect(Collectors.toSet());
+    // A file that was imported from elsewhere, even from another Lineal table, is not this table's.
     String tablePrefix = Uris.normalizeUri(base.location()) + "/";
     Set<String> uris = new TreeSet<>();
-    for (String uri : manifests.collectReachableUris(expired)) {
-      // A file that was imported from elsewhere is not the table's to delete.
-      if (!retainedNames.contains(getShortName(uri))
-          && (uri.startsWith(tablePrefix) || JobRecords.isJobFile(uri))) {
-        uris.add(uri);
-      }
-    }
-    List<String> recordUris = new ArrayList<>();
-    JobRecords.readRecords(store, base, uris)
+    expiredUris.stream().filter(uri -> uri.startsWith(tablePrefix)).forEach(uris::add);
+    JobRecords.readRecords(store, base, expiredUris)
         .forEach(
             (recordUri, record) -> {
+              List<String> recordedUris =
+                  record.listUris().stream().filter(expiredUris::contains).toList();
+              uris.addAll(recordedUris);
               // A record that names no expired file may belong to a commit in progress.
-              boolean isPublished = record.listUris().stream().anyMatch(uris::contains);
-              if (isPublished
+              if (!recordedUris.isEmpty()
                   && record.listUris().stream()
                       .map(ExpiredFiles::getShortName)
                       .noneMatch(retainedNames::contains)) {
-                recordUris.add(recordUri);
+                uris.add(recordUri);
               }
             });
-    uris.addAll(recordUris);
     return List.copyOf(uris);
   }
 

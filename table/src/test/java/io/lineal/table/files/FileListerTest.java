@@ -66,4 +66,13 @@ class FileListerTest {
     assertThatThrownBy(() -> new FileLister(store).listFiles("s3://bucket/delta"))
         .hasMessageContaining("Delta");
   }
+
+  @Test
+  void keyWithAnEmptySegmentIsADataFile() {
+    store.putObject("s3://bucket/u/day=1//a.csv", List.of());
+
+    assertThat(new FileLister(store).listFiles("s3://bucket/u"))
+        .extracting(FileLister.ListedFile::relativePath)
+        .containsExactly("day=1//a.csv");
+  }
 }

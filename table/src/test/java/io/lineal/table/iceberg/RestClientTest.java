@@ -1,7 +1,14 @@
 package io.lineal.table.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -14,5 +21,26 @@ class RestClientTest {
     assertThat(RestClient.findToken("http://127.0.0.1:81/v1/config", environment))
         .isEqualTo("token");
     assertThat(RestClient.findToken("http://127.0.0.1:818/v1/config", environment)).isNull();
+  }
+
+  @Test
+  void stalledBodyTimesOut() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 100);
+          exchange.getResponseBody().flush();
+        });
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/v1/config";
+      assertThatThrownBy(() -> RestClient.sendRequest(url, null, Duration.ofSeconds(1)))
+          .isInstanceOf(LinealException.class)
+          .hasMessageContaining("TimeoutException");
+    } finally {
+      server.stop(0);
+    }
   }
 }
