@@ -13,14 +13,15 @@ import io.lineal.scheduler.status.JobStatusFactory;
 import io.lineal.scheduler.status.StageActivity;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about a running job beyond its durable state. */
 final class JobRun {
-  private static final int MAX_TIMELINE_LENGTH = 2000;
 
   final DurableJob state;
   final Outbox.Channel channel;
@@ -58,6 +59,7 @@ final class JobRun {
   private final @Nullable StageRun[] runs;
   private final BatchMetrics[] discardedMetrics;
   private final int[] speculativeBatchCounts;
+  private final Map<TimelineKind, Integer> timelineCounts = new EnumMap<>(TimelineKind.class);
 
   JobRun(LeaderContext context, DurableJob state) {
     this.context = context;
@@ -132,7 +134,7 @@ final class JobRun {
   }
 
   void addTimelineEvent(TimelineKind kind, @Nullable Integer stageId, String message) {
-    if (kind.isEssential() || state.getTimeline().size() < MAX_TIMELINE_LENGTH) {
+    if (timelineCounts.merge(kind, 1, Integer::sum) <= kind.getMaxCount()) {
       double seconds = JobStatusFactory.getElapsedSeconds(state, context.getNowMillis());
       context.outbox.emitRecord(
           new LogRecord.TimelineExtended(

@@ -79,6 +79,7 @@ final class Membership {
     }
     for (Worker worker : findExpired(silentSinceMillis, Long::longValue, lossMillis)) {
       closeConnection(worker);
+      handleClosedConnection(worker);
       declareLoss(worker, "it sent nothing for " + lossMillis + " ms");
     }
     for (Worker worker :
@@ -125,8 +126,20 @@ final class Membership {
     forEachSegment(worker, (locations, segment) -> locations.removeHolder(segment, worker));
   }
 
-  /** Reassigns the worker's batches at once. Its segments are suspected until it is lost. */
+  /**
+   * Counts toward the loss rate without waiting for the verdict, so that checkpoints start before
+   * more output is at risk. A worker that has drained leaves nothing behind, and does not count.
+   */
   void handleClosedConnection(Worker worker) {
+    disconnectWorker(worker);
+    if (!worker.hasCondition(Worker.Condition.DRAINING) || !worker.getSegments().isEmpty()) {
+      context.lossRate.addLoss();
+      context.jobs.values().forEach(checkpoints::evaluatePolicy);
+    }
+  }
+
+  /** Reassigns the worker's batches at once. Its segments are suspected until it is lost. */
+  private void disconnectWorker(Worker worker) {
     List<BatchId> interruptedBatches = new ArrayList<>();
     for (Execution execution : List.copyOf(worker.getExecutions().values())) {
       if (!execution.isCancelled() && execution.findReport() == null) {
@@ -143,7 +156,6 @@ final class Membership {
 
   private void closeConnection(Worker worker) {
     context.outbox.issueNow(new Command.CloseConnection(worker.getConnectionId()));
-    handleClosedConnection(worker);
   }
 
   /** A worker that neither the leader nor a reader can reach is lost without a timeout. */
@@ -158,6 +170,7 @@ final class Membership {
   List<BatchId> removeWorker(Worker worker) {
     if (!disconnections.containsKey(worker)) {
       closeConnection(worker);
+      disconnectWorker(worker);
     }
     removeHolder(worker);
     context.workers.removeWorker(worker);
@@ -173,7 +186,6 @@ final class Membership {
     if (worker.hasCondition(Worker.Condition.DRAINED)) {
       return;
     }
-    context.lossRate.addLoss();
     for (JobRun job : context.jobs.values()) {
       job.addTimelineEvent(
           TimelineKind.WORKER_LOST,
@@ -185,7 +197,6 @@ final class Membership {
               + " segments, because "
               + reason
               + ".");
-      checkpoints.evaluatePolicy(job);
     }
     if (!worker.hasCondition(Worker.Condition.DRAINING)) {
       interruptedBatches.forEach(batch -> countCrash(batch, worker));

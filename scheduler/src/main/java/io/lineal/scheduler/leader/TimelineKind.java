@@ -15,8 +15,12 @@ enum TimelineKind {
   ROLLBACK,
   COMMIT;
 
-  /** Returns whether the entry is recorded even when the timeline is full. */
-  boolean isEssential() {
-    return this == ROLLBACK || this == COMMIT;
+  /** Returns how many one leader records per job, so that per-batch entries hide no others. */
+  int getMaxCount() {
+    return switch (this) {
+      case ROLLBACK, COMMIT -> Integer.MAX_VALUE;
+      case COPY_DAMAGED, BATCH_FAILED, SPECULATION -> 100;
+      default -> 1000;
+    };
   }
 }
