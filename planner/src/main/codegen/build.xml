@@ -27,6 +27,10 @@
     <!-- In Spark, two slashes do not start a comment. -->
     <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         token='("//"|"--")' value='"--"'/>
+    <!-- In Spark, block comments nest. -->
+    <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        match="(&lt;IN_FORMAL_COMMENT,IN_MULTI_LINE_COMMENT>\s+MORE :\s+\{)"
+        replace='\1 &lt;"/*"> { pushState(); } : IN_MULTI_LINE_COMMENT | &lt;"/*+"> |'/>
     <taskdef name="fmpp" classname="fmpp.tools.AntTask" classpathref="maven.plugin.classpath"/>
     <fmpp configuration="${work.directory}/config.fmpp"/>
     <java classname="org.javacc.parser.Main" classpathref="maven.plugin.classpath" fork="true"

@@ -75,7 +75,10 @@ void AddSelectItem(List<SqlNode> items) :
         }
     |
         [ <AS> ] alias = Identifier() { aliases = List.of(alias); }
-    )?
+    |
+        // An optional group would be entered by an EXCEPT that starts a set operation.
+        {}
+    )
     { items.add(new SyntaxNode(new Syntax.SelectItem(expression, aliases, list), span.pos())); }
 }
 
