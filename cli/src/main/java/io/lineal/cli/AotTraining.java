@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.logging.Level;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +39,7 @@ public final class AotTraining {
   private AotTraining() {}
 
   public static void main(String[] arguments) throws IOException {
-    Logging.configureLogging(java.util.logging.Level.WARNING);
+    Logging.configureLogging(Level.WARNING);
     try (ScratchDirectory scratch = ScratchDirectory.create(null)) {
       Path data = scratch.getPath();
       String job =

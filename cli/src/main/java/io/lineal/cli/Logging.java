@@ -3,6 +3,7 @@ package io.lineal.cli;
 import io.lineal.cli.output.TerminalText;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.temporal.ChronoUnit;
 import java.util.logging.Formatter;
 import java.util.logging.Handler;
 import java.util.logging.Level;
@@ -28,7 +29,7 @@ public final class Logging {
       StringWriter text = new StringWriter();
       PrintWriter writer = new PrintWriter(text);
       writer.println(
-          record.getInstant().truncatedTo(java.time.temporal.ChronoUnit.MILLIS)
+          record.getInstant().truncatedTo(ChronoUnit.MILLIS)
               + " "
               + record.getLevel()
               + " "

@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.logging.Level;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -68,7 +69,7 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
-    Logging.configureLogging(java.util.logging.Level.WARNING);
+    Logging.configureLogging(Level.WARNING);
     Termination.exitProcess(executeCommand(arguments));
   }
 

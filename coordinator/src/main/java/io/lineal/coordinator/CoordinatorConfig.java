@@ -37,7 +37,6 @@ public record CoordinatorConfig(
     int minimumSlotCount,
     Duration historyRetention,
     boolean standalone) {
-  public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofDays(30);
 
   /**
    * The HTTP port.

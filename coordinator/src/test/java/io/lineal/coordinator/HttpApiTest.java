@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -81,9 +82,7 @@ class HttpApiTest {
     List<String> jobIds =
         IntStream.range(0, 16)
             .boxed()
-            .gather(
-                java.util.stream.Gatherers.mapConcurrent(
-                    16, _ -> client.submitJob(request).jobId()))
+            .gather(Gatherers.mapConcurrent(16, _ -> client.submitJob(request).jobId()))
             .toList();
     assertThat(jobIds).containsOnly(jobIds.getFirst());
     assertThatThrownBy(() -> client.submitJob(request.withSettings(Map.of())))

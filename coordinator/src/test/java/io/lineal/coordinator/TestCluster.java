@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /** Coordinators and workers in this process, connected by real sockets. */
 final class TestCluster implements AutoCloseable {
@@ -46,7 +47,7 @@ final class TestCluster implements AutoCloseable {
     this(directory, null);
   }
 
-  TestCluster(Path directory, javax.net.ssl.SSLContext tls) {
+  TestCluster(Path directory, SSLContext tls) {
     this.directory = directory;
     this.workerSecurity = new TransportSecurity(Secret.generateRandom(), tls);
     this.clientSecurity = new TransportSecurity(Secret.generateRandom(), tls);

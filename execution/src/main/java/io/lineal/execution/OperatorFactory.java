@@ -107,7 +107,7 @@ final class OperatorFactory {
   /** A filter below a projection copies only the columns that the projection reads. */
   private Operator createProject(PlanNode.Project node) {
     if (node.input() instanceof PlanNode.Filter filter) {
-      PrunedExpressions pruned = PrunedExpressions.prune(node.expressions());
+      PrunedExpressions pruned = PrunedExpressions.pruneColumns(node.expressions());
       return createProject(createFilter(filter, pruned.columns()), pruned.expressions());
     }
     return createProject(createInput(node), node.expressions());

@@ -107,7 +107,7 @@ public final class StageExecutor implements AutoCloseable {
           new RoundRobinPartitioner(roundRobin.partitionCount());
       case Partitioning.KeyRange range ->
           new RangePartitioner(
-              range, rangeBounds.getValue(() -> RangeBounds.compute(resources, range)));
+              range, rangeBounds.getValue(() -> RangeBounds.computeBounds(resources, range)));
     };
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.channels.FileChannel;
@@ -66,7 +67,7 @@ class ConnectionTest {
 
   @Test
   void clientRefusesAServerThatAcceptsWithoutKnowingTheSecret() throws Exception {
-    try (java.net.ServerSocket server = new java.net.ServerSocket(0, 1, ANY_PORT.getAddress());
+    try (ServerSocket server = new ServerSocket(0, 1, ANY_PORT.getAddress());
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       InetSocketAddress address = (InetSocketAddress) server.getLocalSocketAddress();
       Future<Connection> client =

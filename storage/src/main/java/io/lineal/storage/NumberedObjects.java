@@ -1,12 +1,13 @@
 package io.lineal.storage;
 
+import java.util.function.LongFunction;
+
 /** Finds the end of a gapless series of objects without a listing, which is not atomic. */
 public final class NumberedObjects {
   private NumberedObjects() {}
 
   /** Returns the highest existing number, by exponential search upward from {@code knownNumber}. */
-  public static long findLastNumber(
-      Store store, java.util.function.LongFunction<String> formatUri, long knownNumber) {
+  public static long findLastNumber(Store store, LongFunction<String> formatUri, long knownNumber) {
     long lastNumber = knownNumber;
     long step = 1;
     while (true) {

@@ -6,6 +6,8 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInputStream;
+import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,7 +65,7 @@ class ArchitectureTest {
             "java.nio.file..", "java.net..", "java.util.concurrent..", "io.lineal.storage..")
         .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(Thread.class, java.time.Clock.class)
+        .belongToAnyOf(Thread.class, Clock.class)
         .orShould()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -78,7 +80,7 @@ class ArchitectureTest {
     noClasses()
         .should()
         .dependOnClassesThat()
-        .belongToAnyOf(java.io.ObjectInputStream.class)
+        .belongToAnyOf(ObjectInputStream.class)
         .check(CLASSES);
   }
 }

@@ -2,11 +2,11 @@ package io.lineal.worker;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.file.Directories;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,12 +39,7 @@ final class DataDirectory {
   /** A failure is only logged, because the next start of a worker deletes what remains. */
   static void deleteTree(Path path) {
     try {
-      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-        try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
-          children.forEach(DataDirectory::deleteTree);
-        }
-      }
-      Files.deleteIfExists(path);
+      Directories.deleteRecursively(path);
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot delete " + path + ": " + e);
     }

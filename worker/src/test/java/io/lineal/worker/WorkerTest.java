@@ -27,6 +27,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -310,7 +311,7 @@ class WorkerTest {
   private List<Path> listFiles() {
     return Stream.of(dataDirectory.toFile().listFiles())
         .flatMap(child -> child.isDirectory() ? Stream.of(child.listFiles()) : Stream.of(child))
-        .map(java.io.File::toPath)
+        .map(File::toPath)
         .toList();
   }
 

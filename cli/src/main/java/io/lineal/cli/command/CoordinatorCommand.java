@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.logging.Level;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,7 +83,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Logging.configureLogging(java.util.logging.Level.INFO);
+    Logging.configureLogging(Level.INFO);
     InetSocketAddress http = Addresses.resolveAddress(httpAddress);
     CoordinatorConfig config =
         new CoordinatorConfig(

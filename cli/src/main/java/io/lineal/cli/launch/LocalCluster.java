@@ -5,6 +5,7 @@ import io.lineal.client.ClusterStatus;
 import io.lineal.client.LinealClient;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.file.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -109,7 +110,7 @@ public record LocalCluster(Path directory) {
           "process " + member.pid() + " to exit", () -> member.findProcess().isEmpty());
     }
     for (ClusterState.Member worker : state.workers()) {
-      LocalFiles.deleteRecursively(Path.of(worker.location()));
+      Directories.deleteRecursively(Path.of(worker.location()));
     }
     for (String url : state.getUrls()) {
       LocalCredentials.deleteCredentials(url);

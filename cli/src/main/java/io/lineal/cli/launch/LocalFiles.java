@@ -9,23 +9,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on the launcher's own files. */
-public final class LocalFiles {
+final class LocalFiles {
   private LocalFiles() {}
-
-  public static void deleteRecursively(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.deleteIfExists(path);
-        }
-      }
-    }
-  }
 
   /** Atomically replaces a file with JSON that only this user can read. */
   static void writePrivateJson(Path file, Object value) throws IOException {

@@ -1,10 +1,12 @@
 package io.lineal.cli.launch;
 
+import io.lineal.storage.file.Directories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ public final class ScratchDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock) {
-      LocalFiles.deleteRecursively(path);
+      Directories.deleteRecursively(path);
     }
   }
 
@@ -67,10 +69,9 @@ public final class ScratchDirectory implements Closeable {
   private static void deleteIfAbandoned(Path directory, Path ownDirectory) {
     try (FileChannel channel =
         FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
-      if (Files.getOwner(directory, java.nio.file.LinkOption.NOFOLLOW_LINKS)
-              .equals(Files.getOwner(ownDirectory))
+      if (Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(ownDirectory))
           && channel.tryLock() != null) {
-        LocalFiles.deleteRecursively(directory);
+        Directories.deleteRecursively(directory);
       }
     } catch (IOException _) {
       // It belongs to another user, or another run is creating or deleting it.

@@ -1,5 +1,6 @@
 package io.lineal.cli.launch;
 
+import io.lineal.storage.file.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -87,7 +88,7 @@ final class SupervisedProcess {
   private synchronized void startProcess() throws IOException {
     if (!stopped) {
       if (dataDirectory != null) {
-        LocalFiles.deleteRecursively(dataDirectory);
+        Directories.deleteRecursively(dataDirectory);
       }
       process = command.start();
     }

@@ -1,10 +1,10 @@
 package io.lineal.coordinator.history;
 
 import io.lineal.client.JobSummary;
-import io.lineal.coordinator.common.Digests;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.Threads;
+import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;

@@ -73,6 +73,10 @@ public final class CoordinatorMetrics {
         Arrays.stream(StoreMetrics.Operation.values())
             .collect(Collectors.toMap(operation -> operation, storeMetrics::getRequestCount)));
     text.addCounter("store_retries_total", "Retried store requests.", storeMetrics.getRetryCount());
+    text.addCounter(
+        "store_read_bytes_total", "Bytes read from the store.", storeMetrics.getReadBytes());
+    text.addCounter(
+        "store_written_bytes_total", "Bytes written to the store.", storeMetrics.getWrittenBytes());
     return text.toString();
   }
 

@@ -1,7 +1,7 @@
 package io.lineal.coordinator.service;
 
-import io.lineal.coordinator.common.Digests;
 import io.lineal.coordinator.common.StateLayout;
+import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;

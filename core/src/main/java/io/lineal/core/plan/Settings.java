@@ -2,6 +2,7 @@ package io.lineal.core.plan;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,7 +99,7 @@ public record Settings(Map<String, String> values) {
           }
           try {
             settings.getValue(key);
-          } catch (IllegalArgumentException | ArithmeticException | java.time.DateTimeException e) {
+          } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
             throw new LinealException(
                 ErrorCode.INVALID_ARGUMENT,
                 "Invalid value '%s' for setting %s. %s".formatted(value, name, key.description()),

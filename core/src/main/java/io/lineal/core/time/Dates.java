@@ -1,6 +1,7 @@
 package io.lineal.core.time;
 
 import java.time.Instant;
+import java.time.Year;
 
 /** Proleptic Gregorian calendar arithmetic on epoch days and microseconds, without allocation. */
 public final class Dates {
@@ -63,7 +64,7 @@ public final class Dates {
 
   public static int getMonthLength(long year, int month) {
     if (month == 2) {
-      return java.time.Year.isLeap(year) ? 29 : 28;
+      return Year.isLeap(year) ? 29 : 28;
     }
     return month == 4 || month == 6 || month == 9 || month == 11 ? 30 : 31;
   }

@@ -42,7 +42,7 @@ final class JoinLayout {
     strictKeys =
         IntStream.range(0, partitionKeyCount).filter(i -> !node.keys().get(i).nullSafe()).toArray();
     Expression predicate = node.residual();
-    residual = predicate == null ? null : PrunedExpressions.prune(List.of(predicate));
+    residual = predicate == null ? null : PrunedExpressions.pruneColumns(List.of(predicate));
     outputColumns = node.outputColumns();
   }
 

@@ -48,7 +48,7 @@ final class PairCursor {
    *     skips the row's remaining pairs
    * @return false at the end of the page
    */
-  boolean advance(Page probePage, int[] groupIds, JoinIndex index, Page buildPage) {
+  boolean advanceChunk(Page probePage, int[] groupIds, JoinIndex index, Page buildPage) {
     if (nextRow == probePage.rowCount()) {
       return false;
     }

@@ -140,7 +140,7 @@ final class TableProber {
 
   private boolean advancePairs(JoinTable table, JoinIndex index, Page page) {
     resources.checkCancelled();
-    return pairs.advance(page, groupIds, index, table.getRows());
+    return pairs.advanceChunk(page, groupIds, index, table.getRows());
   }
 
   private void recordBuildMatches() {

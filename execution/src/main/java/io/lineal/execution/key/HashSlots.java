@@ -49,7 +49,7 @@ final class HashSlots {
     }
     int requiredBits = getRequiredSlotBits(required);
     if (requiredBits > slotBits) {
-      rehash(requiredBits);
+      rehashSlots(requiredBits);
     }
   }
 
@@ -115,7 +115,7 @@ final class HashSlots {
         MIN_SLOT_BITS, halfFullBits < SPARSE_SLOT_BITS ? halfFullBits + 1 : halfFullBits);
   }
 
-  private void rehash(int bits) {
+  private void rehashSlots(int bits) {
     slotBits = bits;
     if (slots.length < 1 << bits) {
       slots = new int[1 << bits];

@@ -59,13 +59,13 @@ final class KeyCodeCache {
   private boolean prepareCache(KeyTable table, Page keys) {
     if (!table.getVersion().equals(tableVersion)) {
       tableVersion = table.getVersion();
-      invalidate();
+      invalidateCodes();
     }
     long codeCount = 1;
     for (int i = 0; i < domains.length; i++) {
       KeyDomain.Fit fit = domains[i].fitColumn(keys.getColumn(i));
       if (fit == KeyDomain.Fit.NEW_CODES) {
-        invalidate();
+        invalidateCodes();
       }
       codeCount *= domains[i].getCodeCount();
       if (fit == KeyDomain.Fit.NO_CODES || codeCount > KeyDomain.MAX_CODE_COUNT) {
@@ -84,7 +84,7 @@ final class KeyCodeCache {
     return isInitialized;
   }
 
-  private void invalidate() {
+  private void invalidateCodes() {
     isInitialized = false;
     uncachedRowCount = 0;
   }

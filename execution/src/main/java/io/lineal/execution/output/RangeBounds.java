@@ -25,7 +25,8 @@ import java.util.List;
  * @param prefixes the first sort prefix of each row
  */
 public record RangeBounds(Page keys, long[] prefixes, long hash) {
-  public static RangeBounds compute(BatchResources resources, Partitioning.KeyRange partitioning) {
+  public static RangeBounds computeBounds(
+      BatchResources resources, Partitioning.KeyRange partitioning) {
     List<DataType> types = partitioning.sample().outputTypes();
     List<SortKey> sortKeys = SortKeys.renumberColumns(partitioning.keys());
     ExternalSorter sorter = new ExternalSorter(resources, types, sortKeys);

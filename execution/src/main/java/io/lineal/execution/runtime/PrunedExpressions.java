@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * @param expressions the expressions, whose references now index {@code columns}
  */
 public record PrunedExpressions(List<Integer> columns, List<Expression> expressions) {
-  public static PrunedExpressions prune(List<Expression> expressions) {
+  public static PrunedExpressions pruneColumns(List<Expression> expressions) {
     Set<Integer> referenced = new TreeSet<>();
     expressions.forEach(expression -> collectColumns(expression, referenced));
     List<Integer> columns = List.copyOf(referenced);

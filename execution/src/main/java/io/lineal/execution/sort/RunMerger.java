@@ -33,7 +33,7 @@ final class RunMerger implements PageSource {
     }
 
     /** Returns false at the end of the run. */
-    boolean refill() {
+    boolean refillPage() {
       if (nextRow < page.rowCount()) {
         return true;
       }
@@ -57,7 +57,7 @@ final class RunMerger implements PageSource {
   /** Returns unsorted rows that precede all rows of later calls. */
   @Override
   public @Nullable Page nextPage() {
-    cursors.removeIf(cursor -> !cursor.refill());
+    cursors.removeIf(cursor -> !cursor.refillPage());
     if (cursors.isEmpty()) {
       return null;
     }

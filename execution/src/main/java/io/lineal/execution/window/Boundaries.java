@@ -20,7 +20,7 @@ final class Boundaries {
 
   /** Returns the range that contains each row. Calls must cover the rows in order. */
   RowRanges getRanges(int firstRow, int count) {
-    RowRanges ranges = RowRanges.allocate(count);
+    RowRanges ranges = RowRanges.allocateRanges(count);
     for (int i = 0; i < count; i++) {
       if (firstRow + i == currentEnd) {
         currentStart = currentEnd;

@@ -22,7 +22,7 @@ final class FrameChains {
   private final int frameCount;
 
   FrameChains(RowRanges frames) {
-    distinctFrames = RowRanges.allocate(frames.starts().length);
+    distinctFrames = RowRanges.allocateRanges(frames.starts().length);
     rowFrames = new int[frames.starts().length];
     frameCount = removeRepeatedFrames(frames);
     int[] heads = new int[frameCount];
@@ -49,7 +49,7 @@ final class FrameChains {
 
   /** Returns the rows that each chain gains at {@code step}. */
   RowRanges getAddedRows(int step) {
-    RowRanges added = RowRanges.allocate(getChainCount(step));
+    RowRanges added = RowRanges.allocateRanges(getChainCount(step));
     for (int i = 0; i < added.starts().length; i++) {
       int frame = firstFrames[i] + step;
       added.starts()[i] =

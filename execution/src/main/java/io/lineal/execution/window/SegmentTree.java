@@ -45,8 +45,8 @@ final class SegmentTree {
       addNodes(target, level, starts, ends);
       return;
     }
-    RowRanges parents = RowRanges.allocate(starts.length);
-    RowRanges covered = RowRanges.allocate(starts.length);
+    RowRanges parents = RowRanges.allocateRanges(starts.length);
+    RowRanges covered = RowRanges.allocateRanges(starts.length);
     for (int i = 0; i < starts.length; i++) {
       parents.starts()[i] = Math.ceilDiv(starts[i], FAN_OUT);
       parents.ends()[i] = ends[i] / FAN_OUT;
@@ -96,7 +96,7 @@ final class SegmentTree {
     int parentCount = levels.get(level).getRowCount() / FAN_OUT;
     for (int first = 0; first < parentCount; first += Page.TARGET_ROW_COUNT) {
       int count = Math.min(Page.TARGET_ROW_COUNT, parentCount - first);
-      RowRanges children = RowRanges.allocate(count);
+      RowRanges children = RowRanges.allocateRanges(count);
       for (int i = 0; i < count; i++) {
         children.starts()[i] = (first + i) * FAN_OUT;
         children.ends()[i] = (first + i + 1) * FAN_OUT;

@@ -20,6 +20,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToLongBiFunction;
 
 /** Functions that truncate, shift and subtract dates and timestamps. */
 final class CalendarArithmetic {
@@ -86,9 +87,7 @@ final class CalendarArithmetic {
   }
 
   private static void defineWithUnit(
-      FunctionFamily family,
-      String signature,
-      java.util.function.ToLongBiFunction<Arguments, CalendarUnit> function) {
+      FunctionFamily family, String signature, ToLongBiFunction<Arguments, CalendarUnit> function) {
     family
         .define(signature, DETERMINISTIC)
         .implementPerCall(

@@ -19,6 +19,7 @@ import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class DateTimePattern {
   private @Nullable DateTimeFormatter parser;
 
   DateTimePattern(String pattern) {
-    tokens = TOKEN.matcher(pattern).results().map(java.util.regex.MatchResult::group).toList();
+    tokens = TOKEN.matcher(pattern).results().map(MatchResult::group).toList();
     for (String token : tokens) {
       if ("YWwuecABnNp".indexOf(token.charAt(0)) >= 0) {
         throw RowErrors.createInvalidArgument(

@@ -18,6 +18,7 @@ import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.string.Utf8;
 import io.lineal.functions.value.Columns;
+import java.util.function.ToIntBiFunction;
 
 /** Functions of (text, pattern, ...) with the syntax of java.util.regex. */
 public final class RegexFunctions {
@@ -66,7 +67,7 @@ public final class RegexFunctions {
   private static void defineLong(
       FunctionFamily family,
       String signature,
-      java.util.function.ToIntBiFunction<Slice, Regex> function,
+      ToIntBiFunction<Slice, Regex> function,
       String... aliases) {
     family
         .define(signature, DETERMINISTIC)

@@ -11,6 +11,7 @@ import io.lineal.functions.expression.Selections;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
+import java.text.NumberFormat;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,7 @@ final class StringTransforms {
     if (row.getInt(1) < 0) {
       return null;
     }
-    java.text.NumberFormat format = java.text.NumberFormat.getNumberInstance(Locale.US);
+    NumberFormat format = NumberFormat.getNumberInstance(Locale.US);
     format.setMaximumFractionDigits(row.getInt(1));
     format.setMinimumFractionDigits(row.getInt(1));
     return format.format(row.getValue(0));

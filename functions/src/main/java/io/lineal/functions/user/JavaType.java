@@ -2,6 +2,7 @@ package io.lineal.functions.user;
 
 import io.lineal.core.type.DataType;
 import io.lineal.functions.numeric.Numbers;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
@@ -49,7 +50,7 @@ record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
               values -> ((List<?>) values).stream().map(element::convertArgument).toList());
     }
     return type instanceof Class<?> javaClass
-        ? TYPES.get(java.lang.invoke.MethodType.methodType(javaClass).wrap().returnType())
+        ? TYPES.get(MethodType.methodType(javaClass).wrap().returnType())
         : null;
   }
 

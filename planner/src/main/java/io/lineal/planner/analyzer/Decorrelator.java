@@ -50,7 +50,7 @@ final class Decorrelator {
       ColumnReference mark,
       List<Expression> conditions,
       boolean threeValued) {
-    Decorrelated inner = decorrelate(subquery);
+    Decorrelated inner = decorrelateSubquery(subquery);
     if (!threeValued) {
       return new Join(
           JoinKind.MARK,
@@ -76,7 +76,7 @@ final class Decorrelator {
 
   /** Returns the inner join of the enclosing query with a LATERAL subquery. */
   Join joinLateral(LogicalNode subquery) {
-    Decorrelated inner = decorrelate(subquery);
+    Decorrelated inner = decorrelateSubquery(subquery);
     return new Join(JoinKind.INNER, outer, inner.plan(), inner.conditions());
   }
 
@@ -97,7 +97,7 @@ final class Decorrelator {
             aggregate);
       }
     }
-    Decorrelated inner = decorrelate(subquery);
+    Decorrelated inner = decorrelateSubquery(subquery);
     return new Join(
         isSingleRow(subquery) ? JoinKind.LEFT : JoinKind.SINGLE,
         outer,
@@ -130,7 +130,7 @@ final class Decorrelator {
         : plan instanceof Aggregate aggregate && aggregate.keys().isEmpty();
   }
 
-  private Decorrelated decorrelate(LogicalNode subquery) {
+  private Decorrelated decorrelateSubquery(LogicalNode subquery) {
     Decorrelated result = pullUpPredicates(subquery);
     if (result != null) {
       return result;
@@ -142,7 +142,7 @@ final class Decorrelator {
             registry,
             node);
     outer = domainJoin.getOuterPlan();
-    return domainJoin.decorrelate(subquery);
+    return domainJoin.decorrelateSubquery(subquery);
   }
 
   private boolean isCorrelated(LogicalNode plan) {

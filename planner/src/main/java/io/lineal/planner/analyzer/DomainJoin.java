@@ -68,7 +68,7 @@ final class DomainJoin {
     return outerPlan;
   }
 
-  Decorrelator.Decorrelated decorrelate(LogicalNode subquery) {
+  Decorrelator.Decorrelated decorrelateSubquery(LogicalNode subquery) {
     Evaluated result = evaluate(subquery);
     return new Decorrelator.Decorrelated(
         result.plan(), Expressions.matchNullSafely(correlatedColumns, result.domainColumns()));

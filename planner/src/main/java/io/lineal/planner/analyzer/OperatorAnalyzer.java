@@ -48,7 +48,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
       case OR ->
           Expressions.combineDisjuncts(
               Lists.map(flattenOperands(call, SqlKind.OR), analyzer::analyzeBoolean));
-      case NOT -> negate(analyzer.analyzeBoolean(call.operand(0)));
+      case NOT -> negateOperand(analyzer.analyzeBoolean(call.operand(0)));
       case EQUALS,
           LESS_THAN,
           LESS_THAN_OR_EQUAL,
@@ -63,13 +63,13 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
           callFunction(call, call.getOperator().getName());
       case NOT_EQUALS -> callFunction(call, "<>");
       case IS_NOT_DISTINCT_FROM -> callFunction(call, "<=>");
-      case IS_DISTINCT_FROM -> negate(callFunction(call, "<=>"));
+      case IS_DISTINCT_FROM -> negateOperand(callFunction(call, "<=>"));
       case IS_NULL -> callFunction(call, "is_null");
       case IS_NOT_NULL -> callFunction(call, "is_not_null");
       case IS_TRUE -> testTruth(call, Expressions.TRUE);
       case IS_FALSE -> testTruth(call, Expressions.FALSE);
-      case IS_NOT_TRUE -> negate(testTruth(call, Expressions.TRUE));
-      case IS_NOT_FALSE -> negate(testTruth(call, Expressions.FALSE));
+      case IS_NOT_TRUE -> negateOperand(testTruth(call, Expressions.TRUE));
+      case IS_NOT_FALSE -> negateOperand(testTruth(call, Expressions.FALSE));
       case PLUS_PREFIX -> analyzer.analyzeExpression(call.operand(0));
       case MINUS_PREFIX -> analyzeNegation(call);
       case BETWEEN -> analyzeBetween(call);
@@ -89,7 +89,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
         call, function, Lists.map(call.getOperandList(), analyzer::analyzeExpression));
   }
 
-  private Expression negate(Expression operand) {
+  private Expression negateOperand(Expression operand) {
     return analyzer.context().factory().createCall("not", operand);
   }
 
@@ -120,14 +120,15 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
             "and",
             analyzer.createCall(call, ">=", value, analyzer.analyzeExpression(call.operand(1))),
             analyzer.createCall(call, "<=", value, analyzer.analyzeExpression(call.operand(2))));
-    return ((SqlBetweenOperator) call.getOperator()).isNegated() ? negate(inside) : inside;
+    return ((SqlBetweenOperator) call.getOperator()).isNegated() ? negateOperand(inside) : inside;
   }
 
   private Expression analyzeLike(SqlCall call) {
     SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
     String function =
         call.getKind() == SqlKind.RLIKE ? "rlike" : operator.isCaseSensitive() ? "like" : "ilike";
-    UnaryOperator<Expression> applyNegation = match -> operator.isNegated() ? negate(match) : match;
+    UnaryOperator<Expression> applyNegation =
+        match -> operator.isNegated() ? negateOperand(match) : match;
     if (!(Syntax.unwrap(call.operand(1)) instanceof Syntax.FunctionCall quantifier)
         || !Set.of("any", "some", "all").contains(quantifier.name())) {
       return applyNegation.apply(callFunction(call, function));
@@ -161,7 +162,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
                 call,
                 "in",
                 Lists.map(Lists.concat(List.of(value), candidates), analyzer::analyzeExpression));
-    return call.getKind() == SqlKind.NOT_IN ? negate(member) : member;
+    return call.getKind() == SqlKind.NOT_IN ? negateOperand(member) : member;
   }
 
   private Expression analyzeRowIn(SqlCall row, SqlNodeList candidates) {

@@ -15,6 +15,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -165,8 +166,7 @@ final class OperatorFormatter {
       case STRING -> "'" + literal.value().replace("\n", "\\n") + "'";
       case BINARY -> "X'" + literal.value() + "'";
       case INTERVAL_DAY_TIME ->
-          Duration.of(Long.parseLong(literal.value()), java.time.temporal.ChronoUnit.MICROS)
-              .toString();
+          Duration.of(Long.parseLong(literal.value()), ChronoUnit.MICROS).toString();
       case INTERVAL_YEAR_MONTH -> "P" + literal.value() + "M";
       default -> String.valueOf(JavaValues.getValue(literal));
     };

@@ -42,7 +42,7 @@ final class Simplifications {
     return switch (call.function()) {
       case "and" -> simplifyConnective(call, Expressions.TRUE, Expressions.FALSE);
       case "or" -> simplifyConnective(call, Expressions.FALSE, Expressions.TRUE);
-      case "not" -> negate(arguments.getFirst());
+      case "not" -> negatePredicate(arguments.getFirst());
       case "case" -> simplifyCase(call);
       case "coalesce" -> simplifyCoalesce(call);
       default -> call;
@@ -57,7 +57,7 @@ final class Simplifications {
     return index < 0 ? call : call.arguments().get(1 - index);
   }
 
-  private static Expression negate(Expression operand) {
+  private static Expression negatePredicate(Expression operand) {
     if (operand instanceof Call call && call.volatilePosition() == null) {
       List<Expression> arguments = call.arguments();
       String negation = NEGATIONS.get(call.function());
@@ -70,7 +70,7 @@ final class Simplifications {
       if (call.function().equals("and") || call.function().equals("or")) {
         String dual = call.function().equals("and") ? "or" : "and";
         return new Call(
-            dual, Lists.map(arguments, Simplifications::negate), DataType.BOOLEAN, null);
+            dual, Lists.map(arguments, Simplifications::negatePredicate), DataType.BOOLEAN, null);
       }
     }
     return Expressions.createPredicate("not", operand);

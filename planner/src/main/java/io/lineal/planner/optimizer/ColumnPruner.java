@@ -33,27 +33,28 @@ final class ColumnPruner {
     List<QueryOutput> result =
         Lists.map(
             outputs,
-            output -> output.withPlan(pruner.prune(output.plan(), Set.copyOf(output.columns()))));
+            output ->
+                output.withPlan(pruner.pruneNode(output.plan(), Set.copyOf(output.columns()))));
     for (SharedPlan shared : Plans.listSharedPlans(Lists.map(result, QueryOutput::plan))) {
       Set<ColumnReference> required = pruner.sharedColumns.get(shared);
       if (required != null) {
-        shared.setPlan(pruner.prune(shared.getPlan(), required));
+        shared.setPlan(pruner.pruneNode(shared.getPlan(), required));
       }
     }
     return result;
   }
 
   /** Returns a plan that emits exactly those of its columns that are in {@code required}. */
-  private LogicalNode prune(LogicalNode original, Set<ColumnReference> required) {
+  private LogicalNode pruneNode(LogicalNode original, Set<ColumnReference> required) {
     LogicalNode node = pruneDefinitions(original, required);
     if (computesOnlyUnusedColumns(node, required)) {
-      return prune(node.getInputs().getFirst(), required);
+      return pruneNode(node.getInputs().getFirst(), required);
     }
     Set<ColumnReference> inputColumns = Expressions.getColumns(node.getExpressions());
     if (!(node instanceof Project || node instanceof Aggregate || node instanceof Union)) {
       inputColumns.addAll(required);
     }
-    LogicalNode result = node.mapInputs(input -> prune(input, inputColumns));
+    LogicalNode result = node.mapInputs(input -> pruneNode(input, inputColumns));
     List<ColumnReference> columns = result.getColumns();
     return required.containsAll(columns)
         ? result

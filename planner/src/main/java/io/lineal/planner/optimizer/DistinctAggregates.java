@@ -46,7 +46,7 @@ record DistinctAggregates(ColumnRegistry registry, ExpressionFactory factory) {
           "bool_or",
           "bool_or");
 
-  LogicalNode rewrite(LogicalNode node) {
+  LogicalNode rewritePlan(LogicalNode node) {
     if (!(node instanceof Aggregate aggregate)
         || aggregate.aggregations().stream().noneMatch(Aggregation::distinct)) {
       return node;
@@ -131,7 +131,8 @@ record DistinctAggregates(ColumnRegistry registry, ExpressionFactory factory) {
               call -> new Assignment(call.column(), Expressions.createNull(call.column().type())));
       PlanCopy copy =
           PlanCopy.create(
-              Plans.addColumns(rewrite(new Aggregate(source, aggregate.keys(), calls)), padding),
+              Plans.addColumns(
+                  rewritePlan(new Aggregate(source, aggregate.keys(), calls)), padding),
               registry);
       inputs.add(copy.plan());
       inputColumns.add(copy.mapColumns(aggregate.getColumns()));

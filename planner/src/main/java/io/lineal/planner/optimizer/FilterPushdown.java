@@ -44,7 +44,7 @@ record FilterPushdown(ExpressionFactory factory) {
     }
     return switch (plan) {
       case Filter filter -> {
-        List<Expression> own = normalize(filter.conjuncts());
+        List<Expression> own = normalizeConjuncts(filter.conjuncts());
         List<Expression> movable =
             Lists.concat(
                 Lists.filter(own, conjunct -> !Expressions.isVolatile(conjunct)), conjuncts);
@@ -64,7 +64,7 @@ record FilterPushdown(ExpressionFactory factory) {
     };
   }
 
-  List<Expression> normalize(List<Expression> conjuncts) {
+  List<Expression> normalizeConjuncts(List<Expression> conjuncts) {
     return Lists.removeDuplicates(
         Lists.flatMap(
             conjuncts, conjunct -> Predicates.factorConjuncts(factory.simplify(conjunct))));
@@ -97,7 +97,9 @@ record FilterPushdown(ExpressionFactory factory) {
       }
     }
     return Plans.addFilter(
-        new Project(pushFilters(project.input(), normalize(pushed)), project.assignments()), kept);
+        new Project(
+            pushFilters(project.input(), normalizeConjuncts(pushed)), project.assignments()),
+        kept);
   }
 
   private LogicalNode pushIntoUnion(Union union, List<Expression> conjuncts) {

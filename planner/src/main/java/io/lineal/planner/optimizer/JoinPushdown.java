@@ -28,7 +28,7 @@ record JoinPushdown(FilterPushdown pushdown) {
       return replaceMark(join, mark, Expressions.FALSE, filters);
     }
     Join strengthened = removeNullPadding(join, filters);
-    List<Expression> conditions = pushdown.normalize(strengthened.conditions());
+    List<Expression> conditions = pushdown.normalizeConjuncts(strengthened.conditions());
     return switch (strengthened.kind()) {
       case INNER ->
           pushIntoInnerJoin(
@@ -121,8 +121,8 @@ record JoinPushdown(FilterPushdown pushdown) {
   private LogicalNode pushIntoInputs(
       Join join, List<Expression> left, List<Expression> right, List<Expression> conditions) {
     return join.with(
-        pushdown.pushFilters(join.left(), pushdown.normalize(left)),
-        pushdown.pushFilters(join.right(), pushdown.normalize(right)),
+        pushdown.pushFilters(join.left(), pushdown.normalizeConjuncts(left)),
+        pushdown.pushFilters(join.right(), pushdown.normalizeConjuncts(right)),
         conditions);
   }
 }

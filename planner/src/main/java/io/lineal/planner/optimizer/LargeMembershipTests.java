@@ -33,7 +33,7 @@ record LargeMembershipTests(
   /** No error or origin refers to the counts, so they need no position in the script. */
   private static final SourcePosition NO_POSITION = new SourcePosition(1, 1, 1, 1);
 
-  LogicalNode rewrite(LogicalNode node) {
+  LogicalNode rewritePlan(LogicalNode node) {
     if (!(node instanceof Join join)
         || join.membership() == null
         || join.mark() == null

@@ -50,8 +50,8 @@ public final class Optimizer {
 
   private LogicalNode simplifyPlan(LogicalNode plan, boolean ordered) {
     LogicalNode filtered = new FilterPushdown(factory).pushFilters(plan, List.of());
-    LogicalNode limited = new SortRules(registry).rewrite(filtered, ordered);
-    return Plans.rewriteBottomUp(limited, new DistinctAggregates(registry, factory)::rewrite);
+    LogicalNode limited = new SortRules(registry).rewritePlan(filtered, ordered);
+    return Plans.rewriteBottomUp(limited, new DistinctAggregates(registry, factory)::rewritePlan);
   }
 
   private LogicalNode optimizeJoins(LogicalNode plan, Estimator estimator) {
@@ -60,12 +60,13 @@ public final class Optimizer {
     LogicalNode partitionable =
         Plans.rewriteBottomUp(
             deduplicated,
-            new LargeMembershipTests(registry, factory, estimator, broadcastThreshold)::rewrite);
+            new LargeMembershipTests(registry, factory, estimator, broadcastThreshold)
+                ::rewritePlan);
     LogicalNode ordered =
         new JoinReordering(estimator, broadcastThreshold).reorderJoins(partitionable);
-    LogicalNode merged = Plans.rewriteBottomUp(ordered, new ProjectMerging(factory)::rewrite);
+    LogicalNode merged = Plans.rewriteBottomUp(ordered, new ProjectMerging(factory)::rewritePlan);
     return Plans.rewriteBottomUp(
-        merged, new SemiJoinReduction(registry, estimator, broadcastThreshold)::rewrite);
+        merged, new SemiJoinReduction(registry, estimator, broadcastThreshold)::rewritePlan);
   }
 
   /** Duplicates do not affect EXISTS or IN, and a few distinct rows can be broadcast. */

@@ -16,7 +16,7 @@ import java.util.Map;
 record ProjectMerging(ExpressionFactory factory) {
   private static final int MAX_MERGED_SIZE = 100;
 
-  LogicalNode rewrite(LogicalNode node) {
+  LogicalNode rewritePlan(LogicalNode node) {
     if (!(node instanceof Project outer)) {
       return node;
     }

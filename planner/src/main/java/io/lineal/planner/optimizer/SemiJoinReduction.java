@@ -41,7 +41,7 @@ record SemiJoinReduction(ColumnRegistry registry, Estimator estimator, long broa
    */
   private record Target(LogicalNode plan, List<EquiCondition> keys, boolean savesShuffle) {}
 
-  LogicalNode rewrite(LogicalNode node) {
+  LogicalNode rewritePlan(LogicalNode node) {
     if (!(node instanceof Join join) || join.kind() == JoinKind.FULL || join.membership() != null) {
       return node;
     }
@@ -121,28 +121,30 @@ record SemiJoinReduction(ColumnRegistry registry, Estimator estimator, long broa
     Target next =
         switch (target.plan()) {
           case Project project ->
-              descend(target, project.input(), renameKeys(target.keys(), project), false);
+              findTargetBelow(target, project.input(), renameKeys(target.keys(), project), false);
           case Filter filter when !(filter.input() instanceof Scan) ->
-              descend(target, filter.input(), target.keys(), false);
+              findTargetBelow(target, filter.input(), target.keys(), false);
           case Aggregate aggregate ->
-              descend(target, aggregate.input(), retainKeys(target, aggregate.keys()), true);
+              findTargetBelow(
+                  target, aggregate.input(), retainKeys(target, aggregate.keys()), true);
           case Window window ->
-              descend(target, window.input(), retainKeys(target, window.partitionKeys()), true);
+              findTargetBelow(
+                  target, window.input(), retainKeys(target, window.partitionKeys()), true);
           case TopN top ->
-              descend(target, top.input(), retainKeys(target, top.partitionKeys()), true);
+              findTargetBelow(target, top.input(), retainKeys(target, top.partitionKeys()), true);
           case Join join when join.kind() != JoinKind.FULL && isPartitioned(join) -> {
             boolean right =
                 join.kind() == JoinKind.INNER
                     && retainKeys(target, join.left().getColumns()).isEmpty();
             LogicalNode input = right ? join.right() : join.left();
-            yield descend(target, input, retainKeys(target, input.getColumns()), true);
+            yield findTargetBelow(target, input, retainKeys(target, input.getColumns()), true);
           }
           default -> null;
         };
     return next == null ? target : findTarget(next);
   }
 
-  private static @Nullable Target descend(
+  private static @Nullable Target findTargetBelow(
       Target target, LogicalNode input, List<EquiCondition> keys, boolean shuffles) {
     List<EquiCondition> columnKeys =
         Lists.filter(keys, key -> key.left() instanceof ColumnReference);

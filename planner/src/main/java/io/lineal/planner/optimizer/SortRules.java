@@ -17,12 +17,12 @@ record SortRules(ColumnRegistry registry) {
   static final int MAX_TOP_N_LIMIT = 1_000_000;
 
   /** Rewrites a plan; {@code ordered} says whether its consumer observes the order of its rows. */
-  LogicalNode rewrite(LogicalNode plan, boolean ordered) {
+  LogicalNode rewritePlan(LogicalNode plan, boolean ordered) {
     return switch (plan) {
-      case Sort sort when !ordered && sort.global() -> rewrite(sort.input(), false);
-      case Limit limit -> pushLimit(limit, rewrite(limit.input(), true));
-      case Project _, Filter _, Explode _ -> plan.mapInputs(input -> rewrite(input, ordered));
-      default -> plan.mapInputs(input -> rewrite(input, false));
+      case Sort sort when !ordered && sort.global() -> rewritePlan(sort.input(), false);
+      case Limit limit -> pushLimit(limit, rewritePlan(limit.input(), true));
+      case Project _, Filter _, Explode _ -> plan.mapInputs(input -> rewritePlan(input, ordered));
+      default -> plan.mapInputs(input -> rewritePlan(input, false));
     };
   }
 

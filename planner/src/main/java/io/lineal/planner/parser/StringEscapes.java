@@ -13,7 +13,7 @@ final class StringEscapes {
   private StringEscapes() {}
 
   /** Returns the value of {@code literal}, which includes its quotes. */
-  static String decode(String literal) {
+  static String decodeLiteral(String literal) {
     String doubledQuote = literal.charAt(0) == '\'' ? "'" : "''";
     return ESCAPE
         .matcher(literal.substring(1, literal.length() - 1))

@@ -63,7 +63,7 @@ final class TokenSource extends SparkGrammarTokenManager {
   private void addToken(Token token) {
     switch (token.kind) {
       case STRING_VALUE, BIG_QUERY_QUOTED_STRING, BIG_QUERY_DOUBLE_QUOTED_STRING ->
-          setString(token, bindEmbeddedParameters(token, StringEscapes.decode(token.image)));
+          setString(token, bindEmbeddedParameters(token, StringEscapes.decodeLiteral(token.image)));
       case RAW_STRING -> setString(token, token.image.substring(2, token.image.length() - 1));
       case JOB_PARAMETER -> bindParameter(token);
       case QUOTE, DOUBLE_QUOTE ->

@@ -66,7 +66,7 @@ record SortPlanner(StageContext context) {
     boolean repeatable =
         (Plans.isCheapToRepeat(sort.input()) && !selective)
             || source.root() instanceof PlanNode.ShuffleRead;
-    Fragment input = repeatable ? source : context.graph().materialize(source, size, "");
+    Fragment input = repeatable ? source : context.graph().materializeFragment(source, size, "");
     int partitionCount = context.sizing().countForState(size.getByteCount());
     PlanNode.BroadcastRead sample =
         planSample(
@@ -127,7 +127,7 @@ record SortPlanner(StageContext context) {
           .addProject(project.assignments());
     }
     if (source instanceof Sort sort && sort.global()) {
-      Fragment input = gather(context.planInput(sort.input(), List.of()), sort);
+      Fragment input = gatherRows(context.planInput(sort.input(), List.of()), sort);
       return addLimit(
           addSort(input, WindowPlanner.breakTies(sort.orderings(), List.of(), input.columns())),
           limit.offset(),
@@ -149,7 +149,7 @@ record SortPlanner(StageContext context) {
               input.traits());
     } else if (!input.isSingleTask()) {
       input =
-          gather(
+          gatherRows(
               addLimit(input, 0, limit.offset() + limit.limit())
                   .addOrderSensitivity(limit.position(), clause),
               limit);
@@ -158,7 +158,7 @@ record SortPlanner(StageContext context) {
         .addOrderSensitivity(limit.position(), clause);
   }
 
-  private Fragment gather(Fragment input, LogicalNode plan) {
+  private Fragment gatherRows(Fragment input, LogicalNode plan) {
     return input.isSingleTask()
         ? input
         : context.graph().shuffleByHash(input, List.of(), context.estimate(plan));

@@ -78,7 +78,7 @@ final class StageGraph {
   }
 
   /** Ends the stage of {@code producer} without moving rows between tasks. */
-  Fragment materialize(Fragment producer, Estimate size, String name) {
+  Fragment materializeFragment(Fragment producer, Estimate size, String name) {
     return shuffle(producer, Partitioning.ByTask::new, TaskCount.createForShuffle(0), size, name);
   }
 

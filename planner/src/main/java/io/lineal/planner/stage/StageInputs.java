@@ -24,8 +24,8 @@ final class StageInputs {
   static List<StageInput> findInputs(
       PlanNode root, List<PlanNode> sampleReads, boolean deterministic) {
     StageInputs inputs = new StageInputs(deterministic);
-    inputs.visit(root, true);
-    sampleReads.forEach(read -> inputs.visit(read, false));
+    inputs.visitNode(root, true);
+    sampleReads.forEach(read -> inputs.visitNode(read, false));
     return Lists.map(
         inputs.splittableByEdge.entrySet(),
         entry ->
@@ -35,7 +35,7 @@ final class StageInputs {
   /**
    * Visits a node; {@code splittable} says that the operators above it treat its rows one by one.
    */
-  private void visit(PlanNode plan, boolean splittable) {
+  private void visitNode(PlanNode plan, boolean splittable) {
     switch (plan) {
       case PlanNode.ShuffleRead read ->
           splittableByEdge.merge(
@@ -49,10 +49,10 @@ final class StageInputs {
         boolean emitsBuildRows =
             join.type() == JoinType.FULL_OUTER
                 || (SPLITTABLE_BUILD.contains(join.type()) && join.type() != JoinType.INNER);
-        visit(join.probe(), repeatable && !emitsBuildRows);
-        visit(join.build(), repeatable && SPLITTABLE_BUILD.contains(join.type()));
+        visitNode(join.probe(), repeatable && !emitsBuildRows);
+        visitNode(join.build(), repeatable && SPLITTABLE_BUILD.contains(join.type()));
       }
-      default -> plan.getInputs().forEach(input -> visit(input, splittable && isRowWise(plan)));
+      default -> plan.getInputs().forEach(input -> visitNode(input, splittable && isRowWise(plan)));
     }
   }
 

@@ -180,7 +180,7 @@ public final class StagePlanner {
       if (producer.root() instanceof PlanNode.ShuffleRead) {
         stored = producer;
       } else if (keys.isEmpty()) {
-        stored = graph.materialize(producer, size, shared.getName());
+        stored = graph.materializeFragment(producer, size, shared.getName());
       } else {
         stored =
             graph.shuffleByHash(
@@ -208,7 +208,9 @@ public final class StagePlanner {
     if (!inputs.stream().allMatch(Fragment::isSingleTask)) {
       for (int i : Lists.findIndexes(inputs, input -> input.taskCount().getPinnedCount() > 0)) {
         inputs.set(
-            i, graph.materialize(inputs.get(i), estimator.estimate(union.inputs().get(i)), ""));
+            i,
+            graph.materializeFragment(
+                inputs.get(i), estimator.estimate(union.inputs().get(i)), ""));
       }
     }
     TaskCount taskCount = inputs.getFirst().taskCount();

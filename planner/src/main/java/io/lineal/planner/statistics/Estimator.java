@@ -59,16 +59,18 @@ public final class Estimator {
       case Join join -> withOutputs(estimateJoin(join), join);
       case Union union -> estimateUnion(union);
       case Expand expand -> estimateExpand(expand);
-      case Aggregate node -> resize(node, input -> input.countGroups(node.keys()));
+      case Aggregate node -> resizeEstimate(node, input -> input.countGroups(node.keys()));
       case TopN node ->
-          resize(
+          resizeEstimate(
               node,
               input ->
                   Math.min(
                       input.rowCount(), input.countGroups(node.partitionKeys()) * node.limit()));
-      case Limit node -> resize(node, input -> Math.min(input.rowCount(), (double) node.limit()));
-      case Explode node -> resize(node, input -> input.rowCount() * ARRAY_LENGTH);
-      case Window _, Sort _, Repartition _, BroadcastHint _ -> resize(plan, Estimate::rowCount);
+      case Limit node ->
+          resizeEstimate(node, input -> Math.min(input.rowCount(), (double) node.limit()));
+      case Explode node -> resizeEstimate(node, input -> input.rowCount() * ARRAY_LENGTH);
+      case Window _, Sort _, Repartition _, BroadcastHint _ ->
+          resizeEstimate(plan, Estimate::rowCount);
     };
   }
 
@@ -90,7 +92,7 @@ public final class Estimator {
         : result;
   }
 
-  private Estimate resize(LogicalNode node, ToDoubleFunction<Estimate> rowCount) {
+  private Estimate resizeEstimate(LogicalNode node, ToDoubleFunction<Estimate> rowCount) {
     Estimate input = estimate(node.getInputs().getFirst());
     return withOutputs(input.withRowCount(rowCount.applyAsDouble(input)), node);
   }

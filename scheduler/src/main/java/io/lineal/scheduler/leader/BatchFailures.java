@@ -65,7 +65,7 @@ final class BatchFailures {
     health.startBackoff(worker);
     switch (code) {
       case SEGMENT_UNAVAILABLE ->
-          health.recordAccusation(worker, execution.findUnreachableWorkerId());
+          health.recordFetchFailure(worker, execution.findUnreachableWorkerId());
       case DISK_FULL -> SegmentRetention.evictSegments(context, checkpoints, worker);
       case STORE_UNAVAILABLE -> {}
       default -> countFailure(run, batch.tasks(), code, description);

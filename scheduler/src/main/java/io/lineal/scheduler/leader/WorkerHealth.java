@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class WorkerHealth {
   private static final long FIRST_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 10_000;
-  private static final long ACCUSATION_MILLIS = 60_000;
+  private static final long FETCH_FAILURE_RETENTION_MILLIS = 60_000;
   private static final long FIRST_QUARANTINE_MILLIS = 3_000;
   private static final long MAX_QUARANTINE_MILLIS = 300_000;
 
   /** A reader's latest failure to fetch from a worker that the leader could still reach. */
-  private record Accusation(Worker source, long timeMillis) {}
+  private record FetchFailure(Worker source, long timeMillis) {}
 
   private record Quarantine(long durationMillis, long endTimeMillis) {}
 
@@ -29,7 +29,7 @@ final class WorkerHealth {
   private final Membership membership;
   private final Checkpoints checkpoints;
   private final Map<Worker, Long> backoffMillis = new HashMap<>();
-  private final Map<Worker, Accusation> accusations = new LinkedHashMap<>();
+  private final Map<Worker, FetchFailure> fetchFailures = new LinkedHashMap<>();
   private final Map<Worker, Quarantine> quarantines = new HashMap<>();
 
   WorkerHealth(LeaderContext context, Membership membership, Checkpoints checkpoints) {
@@ -58,30 +58,31 @@ final class WorkerHealth {
   void recordSuccess(Worker worker, BatchMetrics metrics) {
     backoffMillis.remove(worker);
     if (metrics.shuffleReadBytes() > 0) {
-      accusations.remove(worker);
+      fetchFailures.remove(worker);
     }
   }
 
   /** Quarantines the source if several readers agree, or if no reader without a failure is left. */
-  void recordAccusation(Worker reader, @Nullable String sourceId) {
+  void recordFetchFailure(Worker reader, @Nullable String sourceId) {
     Worker source = sourceId == null ? null : context.workers.findWorker(sourceId);
     if (source == null || !source.isServing()) {
       return;
     }
-    accusations.put(reader, new Accusation(source, context.getNowMillis()));
-    List<Worker> accusers =
-        accusations.entrySet().stream()
+    fetchFailures.put(reader, new FetchFailure(source, context.getNowMillis()));
+    List<Worker> failedReaders =
+        fetchFailures.entrySet().stream()
             .filter(entry -> entry.getValue().source().equals(source))
             .map(Map.Entry::getKey)
             .toList();
     int workerCount = context.workers.getConnectedWorkerCount();
-    if (accusers.size() >= Math.clamp(workerCount / 4, 2, 5) || accusations.size() >= workerCount) {
-      for (Worker accuser : accusers) {
-        accusations.remove(accuser);
-        backoffMillis.remove(accuser);
-        endBackoff(accuser);
+    if (failedReaders.size() >= Math.clamp(workerCount / 4, 2, 5)
+        || fetchFailures.size() >= workerCount) {
+      for (Worker failedReader : failedReaders) {
+        fetchFailures.remove(failedReader);
+        backoffMillis.remove(failedReader);
+        endBackoff(failedReader);
       }
-      quarantineWorker(source, accusers.size());
+      quarantineWorker(source, failedReaders.size());
     }
   }
 
@@ -89,7 +90,7 @@ final class WorkerHealth {
    * The first quarantine only suspects the worker, which may be merely overloaded, and has its
    * segments copied. A repeated one gives up its segments, and lasts longer each time.
    */
-  private void quarantineWorker(Worker worker, int accuserCount) {
+  private void quarantineWorker(Worker worker, int readerCount) {
     Quarantine previous = quarantines.get(worker);
     long durationMillis =
         previous == null
@@ -102,7 +103,7 @@ final class WorkerHealth {
       job.addTimelineEvent(
           TimelineKind.WORKER_UNREACHABLE,
           null,
-          accuserCount + " readers cannot fetch from worker " + worker.getAddress() + ".");
+          readerCount + " readers cannot fetch from worker " + worker.getAddress() + ".");
     }
     if (previous == null) {
       checkpoints.copyAllSegments(worker);
@@ -119,10 +120,10 @@ final class WorkerHealth {
   }
 
   void removeExpiredEntries() {
-    long expiryMillis = context.getNowMillis() - ACCUSATION_MILLIS;
+    long expiryMillis = context.getNowMillis() - FETCH_FAILURE_RETENTION_MILLIS;
     backoffMillis.keySet().removeIf(WorkerHealth::isGone);
     quarantines.values().removeIf(quarantine -> quarantine.endTimeMillis() < expiryMillis);
-    accusations
+    fetchFailures
         .entrySet()
         .removeIf(
             entry ->

@@ -5,7 +5,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Extends stall timeouts by the delays that healthy peers have recently shown. Without it, an
- * overloaded cluster would send all its readers to the store and accuse every peer. Thread-safe.
+ * overloaded cluster would send all its readers to the store and report every peer as unreachable.
+ * Thread-safe.
  */
 final class LatencyAllowance {
   private static final double HALF_LIFE_NANOS = 15e9;

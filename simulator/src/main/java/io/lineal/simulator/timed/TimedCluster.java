@@ -107,9 +107,9 @@ public final class TimedCluster {
 
   private void killWorkers(KillPattern kills) {
     for (int index = 0; index < kills.getKillCount(hardware.workerCount()); index++) {
-      TimedWorker victim = liveWorkers.remove(random.nextInt(liveWorkers.size()));
-      victim.process.stopForever();
-      segmentLists.markDead(victim.getId());
+      TimedWorker killedWorker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
+      killedWorker.process.stopForever();
+      segmentLists.markDead(killedWorker.getId());
       loop.scheduleAction(REPLACEMENT_MILLIS, this::addWorker);
     }
     liveWorkers.forEach(TimedWorker::checkAllInputs);

@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 
 /** Maps file system errors to error codes. */
 final class FileErrors {
@@ -34,7 +35,7 @@ final class FileErrors {
   }
 
   private static boolean isNotDirectory(IOException cause) {
-    return cause instanceof java.nio.file.NotDirectoryException
+    return cause instanceof NotDirectoryException
         || String.valueOf(cause.getMessage()).endsWith("Not a directory");
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.table.commit;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -10,8 +11,6 @@ import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergErrors;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -98,14 +97,6 @@ public record ConsistencyRecord(
         uri, () -> Serialization.JSON.treeToValue(json, ConsistencyRecord.class));
   }
 
-  public static String computeDigest(byte[] content) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
-  }
-
   /** Returns the job's data and metadata files that the snapshot names. */
   public List<String> listUris() {
     return Stream.concat(metadataUris.stream(), files.stream().map(OutputFile::uri)).toList();
@@ -122,7 +113,7 @@ public record ConsistencyRecord(
         URI_PROPERTY,
         uri,
         DIGEST_PROPERTY,
-        computeDigest(content),
+        Digests.computeDigest(content),
         "lineal.row-count",
         Long.toString(rowCount),
         "lineal.stage-attempts",

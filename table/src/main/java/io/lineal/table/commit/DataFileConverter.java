@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
@@ -31,7 +32,7 @@ final class DataFileConverter {
     this.tableName = tableName;
     this.columns = table.schema().columns();
     this.spec = table.spec();
-    this.builder = DataFiles.builder(spec).withFormat(org.apache.iceberg.FileFormat.PARQUET);
+    this.builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
     this.partition = new PartitionData(spec.partitionType());
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.core.Digests;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
@@ -84,7 +85,7 @@ final class SnapshotVerifier {
     }
     byte[] content = store.readObject(uri);
     if (content == null
-        || !ConsistencyRecord.computeDigest(content)
+        || !Digests.computeDigest(content)
             .equals(snapshot.summary().get(ConsistencyRecord.DIGEST_PROPERTY))) {
       return List.of(uri + " is missing or does not match the SHA-256 in the snapshot summary");
     }

@@ -81,10 +81,6 @@ public final class ProxiedCluster implements AutoCloseable {
         .toList();
   }
 
-  List<Node> getCoordinators() {
-    return coordinators;
-  }
-
   List<Node> getWorkers() {
     return workers;
   }

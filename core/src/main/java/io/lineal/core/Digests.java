@@ -1,4 +1,4 @@
-package io.lineal.coordinator.common;
+package io.lineal.core;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
