@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.file.AtomicFiles;
+import io.lineal.storage.file.FileStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -72,6 +73,23 @@ class FileStoreTest extends StoreContract {
         .containsExactly(root + "/link");
     assertThatThrownBy(() -> store.readRange(root + "/link", null, 0, ByteBuffer.allocate(1)))
         .isInstanceOf(ObjectChangedException.class);
+  }
+
+  @Test
+  void nearlyFullFileSystemAcceptsOnlyLogEntriesAndSmallObjects() {
+    Store fullStore = new FileStore(new StoreMetrics(), Long.MAX_VALUE);
+    byte[] content = new byte[1 << 20];
+
+    assertThatThrownBy(() -> fullStore.putObject(root + "/data", List.of(ByteBuffer.wrap(content))))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.STORE_UNAVAILABLE))
+        .hasMessageContaining("add space");
+    fullStore.putObject(root + "/heartbeat", wrapText("x"));
+    assertThat(fullStore.putIfAbsent(root + "/log-entry", content)).isTrue();
+    assertThat(fullStore.listObjects(root))
+        .extracting(Store.ObjectInfo::uri)
+        .containsExactly(root + "/heartbeat", root + "/log-entry");
   }
 
   @Test

@@ -71,8 +71,12 @@ final class StoreTasks {
   Event finishJob(Command.CleanJob command) {
     String jobId = command.job().status().jobId();
     try {
-      history.persistJob(jobId);
-      deleteJobFiles(command.job(), command.deleteResult());
+      try {
+        history.persistJob(jobId);
+      } finally {
+        // In a full store, history can be written only after these files are gone.
+        deleteJobFiles(command.job(), command.deleteResult());
+      }
       return new Event.CleanupFinished(jobId, true);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);

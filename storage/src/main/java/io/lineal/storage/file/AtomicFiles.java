@@ -1,6 +1,7 @@
 package io.lineal.storage.file;
 
 import io.lineal.storage.Uris;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -29,11 +30,12 @@ public final class AtomicFiles {
   }
 
   /** Returns false if {@code replace} is false and {@code target} exists. */
-  static boolean writeFile(Path target, List<ByteBuffer> content, boolean replace)
+  static boolean writeFile(
+      Path target, List<ByteBuffer> content, boolean replace, long minFreeBytes)
       throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return attemptWrite(target, content, replace);
+        return attemptWrite(target, content, replace, minFreeBytes);
       } catch (NoSuchFileException e) {
         // A concurrent cleanup removed the temporary file or the empty directory.
         if (attempt == MAX_ATTEMPT_COUNT) {
@@ -43,7 +45,8 @@ public final class AtomicFiles {
     }
   }
 
-  private static boolean attemptWrite(Path target, List<ByteBuffer> content, boolean replace)
+  private static boolean attemptWrite(
+      Path target, List<ByteBuffer> content, boolean replace, long minFreeBytes)
       throws IOException {
     Path directory = Objects.requireNonNull(target.getParent());
     createDirectories(directory);
@@ -52,6 +55,8 @@ public final class AtomicFiles {
     boolean created = true;
     try {
       writeAndSync(temporaryFile, content);
+      // After the write, so that concurrent writers cannot count the same free space.
+      checkFreeSpace(directory.toFile(), minFreeBytes);
       if (replace) {
         Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
       } else {
@@ -63,6 +68,17 @@ public final class AtomicFiles {
     // Also for an existing target: its creator may have died before it synced the directory.
     syncDirectory(directory);
     return created;
+  }
+
+  /** A total size of 0 means that the file system does not report its sizes. */
+  private static void checkFreeSpace(File directory, long minFreeBytes) throws IOException {
+    if (minFreeBytes > 0
+        && directory.getUsableSpace() < minFreeBytes
+        && directory.getTotalSpace() > 0) {
+      throw new IOException(
+          "The file system has less than %d MiB free; add space or delete files"
+              .formatted(minFreeBytes >> 20));
+    }
   }
 
   private static boolean createLink(Path link, Path existingFile) throws IOException {

@@ -28,10 +28,25 @@ public final class FileStore implements Store {
   /** The JDK copies a heap buffer through a cached direct buffer as large as the transfer. */
   static final int TRANSFER_BYTES = 256 << 10;
 
+  private static final long DEFAULT_RESERVED_BYTES = 32L << 20;
+
+  /** A smaller object, such as a heartbeat or a version hint, may use the reserved space. */
+  private static final long MIN_BULK_OBJECT_BYTES = 16 << 10;
+
   private final StoreMetrics metrics;
+  private final long reservedBytes;
 
   public FileStore(StoreMetrics metrics) {
+    this(metrics, DEFAULT_RESERVED_BYTES);
+  }
+
+  /**
+   * Data files and checkpoints must leave {@code reservedBytes} free for the job log. A job that
+   * filled the file system could not log its end, which must precede the deletion of its files.
+   */
+  public FileStore(StoreMetrics metrics, long reservedBytes) {
     this.metrics = metrics;
+    this.reservedBytes = reservedBytes;
   }
 
   @Override
@@ -158,8 +173,11 @@ public final class FileStore implements Store {
   private boolean writeFile(String uri, List<ByteBuffer> content, boolean replace) {
     metrics.recordRequest(Operation.WRITE);
     try {
-      boolean created = AtomicFiles.writeFile(Uris.convertToPath(uri), content, replace);
-      metrics.recordWrittenBytes(content.stream().mapToLong(ByteBuffer::remaining).sum());
+      long size = content.stream().mapToLong(ByteBuffer::remaining).sum();
+      long minFreeBytes = replace && size >= MIN_BULK_OBJECT_BYTES ? reservedBytes : 0;
+      boolean created =
+          AtomicFiles.writeFile(Uris.convertToPath(uri), content, replace, minFreeBytes);
+      metrics.recordWrittenBytes(size);
       return created;
     } catch (IOException e) {
       throw FileErrors.translateException("write", uri, e);
