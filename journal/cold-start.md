@@ -39,3 +39,14 @@ The expected gain of 0.3 s in one process did not appear: the first stage ran so
 ## A small query beside the main job
 
 The scheduler starts a small job's batches at once on extra threads, and the median latency rose only from 63 to about 180 ms. But the slowest took 1 to 2 s. The first suspect, deleting large segments on the worker's control thread, was already asynchronous. The stage times showed batches of 15 ms that ended 0.5 to 1 s after their dispatch, and the safepoint log showed why: young collections of 0.4 to 1.7 s in the workers, whose young generation was a third of the heap. The second cause is the log's fsync on a disk that the main job is writing to.
+
+A smaller young generation shortens the pauses and costs throughput. One run each, 4 workers of 3 cores, 100 million clicks, load average 35:
+
+| Young generation | Longest pause | Sum of pauses | Small query p95 | Main job |
+| --- | --- | --- | --- | --- |
+| Default, 1.8 GB | 0.99 s | 21.7 s | 600 ms | 17.9 s |
+| 300 MB | 0.62 s | 33.5 s | 532 ms | 22.3 s |
+| 300 MB, promotion after one collection | 0.38 s | 27.9 s | 499 ms | 20.3 s |
+| 120 MB | 0.12 s | 35.6 s | 337 ms | 23.3 s |
+
+The main job decides, so the default stays. A cluster that serves short queries can start `lineal worker` with `LINEAL_JAVA_OPTIONS=-Xmn120m`.

@@ -69,12 +69,10 @@ class WorkerLossTest {
 
     List<StageStatus> stages = getMainStages(run.finalStatus());
     List<Integer> attemptCounts = stages.stream().map(StageStatus::attemptCount).toList();
-    if (stageNumber >= JOIN) {
+    if (stageNumber == SALT || stageNumber >= JOIN) {
       // A consumer that has not started has no attempt to discard.
       assertThat(attemptCounts.subList(0, stageNumber))
           .isEqualTo(List.of(1, 2, 1, 2, 2, 2).subList(0, stageNumber));
-      assertThat(run.finalStatus().rollbackCount()).isEqualTo(1);
-    } else if (stageNumber == SALT) {
       assertThat(run.finalStatus().rollbackCount()).isEqualTo(1);
       assertThat(stages.getFirst().recomputedTaskCount())
           .isBetween(1L, stages.getFirst().taskCount() - 1L);
