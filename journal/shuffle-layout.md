@@ -76,7 +76,7 @@ million rows, and more only with many partitions or readers.
 | File writes aligned to 512 KiB, for large page cache entries | The share of the write call rose from 7% to 12% |
 | Separate decoding loops for constants and 64-bit values | No change: the loop waits for memory |
 | Verifying a page when the cursor opens it, as a sequential prefetch | Decoding fell by 3%, within noise |
-| Promoting survivors at once (`-XX:+AlwaysTenure`) | Up to 35 s of collection time, against 14 with a tenuring threshold of 1 |
+| Promoting survivors at once (`-XX:+AlwaysTenure`) | 23 and 36 s of collection time, against 14 with a tenuring threshold of 1; the young generations differed too |
 | A young generation of 900 MB per worker | Looked like a large gain on the shared machine. On a quiet one: 175, 182 and 188 CPU seconds against 174, 182 and 184 |
 | Higher thresholds for the optimizing compiler, on top of the inlining limits | Also looked like a gain. On a quiet machine: 188, 191 and 208 CPU seconds |
 
