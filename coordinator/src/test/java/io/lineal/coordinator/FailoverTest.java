@@ -243,6 +243,21 @@ class FailoverTest {
     assertThat(service.submitJob(request).state()).isEqualTo(JobState.RUNNING);
   }
 
+  @Test
+  void jobWithALongColumnNameAndAnUnpairedSurrogateCanBeReplayed() throws InterruptedException {
+    String sql =
+        "INSERT OVERWRITE t SELECT CONCAT('%s', id) FROM range(1) -- \ud800"
+            .formatted("a".repeat(60_000));
+    String jobId = cluster.createClient(leader).submitJob(createRequest(sql)).jobId();
+    leader.close();
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), successor);
+
+    assertThat(successor.getJobService().waitForJob(jobId, TIMEOUT).state())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
   private void crashLeader() {
     leaderStore.crashNow();
     leader.close();

@@ -3,7 +3,6 @@ package io.lineal.coordinator;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
-import io.lineal.storage.Stores;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Set;
@@ -12,12 +11,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
-/** A file store that a test can crash or block at a chosen write. */
+/** A store that a test can crash or block at a chosen write. */
 final class FaultyStore {
   private static final Set<String> WRITE_METHODS =
       Set.of("putObject", "putIfAbsent", "deleteObjects");
 
-  private final Store delegate = Stores.create();
+  private final Store delegate;
   private final AtomicInteger writesUntilCrash = new AtomicInteger(Integer.MAX_VALUE);
   private final CountDownLatch blocked = new CountDownLatch(1);
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
@@ -25,6 +24,10 @@ final class FaultyStore {
   private volatile Predicate<String> crashUris = _ -> false;
   private volatile boolean crashed;
   private volatile boolean unavailable;
+
+  FaultyStore(Store delegate) {
+    this.delegate = delegate;
+  }
 
   Store asStore() {
     return (Store)

@@ -86,7 +86,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   FaultyStore createStore() {
-    stores.add(new FaultyStore());
+    stores.add(new FaultyStore(Stores.create()));
     return stores.getLast();
   }
 

@@ -25,6 +25,6 @@ public record StateLayout(String rootUri) {
   }
 
   public String getJarDirectory() {
-    return Uris.resolveUri(rootUri, "jars");
+    return Uris.resolveUri(rootUri, "jars-v1");
   }
 }

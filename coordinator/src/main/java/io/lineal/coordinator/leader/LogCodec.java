@@ -10,10 +10,10 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** The payload of a log entry or snapshot: a version byte, then the records in Smile. */
-final class LogCodec {
+public final class LogCodec {
   private LogCodec() {}
 
-  static byte[] encodeRecords(List<LogRecord> records) {
+  public static byte[] encodeRecords(List<LogRecord> records) {
     ByteArrayOutputStream payload = new ByteArrayOutputStream();
     payload.write(LogRecord.FORMAT_VERSION);
     try {
@@ -24,7 +24,7 @@ final class LogCodec {
     return payload.toByteArray();
   }
 
-  static List<LogRecord> decodeRecords(byte[] payload) {
+  public static List<LogRecord> decodeRecords(byte[] payload) {
     if (payload[0] != LogRecord.FORMAT_VERSION) {
       throw new LinealException(
           ErrorCode.STORE_UNSUPPORTED,

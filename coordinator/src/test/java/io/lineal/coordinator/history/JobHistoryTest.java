@@ -7,6 +7,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.coordinator.common.StateLayout;
+import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -61,6 +62,16 @@ class JobHistoryTest {
 
     assertThat(history.listJobs(10, null)).extracting(JobSummary::jobId).containsExactly(jobId);
     assertThatThrownBy(() -> history.findJobByKey("damaged")).hasMessageContaining(damagedJobId);
+  }
+
+  @Test
+  void expiryKeepsTheUsersOwnJarDirectory() {
+    Store sharedStore = new MemoryStore();
+    sharedStore.putObject("s3://bucket/jars/functions.jar", List.of());
+
+    new JobHistory(sharedStore, new StateLayout("s3://bucket")).expireObjects(Duration.ZERO);
+
+    assertThat(sharedStore.listObjects("s3://bucket")).hasSize(1);
   }
 
   private String storeJob(long submitSeconds, String submissionKey) {

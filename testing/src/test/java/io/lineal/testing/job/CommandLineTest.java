@@ -3,6 +3,8 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.command.ReferenceCommand;
+import io.lineal.client.JobRequest;
+import io.lineal.client.LinealClient;
 import io.lineal.core.Serialization;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
@@ -145,6 +147,19 @@ class CommandLineTest {
                   .runCommand("query", "SELECT sum(id) AS s FROM t", url, warehouse, "--format=csv")
                   .getCheckedOutput())
           .isEqualTo("s\n45\n");
+    }
+  }
+
+  @Test
+  void localClusterUsesTheTokenThatItIsGiven() {
+    String token = "0123456789abcdef-test";
+    LinealCommand command = new LinealCommand(Map.of("LINEAL_TOKEN", token));
+
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            command, directory.resolve("cluster"), "--workers=1", "--worker-cores=1")) {
+      LinealClient client = new LinealClient(List.of(cluster.getUrl()), token);
+      assertThat(client.submitJob(new JobRequest("SELECT 1", Map.of(), null)).jobId()).isNotEmpty();
     }
   }
 }

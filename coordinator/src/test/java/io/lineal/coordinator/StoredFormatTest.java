@@ -1,0 +1,111 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.StoredFormatSample.ROOT_URI;
+import static io.lineal.coordinator.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobSummary;
+import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.Directories;
+import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.table.maintenance.Verification;
+import io.lineal.worker.Worker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the job log, history and table that each release wrote. Never change a released sample. To
+ * add one, copy {@code target/stored-formats} to {@code src/test/resources/stored-formats/VERSION}.
+ */
+@Timeout(120)
+class StoredFormatTest {
+  private static final Path MODULE = Path.of(System.getProperty("lineal.home"), "coordinator");
+
+  @TempDir Path scratchDirectory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void resumesFromTheObjectsOfARelease(String version) throws Exception {
+    assertResumes(loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)));
+  }
+
+  @Test
+  void resumesFromTheObjectsOfThisBuild() throws Exception {
+    Path directory = MODULE.resolve("target/stored-formats");
+    saveSample(StoredFormatSample.createSample(scratchDirectory), directory);
+
+    assertResumes(loadSample(directory));
+  }
+
+  private void assertResumes(Store store) throws InterruptedException {
+    try (Coordinator leader = StoredFormatSample.startLeader(store);
+        Worker _ = StoredFormatSample.startWorker(store, leader, scratchDirectory)) {
+      JobService service = leader.getJobService();
+      List<String> jobIds = service.listJobs(10, null).stream().map(JobSummary::jobId).toList();
+
+      assertThat(
+              Stream.of(
+                      StoredFormatSample.PENDING_JOB,
+                      StoredFormatSample.COMMITTING_JOB,
+                      StoredFormatSample.ENDED_JOB)
+                  .map(request -> service.submitJob(request).jobId()))
+          .containsExactlyInAnyOrderElementsOf(jobIds);
+      assertThat(jobIds)
+          .allSatisfy(
+              jobId ->
+                  assertThat(service.waitForJob(jobId, TIMEOUT).state())
+                      .isEqualTo(JobState.SUCCEEDED));
+      List<List<Object>> rows = new ArrayList<>();
+      service.readResult(service.submitJob(StoredFormatSample.PENDING_JOB).jobId(), 0, rows::add);
+      assertThat(rows).hasToString("[[null, 6], [x, 6]]");
+      assertThat(
+              TestCluster.queryRows(
+                  service,
+                  "SELECT COUNT(*), SUM(id), SUM(amount), MAX(day), MAX(tags[0]), SUM(detail.a) FROM t"))
+          .hasToString("[[6, 31, 1.50, 2027-01-02, 3, 6]]");
+    }
+    assertThat(
+            new TableMaintenance(store, "t", Map.of(), ROOT_URI + "/warehouse")
+                .verifySnapshot(null))
+        .returns(List.of(), Verification::problems)
+        .returns(0, Verification::unrecordedFileCount);
+  }
+
+  private static Store loadSample(Path directory) {
+    Store sample = new MemoryStore();
+    try (Stores files = Stores.create()) {
+      copyObjects(files, Uris.convertToUri(directory), sample, ROOT_URI);
+    }
+    return sample;
+  }
+
+  private static void saveSample(Store sample, Path directory) throws IOException {
+    Directories.deleteRecursively(directory);
+    try (Stores files = Stores.create()) {
+      copyObjects(sample, ROOT_URI, files, Uris.convertToUri(directory));
+    }
+  }
+
+  private static void copyObjects(Store source, String sourceUri, Store target, String targetUri) {
+    for (Store.ObjectInfo object : source.listObjects(sourceUri)) {
+      target.putObject(
+          targetUri + object.uri().substring(sourceUri.length()),
+          List.of(ByteBuffer.wrap(source.readObject(object.uri()))));
+    }
+  }
+}
