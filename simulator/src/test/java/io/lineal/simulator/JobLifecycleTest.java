@@ -190,6 +190,23 @@ class JobLifecycleTest {
   }
 
   @Test
+  void aReplacementWorkersLastBatchIsDuplicatedWithoutTheStragglerDelay() {
+    cluster.advanceTime(5000);
+    long workerId = cluster.addWorker();
+    cluster.submitJob(createWrite(6000, 3L << 30));
+    Assignment old = cluster.getAssignmentOn(1);
+    Assignment recent = cluster.getAssignmentOn(workerId);
+    cluster.completeBatches(assignment -> !assignment.equals(old) && !assignment.equals(recent));
+
+    cluster.advanceTime(250);
+
+    assertThat(cluster.assignments)
+        .extracting(assignment -> assignment.getBatch().tasks())
+        .containsExactly(
+            old.getBatch().tasks(), recent.getBatch().tasks(), recent.getBatch().tasks());
+  }
+
+  @Test
   void anOversizedPartitionIsSplitAndRunsFirst() {
     PlanBuilder plan = new PlanBuilder(100);
     plan.addStage(DETERMINISTIC);

@@ -361,6 +361,27 @@ class RecoveryTest {
   }
 
   @Test
+  void freesAStageOnlyOnceItsConsumerIsCheckpointed() {
+    PlanBuilder plan = new PlanBuilder(32).setSetting("checkpoint", "always");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1);
+    plan.addStage(DETERMINISTIC, 2).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    cluster.completeCheckpoints();
+    cluster.completeStagesBelow(3);
+    assertThat(cluster.getMessages(CoordinatorMessage.FreeSegments.class)).isEmpty();
+
+    cluster.completeCheckpoints();
+
+    assertThat(
+            cluster.getMessages(CoordinatorMessage.FreeSegments.class).stream()
+                .flatMap(free -> free.segments().stream()))
+        .hasSize(cluster.getStage(1).batchCount())
+        .allMatch(segment -> segment.stage().stageId() == 1);
+  }
+
+  @Test
   void diskPressureEvictsOnlyWhatIsCopiedOrRecomputable() {
     cluster.submitJob(PlanBuilder.createAttributionJob(32).setSetting("checkpoint", "never"));
     cluster.completeStagesBelow(5);

@@ -159,11 +159,8 @@ public final class WorkerPool {
     return null;
   }
 
-  /**
-   * Returns whether a worker joined recently and after others, so that its code is not compiled
-   * yet.
-   */
-  public boolean isWarmingUp(Worker worker) {
+  /** Returns whether a worker joined recently and after others. */
+  public boolean hasJoinedRecently(Worker worker) {
     long firstRegistrationMillis = ring.firstEntry().getValue().registrationMillis;
     return clock.getAsLong() - worker.registrationMillis < WARM_UP_MILLIS
         && worker.registrationMillis - firstRegistrationMillis > SIMULTANEOUS_START_MILLIS;

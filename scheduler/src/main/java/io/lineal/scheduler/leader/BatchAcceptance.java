@@ -112,7 +112,7 @@ final class BatchAcceptance {
     context.outbox.emitRecord(
         new LogRecord.BatchAccepted(job.getId(), report, worker.getId(), context.getNowMillis()));
     run.claims.completeClaim(execution);
-    run.sizer.addMeasurement(run.weights.getWeight(tasks), report.metrics());
+    run.addMeasurement(worker, tasks, report.metrics());
     run.failureCounts.resetCounts(tasks);
     run.crashCounts.resetCounts(tasks);
     if (replaced == null) {

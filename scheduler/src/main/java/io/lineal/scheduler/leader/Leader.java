@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes each event to the part that handles it, and then derives and issues the next steps. */
 public final class Leader {
-  /** The interval of the checks whose cost grows with the running jobs and batches. */
+  /** The interval of the checks that need not run at every tick. */
   private static final long REVIEW_INTERVAL_MILLIS = 250;
 
   /** A worker is short of disk when its free space is below this fraction of its segments. */
@@ -99,6 +99,7 @@ public final class Leader {
     reconciler.reconcileChangedJobs();
     for (JobRun job : context.jobs.values()) {
       job.getRuns().forEach(run -> run.publisher.publishDueChanges());
+      speculator.duplicateSlowBatches(job);
     }
     long intervalMillis = context.getNowMillis() - reviewTimeMillis;
     if (intervalMillis >= REVIEW_INTERVAL_MILLIS) {
@@ -108,7 +109,7 @@ public final class Leader {
       peerCopies.takeStalledCopies().forEach(checkpoints::copyToStoreInstead);
       cleanup.forgetExpiredJobs();
       for (JobRun job : List.copyOf(context.jobs.values())) {
-        speculator.duplicateSlowBatches(job);
+
         checkpoints.evaluatePolicy(job);
         checkpoints.requestSharedCheckpoints(job);
         lifecycle.checkProgress(job);

@@ -31,12 +31,15 @@ final class SegmentRetention {
       } else if (run == null || !run.attempt.isSealed()) {
         unsettled.set(stageId);
       } else {
+        boolean checkpointed = run.attempt.isFullyCheckpointed();
+        // A repair could read checkpoints, but at two requests to the store for every segment.
         boolean mayBeRead =
             graph.getConsumers(stageId).intersects(unsettled)
                 || (!stage.isDeterministic()
+                    && !checkpointed
                     && graph.getDescendants(stageId).intersects(unpublished));
-        unsettled.set(stageId, mayBeRead && !run.attempt.isFullyCheckpointed());
-        if (!run.needed && !unsettled.get(stageId) && run.locations.hasHolders()) {
+        unsettled.set(stageId, mayBeRead && !checkpointed);
+        if (!run.needed && !mayBeRead && run.locations.hasHolders()) {
           run.locations.freeSegments(run.attempt.getSegments(), _ -> true);
         }
       }

@@ -12,6 +12,8 @@ final class Speculator {
   /** Bytes predict CPU time poorly for a skewed join, and such a duplicate only wastes a core. */
   private static final int SLOWDOWN_FACTOR = 4;
 
+  private static final long WARM_UP_DELAY_MILLIS = 50;
+
   private final LeaderContext context;
   private final Dispatcher dispatcher;
 
@@ -42,30 +44,45 @@ final class Speculator {
       }
     }
     if (healthy == null || isStraggler(run, healthy)) {
-      duplicateClaim(run, claim, healthy == null ? "is suspected" : "is slow");
+      List<Worker> busyWorkers = claim.executions().stream().map(Execution::getWorker).toList();
+      Worker worker =
+          context.workers.findLeastLoadedWorker(candidate -> !busyWorkers.contains(candidate));
+      // Other jobs keep every queue full, so with them a duplicate cannot wait for a free slot.
+      if (worker != null && (worker.hasQueueCapacity() || context.jobs.size() > 1)) {
+        duplicateClaim(run, claim, worker, healthy == null ? "is suspected" : "is slow");
+      }
+    } else if (isLateWhileWarmingUp(run, healthy)) {
+      Worker worker =
+          context.workers.findLeastLoadedWorker(candidate -> !run.isWarmingUp(candidate));
+      if (worker != null && worker.hasFreeSlot()) {
+        duplicateClaim(run, claim, worker, "has just started");
+      }
     }
   }
 
   private boolean isStraggler(StageRun run, Execution execution) {
+    return isLate(run, execution, context.config.speculationDelayMillis(), SLOWDOWN_FACTOR);
+  }
 
+  /** Here the worker explains the delay, not the data, so an idle slot need not wait to be sure. */
+  private boolean isLateWhileWarmingUp(StageRun run, Execution execution) {
+    return context.workers.getFreeSlotCount() > 0
+        && run.isWarmingUp(execution.getWorker())
+        && isLate(run, execution, WARM_UP_DELAY_MILLIS, 1);
+  }
+
+  private boolean isLate(StageRun run, Execution execution, long delayMillis, int slowdownFactor) {
     long ageMillis = execution.getAgeMillis(context.getNowMillis());
-    if (ageMillis <= context.config.speculationDelayMillis() || execution.findReport() != null) {
+    if (ageMillis <= delayMillis || execution.findReport() != null) {
       return false;
     }
     long expectedMillis =
         run.sizer.estimateMillis(run.weights.getWeight(execution.getBatch().tasks()));
-    return expectedMillis >= 0
-        && ageMillis > context.config.speculationDelayMillis() + SLOWDOWN_FACTOR * expectedMillis;
+    return expectedMillis >= 0 && ageMillis > delayMillis + slowdownFactor * expectedMillis;
   }
 
-  private void duplicateClaim(StageRun run, TaskClaims.Claim claim, String reason) {
-    List<Worker> busyWorkers = claim.executions().stream().map(Execution::getWorker).toList();
-    Worker worker =
-        context.workers.findLeastLoadedWorker(candidate -> !busyWorkers.contains(candidate));
-    // Other jobs keep every queue full, so with them a duplicate cannot wait for a free slot.
-    if (worker == null || !(worker.hasQueueCapacity() || context.jobs.size() > 1)) {
-      return;
-    }
+  private void duplicateClaim(StageRun run, TaskClaims.Claim claim, Worker worker, String reason) {
+    Worker slowWorker = claim.executions().getLast().getWorker();
     dispatcher.assignBatch(run, claim.tasks(), worker, false);
     run.job.countSpeculativeBatch(run.stage.getId());
     run.job.addTimelineEvent(
@@ -76,7 +93,7 @@ final class Speculator {
                 claim.tasks().start(),
                 claim.tasks().end() - 1,
                 worker.getId(),
-                busyWorkers.getLast().getId(),
+                slowWorker.getId(),
                 reason));
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.Protection;
@@ -11,6 +12,7 @@ import io.lineal.scheduler.cluster.Worker;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.state.StageState;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageRun {
   private static final long SMALL_STAGE_BYTES = 8L << 20;
+  private static final double WARM_SLOWDOWN = 1.5;
   private static final int MAX_DIRECT_READ_COUNT = 16;
 
   final JobRun job;
@@ -48,6 +51,10 @@ final class StageRun {
   boolean repairAnnounced;
 
   private final LeaderContext context;
+
+  /** The recently joined workers that have run one of its batches at about the mean speed. */
+  private final Set<Worker> warmWorkers = new HashSet<>();
+
   private int restoreCount;
 
   /** Derives the pending tasks from the durable state. No holder of a segment is known yet. */
@@ -130,6 +137,22 @@ final class StageRun {
     return active ? claims.pending.getCount() + claims.getClaimedTaskCount() - unacceptedCount : 0;
   }
 
+  /**
+   * Returns whether the worker may not have compiled the stage's code, and so may be far slower.
+   */
+  boolean isWarmingUp(Worker worker) {
+    return context.workers.hasJoinedRecently(worker) && !warmWorkers.contains(worker);
+  }
+
+  void addMeasurement(Worker worker, TaskRange tasks, BatchMetrics metrics) {
+    long weight = weights.getWeight(tasks);
+    if (isWarmingUp(worker)
+        && metrics.wallNanos() / 1e6 <= WARM_SLOWDOWN * sizer.estimateMillis(weight)) {
+      warmWorkers.add(worker);
+    }
+    sizer.addMeasurement(weight, metrics);
+  }
+
   /** Chooses the tasks of the next batch; some task must be pending. */
   TaskRange selectBatch(Worker worker) {
     PendingTasks pending = claims.pending;
@@ -140,10 +163,7 @@ final class StageRun {
     }
     long targetWeight =
         sizer.getTargetWeight(
-            pending.getWeight(),
-            context.workers,
-            attempt.isSealed(),
-            context.workers.isWarmingUp(worker));
+            pending.getWeight(), context.workers, attempt.isSealed(), isWarmingUp(worker));
     int start = pending.getFirstTask();
     // Halving after repeated failures narrows down the task that causes them.
     int halvingCount = failureCounts.getCount(start) + Math.max(0, crashCounts.getCount(start) - 1);

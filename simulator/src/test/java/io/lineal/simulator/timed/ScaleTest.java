@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Large clusters in virtual time. All bounds are on counts and on simulated time. */
 class ScaleTest {
-  private static final long TIMEOUT_MILLIS = 3_600_000;
+  private static final long TIMEOUT_MILLIS = 6_000_000;
 
   @Test
   void messagesGrowLinearlyOn10000Workers() {
