@@ -107,6 +107,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   Duration faultInterval = Duration.ofSeconds(3);
 
   @Option(
+      names = "--max-outage",
+      paramLabel = "DURATION",
+      description = "The longest pause or partition.")
+  Duration maxOutage = Duration.ofSeconds(15);
+
+  @Option(
       names = "--coordinator",
       paramLabel = "URL",
       split = ",",

@@ -90,9 +90,8 @@ final class FaultTestRun {
               store,
               checkpointUri,
               history,
-              options.faultKinds,
-              options.faultInterval,
-              options.seed)) {
+              new FaultInjector.Schedule(
+                  options.faultKinds, options.faultInterval, options.maxOutage, options.seed))) {
         load.generator().runJobs(cluster::createClient, load.storeLister());
       }
       load.generator()

@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a fault at random intervals. Faults overlap, but a node has at most one at a time. */
 public final class FaultInjector implements AutoCloseable {
-  private static final int MAX_RESTART_DELAY_MILLIS = 2000;
+  /** {@code maxOutage} bounds the duration of a pause or partition. */
+  public record Schedule(
+      List<FaultKind> kinds, Duration meanInterval, Duration maxOutage, long seed) {}
 
-  /** Above the timeouts after which a silent worker or leader is replaced. */
-  private static final int MAX_OUTAGE_MILLIS = 15_000;
+  private static final int MAX_RESTART_DELAY_MILLIS = 2000;
 
   private static final List<Link[]> PARTITIONS =
       List.of(
@@ -53,7 +54,8 @@ public final class FaultInjector implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> faults = new ArrayList<>();
   private final CountDownLatch stopRequest = new CountDownLatch(1);
-  private final Future<?> schedule;
+  private final Schedule schedule;
+  private final Future<?> scheduling;
 
   public FaultInjector(
       ProxiedCluster cluster,
@@ -61,21 +63,14 @@ public final class FaultInjector implements AutoCloseable {
       Store store,
       String checkpointUri,
       HistoryFile history,
-      List<FaultKind> kinds,
-      Duration meanInterval,
-      long seed) {
+      Schedule schedule) {
+    this.schedule = schedule;
     this.cluster = cluster;
     this.catalogProxy = catalogProxy;
     this.store = store;
     this.checkpointUri = checkpointUri;
     this.history = history;
-    List<FaultKind> weightedKinds =
-        kinds.stream()
-            .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
-            .toList();
-    schedule =
-        threads.submit(
-            () -> scheduleFaults(weightedKinds, meanInterval, new SplittableRandom(seed)));
+    scheduling = threads.submit(this::scheduleFaults);
   }
 
   /** Stops injecting, and waits until every fault is undone. */
@@ -83,7 +78,7 @@ public final class FaultInjector implements AutoCloseable {
   public void close() throws ExecutionException {
     stopRequest.countDown();
     try (threads) {
-      schedule.get();
+      scheduling.get();
       for (Future<?> fault : faults) {
         fault.get();
       }
@@ -92,10 +87,14 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  private Void scheduleFaults(List<FaultKind> kinds, Duration meanInterval, SplittableRandom random)
-      throws InterruptedException {
+  private Void scheduleFaults() throws InterruptedException {
+    List<FaultKind> kinds =
+        schedule.kinds().stream()
+            .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
+            .toList();
+    SplittableRandom random = new SplittableRandom(schedule.seed());
     while (!stopRequest.await(
-        random.nextLong(2 * meanInterval.toMillis() + 1), TimeUnit.MILLISECONDS)) {
+        random.nextLong(2 * schedule.meanInterval().toMillis() + 1), TimeUnit.MILLISECONDS)) {
       FaultKind kind = kinds.get(random.nextInt(kinds.size()));
       SplittableRandom faultRandom = random.split();
       faults.add(threads.submit(() -> runFault(kind, faultRandom)));
@@ -246,7 +245,7 @@ public final class FaultInjector implements AutoCloseable {
 
   /** Short outages are the most frequent. */
   private void waitForOutage(SplittableRandom random) throws InterruptedException {
-    waitUnlessStopped((long) (Math.pow(random.nextDouble(), 2) * MAX_OUTAGE_MILLIS));
+    waitUnlessStopped((long) (Math.pow(random.nextDouble(), 2) * schedule.maxOutage().toMillis()));
   }
 
   private void waitUnlessStopped(long millis) throws InterruptedException {
