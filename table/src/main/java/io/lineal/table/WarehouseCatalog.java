@@ -139,15 +139,38 @@ public final class WarehouseCatalog implements Catalog {
     }
     List<ListedFile> files =
         catalog instanceof RestCatalog ? List.of() : listFiles(name, definition);
-    if (files.isEmpty()) {
+    if (files.isEmpty()
+        || (catalog != null && files.stream().anyMatch(WarehouseCatalog::isOwnMetadata))) {
+      // Such metadata is of a first commit that came after the table was pinned as missing.
       return null;
     }
+    checkPlainFiles(name, files);
     if (snapshotId != null) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "Table %s consists of plain files, so it has no snapshot %d".formatted(name, snapshotId));
     }
     return new FileTable(store, name, definition, files, settings.getValue(Settings.TIME_ZONE));
+  }
+
+  private static boolean isOwnMetadata(ListedFile file) {
+    return file.relativePath().startsWith("metadata/") && isIcebergMetadata(file);
+  }
+
+  private static boolean isIcebergMetadata(ListedFile file) {
+    return file.relativePath().endsWith(".metadata.json")
+        && file.object().uri().endsWith("/metadata/" + Uris.getFileName(file.relativePath()));
+  }
+
+  private static void checkPlainFiles(String name, List<ListedFile> files) {
+    for (ListedFile file : files) {
+      if (isIcebergMetadata(file)) {
+        throw new LinealException(
+            ErrorCode.TABLE_UNSUPPORTED,
+            "Table %s includes %s, the metadata of an Iceberg table; give each Iceberg table its own name and directory, without a glob or list"
+                .formatted(name, file.object().uri()));
+      }
+    }
   }
 
   /** A file that several elements of a list match is read once. */

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.time.Dates;
@@ -17,10 +19,13 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.table.commit.ConsistencyRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Table states that the Iceberg specification or S3 allows, and that other programs create. */
 class IcebergSpecificationTest {
@@ -77,6 +82,10 @@ class IcebergSpecificationTest {
     warehouse.changeMetadata(builder -> builder.upgradeFormatVersion(4));
 
     assertFailure(ErrorCode.TABLE_UNSUPPORTED, "format version 4", warehouse::readIds);
+    assertFailure(
+        ErrorCode.TABLE_UNSUPPORTED,
+        "format version 4",
+        () -> warehouse.openMaintenance().verifySnapshot(null));
   }
 
   @Test
@@ -119,5 +128,38 @@ class IcebergSpecificationTest {
         ErrorCode.TABLE_UNSUPPORTED,
         "format version 2",
         () -> ConsistencyRecord.decodeRecord("s3://bucket/record", content));
+  }
+
+  @Test
+  void appendDoesNotHidePlainFilesInADataDirectory() {
+    warehouse.store.putObject("s3://bucket/t/data/part-0.parquet", List.of());
+
+    assertFailure(
+        ErrorCode.TABLE_UNSUPPORTED,
+        "not an Iceberg table",
+        () -> warehouse.planWrite(TableTarget.WriteMode.APPEND));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s3://bucket", "s3://bucket/t*", "s3://bucket/t,s3://bucket/t"})
+  void metadataIsNotReadAsAJsonTable(String definition) {
+    warehouse.commitRow(CREATE, "a", 1);
+    Catalog catalog =
+        new WarehouseCatalog(warehouse.store, Map.of("u", definition), null, Settings.DEFAULT);
+
+    assertFailure(
+        ErrorCode.TABLE_UNSUPPORTED,
+        "metadata of an Iceberg table",
+        () -> catalog.findTable("u", null));
+  }
+
+  @Test
+  void tableCreatedAfterItWasPinnedAsMissingStaysMissing() {
+    Catalog catalog = warehouse.createCatalog();
+    assertThat(catalog.findTable("t", null)).isNull();
+
+    warehouse.commitRow(CREATE, "a", 1);
+
+    assertThat(catalog.findTable("t", null)).isNull();
   }
 }

@@ -29,7 +29,9 @@ final class S3Retrier {
           "XAmzContentChecksumMismatch",
           "XAmzContentSHA256Mismatch",
           "RequestTimeTooSkewed",
-          "ExpiredToken");
+          "ExpiredToken",
+          // A bucket that KMS encrypts can report throttling with status 400.
+          "KMS.ThrottlingException");
   private static final long FIRST_DELAY_MILLIS = 10;
   private static final long MAX_DELAY_MILLIS = 2000;
 
@@ -75,7 +77,7 @@ final class S3Retrier {
         response.awsErrorDetails() == null
             ? ""
             : String.valueOf(response.awsErrorDetails().errorCode());
-    if (TRANSIENT_ERROR_CODES.contains(errorCode)) {
+    if (response.isThrottlingException() || TRANSIENT_ERROR_CODES.contains(errorCode)) {
       return ErrorCode.STORE_UNAVAILABLE;
     }
     return switch (response.statusCode()) {

@@ -2,6 +2,7 @@ package io.lineal.table.iceberg;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
 import io.lineal.storage.Store;
@@ -11,7 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -68,16 +71,11 @@ public final class DirectoryCatalog implements MetadataCatalog {
       parseVersion(base);
       return location;
     }
-    Store.DirectoryListing listing = store.listDirectory(location);
-    Stream<String> foreignUris =
-        Stream.concat(
-            listing.objects().stream()
-                .map(Store.ObjectInfo::uri)
-                .filter(uri -> !Uris.isDirectoryMarker(uri)),
-            listing.directoryUris().stream()
-                .filter(uri -> !uri.endsWith("/data") && !uri.endsWith("/metadata")));
+    String dataDirectory = Uris.resolveUri(location, "data");
     if (store.findObject(location) != null
-        || foreignUris.anyMatch(uri -> !Uris.getFileName(uri).startsWith("."))) {
+        || hasForeignEntry(location, Set.of("data", "metadata")::contains)
+        || hasForeignEntry(
+            dataDirectory, name -> name.startsWith(JobLayout.JOB_DIRECTORY_PREFIX))) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "%s holds files that are not an Iceberg table; write to a new or empty directory"
@@ -127,6 +125,20 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   public String getMetadataDirectory() {
     return Uris.resolveUri(location, "metadata");
+  }
+
+  /** A new table would hide the rows of such an entry. */
+  private boolean hasForeignEntry(String directoryUri, Predicate<String> isOwnDirectoryName) {
+    Store.DirectoryListing listing = store.listDirectory(directoryUri);
+    return Stream.concat(
+            listing.objects().stream()
+                .map(Store.ObjectInfo::uri)
+                .filter(uri -> !Uris.isDirectoryMarker(uri))
+                .map(Uris::getFileName),
+            listing.directoryUris().stream()
+                .map(Uris::getFileName)
+                .filter(isOwnDirectoryName.negate()))
+        .anyMatch(name -> !name.startsWith("."));
   }
 
   /** The hint only shortens the search (F35). */

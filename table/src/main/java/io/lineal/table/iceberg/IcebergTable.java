@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One snapshot of an Iceberg table. */
 public final class IcebergTable implements Catalog.Table {
-  private static final int MAX_FORMAT_VERSION = 3;
 
   private final Store store;
   private final String name;
@@ -56,12 +55,6 @@ public final class IcebergTable implements Catalog.Table {
       TableMetadata metadata,
       @Nullable Long snapshotId,
       Set<String> excludedColumns) {
-    if (metadata.formatVersion() > MAX_FORMAT_VERSION) {
-      throw IcebergErrors.createUnsupportedException(
-          name,
-          "has format version %d, but only versions 1 to %d can be read"
-              .formatted(metadata.formatVersion(), MAX_FORMAT_VERSION));
-    }
     this.store = store;
     this.name = name;
     this.metadata = metadata;

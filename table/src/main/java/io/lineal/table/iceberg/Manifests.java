@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the manifests of one table, several at a time. */
 public final class Manifests {
   private static final int CONCURRENT_READ_COUNT = 16;
+  private static final int MAX_FORMAT_VERSION = 3;
 
   private final FileIO io;
   private final TableMetadata metadata;
@@ -40,6 +41,12 @@ public final class Manifests {
 
   /** Partition values get their types from {@code schema}, which may be an earlier one. */
   Manifests(Store store, TableMetadata metadata, Schema schema) {
+    if (metadata.formatVersion() > MAX_FORMAT_VERSION) {
+      throw IcebergErrors.createUnsupportedException(
+          metadata.location(),
+          "has format version %d, but only versions 1 to %d can be read"
+              .formatted(metadata.formatVersion(), MAX_FORMAT_VERSION));
+    }
     this.io = new StoreFileIO(store);
     this.metadata = metadata;
     metadata
