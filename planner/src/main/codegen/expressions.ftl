@@ -170,8 +170,15 @@ void AddArgument(List<SqlNode> arguments) :
 {
     SqlNode argument;
     final String alias;
+    final SqlNodeList parameters;
 }
 {
+    LOOKAHEAD(SimpleIdentifierOrList() <LAMBDA>)
+    parameters = SimpleIdentifierOrList() <LAMBDA> argument = Expression(ExprContext.ACCEPT_SUB_QUERY) {
+        arguments.add(new SyntaxNode(
+            new Syntax.Lambda(Syntax.getNames(parameters), argument), Span.of(parameters).end(this)));
+    }
+|
     argument = SelectExpression()
     [
         <AS> alias = Identifier() {
@@ -219,6 +226,7 @@ DataType SparkType() :
     final List<Integer> parameters = new ArrayList<Integer>();
     int parameter;
     final List<Field> fields = new ArrayList<Field>();
+    final DataType key;
     final DataType element;
 }
 {
@@ -227,6 +235,9 @@ DataType SparkType() :
 |
     LOOKAHEAD({ ScriptParser.isWord(getToken(1), "STRUCT") }) <IDENTIFIER> <LT> AddField(fields) ( <COMMA> AddField(fields) )* <GT>
     { return DataType.createStruct(fields); }
+|
+    LOOKAHEAD({ ScriptParser.isWord(getToken(1), "MAP") }) <IDENTIFIER> <LT> key = SparkType() <COMMA> element = SparkType() <GT>
+    { return DataType.createMap(key, element); }
 |
     name = <IDENTIFIER>
     [

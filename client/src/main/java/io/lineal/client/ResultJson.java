@@ -81,7 +81,7 @@ public final class ResultJson {
       case STRING -> parser.getText();
       case BINARY -> parser.getBinaryValue();
       case STRUCT -> readRow(parser, type.children());
-      case ARRAY -> readArray(parser, type.getElementType());
+      case ARRAY, MAP -> readArray(parser, type.getElementType());
       case NULL, TINYINT, SMALLINT, INT, BIGINT, INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH ->
           parser.getLongValue();
     };

@@ -46,7 +46,7 @@ public final class ResultFiles {
 
   private static DataType renameChildren(DataType type) {
     return switch (type.kind()) {
-      case ARRAY -> DataType.createArray(renameChildren(type.getElementType()));
+      case ARRAY, MAP -> DataType.createArray(renameChildren(type.getElementType()));
       case STRUCT -> DataType.createStruct(renameByPosition(type.children()));
       default -> type;
     };

@@ -6,11 +6,13 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.cast.Casts;
 import io.lineal.functions.catalog.SqlFunction;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.DictionaryNode;
+import io.lineal.functions.expression.LambdaNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.SharedNode;
 import io.lineal.functions.kernel.CallSite;
@@ -43,6 +45,7 @@ final class ExpressionCompiler {
   private final Map<Call, Compiled> sharedCalls = new HashMap<>();
   private final Map<Object, Node> sharedNodes = new HashMap<>();
   private int slotCount;
+  private boolean hasVolatileCall;
 
   ExpressionCompiler(Function<String, SqlFunction> functions, Functions.Environment environment) {
     this.functions = functions;
@@ -76,8 +79,23 @@ final class ExpressionCompiler {
       }
       case Literal literal ->
           new Compiled(new ConstantNode(_ -> JavaValues.createColumn(literal)), NO_COLUMN);
-      case Call call -> compileSharedCall(call);
+      case Call call ->
+          Lambdas.isLambda(call) ? compileLambda(new Closure(call)) : compileSharedCall(call);
     };
+  }
+
+  /** The body has a compiler of its own, because its rows are elements. */
+  private Compiled compileLambda(Closure closure) {
+    ExpressionCompiler bodyCompiler = new ExpressionCompiler(functions, environment);
+    CompiledProgram body = bodyCompiler.compileProgram(List.of(closure.getBody()));
+    int inputs = bodyCompiler.hasVolatileCall ? VOLATILE : NO_COLUMN;
+    hasVolatileCall |= bodyCompiler.hasVolatileCall;
+    List<Node> captures = new ArrayList<>();
+    for (ColumnReference column : closure.getCaptures()) {
+      captures.add(compileExpression(column).node());
+      inputs = mergeInputs(inputs, column.index());
+    }
+    return new Compiled(new LambdaNode(closure.getParameterCount(), captures, body), inputs);
   }
 
   private Compiled compileSharedCall(Call call) {
@@ -116,6 +134,7 @@ final class ExpressionCompiler {
       return compileExpression(castIfNeeded(bound, call.type()));
     }
     boolean isDeterministic = resolution.overload().getDeterminism() == Determinism.DETERMINISTIC;
+    hasVolatileCall |= !isDeterministic;
     return compileArguments(
         bound,
         function.nullOnError(),
@@ -152,7 +171,7 @@ final class ExpressionCompiler {
   }
 
   private Node addDictionaryPath(Expression expression, Compiled compiled) {
-    return expression instanceof Call && compiled.inputs() >= 0
+    return expression instanceof Call && !Lambdas.isLambda(expression) && compiled.inputs() >= 0
         ? new DictionaryNode(compiled.node(), getColumnSlot(compiled.inputs()))
         : compiled.node();
   }

@@ -21,6 +21,22 @@ class RefusalTest {
       quoteCharacter = '~',
       textBlock =
           """
+          SELECT rand(7) FROM t                             | SQL_UNSUPPORTED | 8  | A seed
+          SELECT a FROM t TABLESAMPLE (5 PERCENT) REPEATABLE (1) | SQL_INVALID | 53 | REPEATABLE
+          SELECT DATE '2026-02-30'                          | SQL_INVALID     | 13 | not a valid DATE
+          SELECT string(a) RLIKE '(a' FROM t                | SQL_INVALID     | 8  | Unclosed group
+          SELECT date_format(timestamp(a), 'YYYY') FROM t   | SQL_INVALID     | 8  | pattern letter
+          SELECT from_utc_timestamp(timestamp(a), 'Mars') FROM t | SQL_INVALID | 8 | 'Mars'
+          SELECT percentile(a, 1.5) FROM t                  | SQL_INVALID     | 8  | between 0 and 1
+          SELECT percentile(a, b) FROM t                    | SQL_INVALID     | 8  | may vary
+          SELECT CAST(INTERVAL 3 DAYS AS INT)               | SQL_INVALID     | 8  | unit of this interval
+          SELECT int(avg(date(timestamp(a)) - DATE '2026-01-01')) FROM t | SQL_INVALID | 8 | unit of this interval
+          SELECT count(*) FROM t GROUP BY map(a, b)         | SQL_INVALID     | 24 | grouping key
+          SELECT transform(a, x -> x) FROM t                | SQL_INVALID     | 8  | takes no lambda
+          SELECT exists(array(a), (x, y) -> x) FROM t       | SQL_INVALID     | 25 | 1 distinct
+          SELECT filter(array(a), x -> x + 1) FROM t        | SQL_INVALID     | 8  | Cannot apply filter
+          SELECT filter(array(a), x -> sum(x) > 1) FROM t   | SQL_INVALID     | 30 | not allowed in a lambda
+          SELECT filter(array(a), x -> rand() BETWEEN 0 AND x) FROM t | SQL_UNSUPPORTED | 25 | in a lambda
           SELEC 1                                           | SQL_SYNTAX      | 1  | a statement is a query
           DELETE FROM t                                     | SQL_SYNTAX      | 1  | a statement is a query
           SELECT a FROM t WHERE                             | SQL_SYNTAX      | 21 | end of input
@@ -29,7 +45,6 @@ class RefusalTest {
           SELECT 1 /* open                                  | SQL_SYNTAX      | 10 | not closed
           SELECT 7 // 2                                     | SQL_SYNTAX      | 10 | Unexpected '/'
           SELECT 12abc                                       | SQL_SYNTAX      | 10 | separator
-          SELECT transform(items, x -> x) FROM t            | SQL_SYNTAX      | 27 | '->'
           SELECT 300Y                                       | SQL_INVALID     | 8  | out of range
           SELECT INTERVAL 1 MONTH 2 DAYS                    | SQL_INVALID     | 8  | either years and months
           SELECT :missing                                   | SQL_INVALID     | 8  | Parameter 'missing' has no value
@@ -55,7 +70,7 @@ class RefusalTest {
           INSERT INTO u SELECT 1                            | SQL_INVALID     | 13 | The query has 1 columns
           INSERT INTO u (a, z) SELECT 1, 2                  | SQL_INVALID     | 13 | no column [z]
           SELECT * FROM range(1, 9, 0)                      | SQL_INVALID     | 15 | step other than 0
-          SELECT CAST(a AS MAP) FROM t                      | SQL_UNSUPPORTED | 18 | Type MAP
+          SELECT CAST(a AS VARIANT) FROM t                  | SQL_UNSUPPORTED | 18 | Type VARIANT
           WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r    | SQL_UNSUPPORTED | 16 | WITH RECURSIVE
           SELECT count(DISTINCT a) OVER () FROM t           | SQL_UNSUPPORTED | 8  | DISTINCT in a window
           SELECT a FROM t WHERE a > ALL (SELECT a FROM u)   | SQL_UNSUPPORTED | 23 | Operator

@@ -81,6 +81,14 @@ public final class TypeParser {
         requireSymbol('>');
         yield type;
       }
+      case "MAP" -> {
+        requireSymbol('<');
+        DataType keyType = readType(depth + 1);
+        requireSymbol(',');
+        DataType type = DataType.createMap(keyType, readType(depth + 1));
+        requireSymbol('>');
+        yield type;
+      }
       default -> throw createError("a supported type instead of " + name);
     };
   }

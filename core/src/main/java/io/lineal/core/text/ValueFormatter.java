@@ -13,8 +13,10 @@ import io.lineal.core.time.Dates;
 import io.lineal.core.time.ZoneConverter;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.PowersOfTen;
+import io.lineal.core.type.TypeKind;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.stream.IntStream;
 
 /** Formats values as {@code CAST(value AS STRING)} does. Not thread-safe. */
 public final class ValueFormatter {
@@ -58,6 +60,8 @@ public final class ValueFormatter {
               new BigDecimal(
                       JavaValues.toBigInteger(wide.high()[row], wide.low()[row]), valueType.scale())
                   .toPlainString());
+      case ArrayColumn map when valueType.kind() == TypeKind.MAP ->
+          appendMap(valueType, map, row, output);
       case ArrayColumn array -> {
         output.appendByte('[');
         for (int i = array.offsets()[row]; i < array.offsets()[row + 1]; i++) {
@@ -75,6 +79,21 @@ public final class ValueFormatter {
         output.appendByte('}');
       }
     }
+  }
+
+  private void appendMap(DataType mapType, ArrayColumn map, int row, TextBuffer output) {
+    int start = map.offsets()[row];
+    int[] entryRows = IntStream.range(start, map.offsets()[row + 1]).toArray();
+    StructColumn entries =
+        (StructColumn) map.elements().gatherRows(entryRows, 0, entryRows.length).flatten();
+    output.appendByte('{');
+    for (int i = 0; i < entryRows.length; i++) {
+      output.appendString(i > 0 ? ", " : "");
+      appendValue(mapType.getKeyType(), entries.fields().get(0), i, output);
+      output.appendString(" -> ");
+      appendValue(mapType.getValueType(), entries.fields().get(1), i, output);
+    }
+    output.appendByte('}');
   }
 
   private void appendLong(DataType valueType, long value, TextBuffer output) {

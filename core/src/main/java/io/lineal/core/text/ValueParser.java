@@ -32,7 +32,7 @@ public interface ValueParser {
       case DECIMAL -> new DecimalParser(type);
       case DATE, TIMESTAMP, TIMESTAMP_NTZ -> new DateTimeParser(type.kind(), zone);
       case INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH -> new IntervalParser(type.kind());
-      case NULL, ARRAY, STRUCT ->
+      case NULL, ARRAY, STRUCT, MAP ->
           throw new IllegalArgumentException("Type " + type + " has no text syntax");
     };
   }

@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 /**
  * A SQL type.
  *
- * @param children the element of an ARRAY or the fields of a STRUCT
+ * @param children the element of an ARRAY, the entry of a MAP or the fields of a STRUCT
  */
 public record DataType(TypeKind kind, int precision, int scale, List<Field> children) {
   public static final int MAX_SHORT_DECIMAL_PRECISION = 18;
@@ -52,6 +52,21 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
     return new DataType(TypeKind.STRUCT, 0, 0, List.copyOf(fields));
   }
 
+  public static DataType createMap(DataType keyType, DataType valueType) {
+    DataType entry =
+        createStruct(List.of(new Field("key", keyType), new Field("value", valueType)));
+    return new DataType(TypeKind.MAP, 0, 0, List.of(new Field("key_value", entry)));
+  }
+
+  public DataType getKeyType() {
+    return getElementType().children.getFirst().type();
+  }
+
+  public DataType getValueType() {
+    return getElementType().children.getLast().type();
+  }
+
+  /** Returns the element of an ARRAY, or the key and value struct of a MAP. */
   public DataType getElementType() {
     return children.getFirst().type();
   }
@@ -59,7 +74,7 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
   public Layout getLayout() {
     return switch (kind) {
       case STRING, BINARY -> Layout.BYTES;
-      case ARRAY -> Layout.ARRAY;
+      case ARRAY, MAP -> Layout.ARRAY;
       case STRUCT -> Layout.STRUCT;
       case DECIMAL -> precision > MAX_SHORT_DECIMAL_PRECISION ? Layout.INT128 : Layout.LONG;
       default -> Layout.LONG;
@@ -90,6 +105,7 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
           children.stream()
               .map(field -> field.name() + ": " + field.type())
               .collect(Collectors.joining(", ", "STRUCT<", ">"));
+      case MAP -> "MAP<" + getKeyType() + ", " + getValueType() + ">";
       default -> kind.name();
     };
   }

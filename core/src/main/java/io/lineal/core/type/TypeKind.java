@@ -30,5 +30,7 @@ public enum TypeKind {
   STRING,
   BINARY,
   ARRAY,
-  STRUCT
+  STRUCT,
+  /** An array of structs with a key, which is not NULL, and a value. */
+  MAP
 }

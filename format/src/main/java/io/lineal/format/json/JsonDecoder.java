@@ -12,6 +12,9 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.ValueFormats;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Appends JSON values of one column or nested field to a builder. */
@@ -22,6 +25,7 @@ final class JsonDecoder {
   private final @Nullable ValueParser parser;
   private final @Nullable JsonDecoder elements;
   private final @Nullable ObjectDecoder members;
+  private final List<JsonDecoder> keyAndValue;
 
   JsonDecoder(String path, DataType type, ReadOptions options, boolean rejectsUnknownKeys) {
     this.path = path;
@@ -36,6 +40,15 @@ final class JsonDecoder {
         kind == TypeKind.ARRAY
             ? new JsonDecoder(path + ".element", type.getElementType(), options, rejectsUnknownKeys)
             : null;
+    keyAndValue =
+        kind == TypeKind.MAP
+            ? type.getElementType().children().stream()
+                .map(
+                    field ->
+                        new JsonDecoder(
+                            path + "." + field.name(), field.type(), options, rejectsUnknownKeys))
+                .toList()
+            : List.of();
     members =
         kind == TypeKind.STRUCT
             ? new ObjectDecoder(
@@ -106,6 +119,8 @@ final class JsonDecoder {
       array.finishRow();
     } else if (opening == '{' && members != null && builder instanceof StructColumnBuilder struct) {
       members.readObject(scanner, struct);
+    } else if (opening == '{' && type.kind() == TypeKind.MAP) {
+      readMap(scanner, (ArrayColumnBuilder) builder);
     } else {
       int start = scanner.getPosition();
       scanner.skipValue();
@@ -116,6 +131,32 @@ final class JsonDecoder {
           .appendBytes(scanner.getBytes(), start, scanner.getPosition() - start);
     }
     return true;
+  }
+
+  private void readMap(JsonScanner scanner, ArrayColumnBuilder map) {
+    StructColumnBuilder entries = (StructColumnBuilder) map.getElementBuilder();
+    ValueParser keyParser = keyAndValue.getFirst().parser;
+    Set<String> keys = new HashSet<>();
+    for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
+      int start = scanner.getPosition();
+      scanner.readKey();
+      String key = scanner.decodeText();
+      if (!keys.add(key)
+          || keyParser == null
+          || !keyParser.appendValue(
+              scanner.getText(),
+              scanner.getTextStart(),
+              scanner.getTextEnd(),
+              entries.getFieldBuilder(0))) {
+        throw scanner.createError(
+            start,
+            "the key '%s' of '%s' is a duplicate or not a valid %s"
+                .formatted(key, path, type.getKeyType()));
+      }
+      keyAndValue.getLast().readValue(scanner, entries.getFieldBuilder(1));
+      entries.finishRow();
+    }
+    map.finishRow();
   }
 
   private static boolean appendBase64(byte[] text, BytesColumnBuilder builder) {

@@ -2,6 +2,7 @@ package io.lineal.format.schema;
 
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +44,12 @@ public final class TypeWidening {
     if (canWiden(left, right)) {
       return right;
     }
-    if (left.kind() == TypeKind.ARRAY && right.kind() == TypeKind.ARRAY) {
+    if (left.getLayout() == Layout.ARRAY && right.kind() == left.kind()) {
       DataType element = findCommonType(left.getElementType(), right.getElementType());
-      return element == null ? null : DataType.createArray(element);
+      return element == null
+          ? null
+          : new DataType(
+              left.kind(), 0, 0, List.of(new Field(left.children().getFirst().name(), element)));
     }
     if (left.kind() == TypeKind.STRUCT && right.kind() == TypeKind.STRUCT) {
       List<Field> fields = new ArrayList<>(left.children());

@@ -4,15 +4,18 @@ import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.StructColumn;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.Selections;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernel;
+import io.lineal.functions.nested.MapFunctions;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Casts arrays and structs element by element. */
+/** Casts arrays, maps and structs element by element. */
 final class NestedCasts {
   private NestedCasts() {}
 
@@ -38,7 +41,12 @@ final class NestedCasts {
           array.elements().rowCount() == 0
               ? ColumnBuilder.create(site.resultType().getElementType()).build()
               : castChild(childCasts.getFirst(), array.elements());
-      return new ArrayColumn(rowCount, elements, array.offsets(), array.nulls());
+      ArrayColumn result = new ArrayColumn(rowCount, elements, array.offsets(), array.nulls());
+      DataType target = site.resultType();
+      boolean changesKeys =
+          target.kind() == TypeKind.MAP
+              && !target.getKeyType().equals(site.getType(0).getKeyType());
+      return changesKeys ? MapFunctions.checkKeys(target, result) : result;
     };
   }
 

@@ -4,9 +4,6 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
@@ -24,7 +21,7 @@ import io.lineal.functions.value.Columns;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
-/** Casts among numbers, booleans, timestamps (as seconds) and intervals. */
+/** Casts among numbers, booleans and timestamps (as seconds). */
 final class NumericCasts {
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
   private static final int MICROS_SCALE = 6;
@@ -34,8 +31,8 @@ final class NumericCasts {
   static Kernel createKernel(CallSite site) {
     DataType source = site.getType(0);
     DataType target = site.resultType();
-    if (TypeCoercion.isInterval(source) || source.kind() == TypeKind.TIMESTAMP) {
-      return createDurationCast(site);
+    if (source.kind() == TypeKind.TIMESTAMP) {
+      return createTimestampCast(site);
     }
     return switch (target.kind()) {
       case BOOLEAN -> Kernels.computeBoolean(row -> readDouble(row) != 0);
@@ -147,15 +144,13 @@ final class NumericCasts {
         : row.getDecimal(0).movePointRight(MICROS_SCALE).toBigInteger().longValueExact();
   }
 
-  private static Kernel createDurationCast(CallSite site) {
+  private static Kernel createTimestampCast(CallSite site) {
     DataType target = site.resultType();
-    long unit = getUnit(site.arguments().getFirst());
+    long unit = Dates.MICROS_PER_SECOND;
     if (target.isIntegral()) {
-      boolean isTimestamp = site.getType(0).kind() == TypeKind.TIMESTAMP;
+
       return Kernels.computeLong(
-          row ->
-              Numbers.checkRange(
-                  row, isTimestamp ? Math.floorDiv(row.getLong(0), unit) : row.getLong(0) / unit));
+          row -> Numbers.checkRange(row, Math.floorDiv(row.getLong(0), unit)));
     }
     if (target.isFloatingPoint()) {
       return arguments ->
@@ -171,22 +166,5 @@ final class NumericCasts {
                 BigDecimal.valueOf(row.getLong(0))
                     .divide(BigDecimal.valueOf(unit), target.scale(), RoundingMode.HALF_UP),
                 target));
-  }
-
-  /** Spark counts an interval in its type's last field, which here only the expression reveals. */
-  private static long getUnit(Expression source) {
-    if (source.type().kind() == TypeKind.TIMESTAMP) {
-      return Dates.MICROS_PER_SECOND;
-    }
-    if (source instanceof Expression.Call call
-        && call.function().equals("-")
-        && TypeCoercion.isDateTime(call.arguments().getLast().type())) {
-      return call.arguments().getLast().type().kind() == TypeKind.DATE
-          ? Dates.MICROS_PER_DAY
-          : Dates.MICROS_PER_SECOND;
-    }
-    throw new LinealException(
-        ErrorCode.SQL_UNSUPPORTED,
-        "Only the direct difference of two dates or timestamps can be cast from an interval to a number. Use datediff, timestampdiff or extract instead");
   }
 }

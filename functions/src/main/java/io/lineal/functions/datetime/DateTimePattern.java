@@ -45,6 +45,8 @@ final class DateTimePattern {
       }
     }
     fixedWidth = FixedWidthPattern.compileTokens(tokens);
+    // Building the printer validates any other pattern.
+    printer = fixedWidth == null ? buildFormatter(false) : null;
   }
 
   void writeInstant(long micros, ZoneConverter zone, TextBuffer output) {

@@ -33,7 +33,7 @@ public final class JsonFunctions {
         .define("get_json_object(STRING, STRING) -> STRING", DETERMINISTIC)
         .implementNode(JsonFunctions::createPathLookup);
     family
-        .define("from_json(STRING, STRING) -> STRUCT or ARRAY", DETERMINISTIC)
+        .define("from_json(STRING, STRING) -> STRUCT, ARRAY or MAP", DETERMINISTIC)
         .deriveResult(
             arguments ->
                 parseSchema(Literals.requireString("The schema of from_json", arguments.get(1))))

@@ -1,8 +1,11 @@
 package io.lineal.functions.json;
 
 import io.lineal.core.column.ArrayColumnBuilder;
+import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.StructColumnBuilder;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.text.TextBuffer;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
@@ -30,6 +33,9 @@ final class JsonValueReader {
   private final TextBuffer text = new TextBuffer(0);
 
   JsonValueReader(DataType type, ZoneId zone) {
+    if (type.kind() == TypeKind.MAP && type.getKeyType().kind() != TypeKind.STRING) {
+      throw new LinealException(ErrorCode.SQL_INVALID, "from_json needs STRING keys, not " + type);
+    }
     this.type = type;
     parser = TypeCoercion.isNested(type) ? null : ValueParser.create(type, zone);
     children =
@@ -57,6 +63,7 @@ final class JsonValueReader {
     if (!isValid) {
       output.appendNull();
     } else if (first == '{'
+        && type.kind() == TypeKind.ARRAY
         && output instanceof ArrayColumnBuilder array
         && type.getElementType().kind() == TypeKind.STRUCT) {
       children.getFirst().appendValue(scanner, array.getElementBuilder());
@@ -72,7 +79,11 @@ final class JsonValueReader {
       int start = scanner.getPosition();
       scanner.indexValue(fields);
       appendFields(scanner, start, struct);
-    } else if (first == '[' && output instanceof ArrayColumnBuilder array) {
+    } else if (first == '{' && type.kind() == TypeKind.MAP) {
+      appendMap(scanner, (ArrayColumnBuilder) output);
+    } else if (first == '['
+        && type.kind() == TypeKind.ARRAY
+        && output instanceof ArrayColumnBuilder array) {
       while (scanner.advanceToMember()) {
         children.getFirst().appendValue(scanner, array.getElementBuilder());
       }
@@ -86,6 +97,19 @@ final class JsonValueReader {
         output.appendNull();
       }
     }
+  }
+
+  /** As in Spark, duplicate keys are kept, and a lookup finds the first. */
+  private void appendMap(JsonScanner scanner, ArrayColumnBuilder map) {
+    StructColumnBuilder entries = (StructColumnBuilder) map.getElementBuilder();
+    while (scanner.advanceToMember()) {
+      Slice key = scanner.readName();
+      ((BytesColumnBuilder) entries.getFieldBuilder(0))
+          .appendBytes(key.bytes, key.start, key.getLength());
+      children.getFirst().children.getLast().appendValue(scanner, entries.getFieldBuilder(1));
+      entries.finishRow();
+    }
+    map.finishRow();
   }
 
   private boolean acceptsToken(boolean isString, int first) {

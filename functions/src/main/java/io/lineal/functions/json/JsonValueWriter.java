@@ -57,6 +57,7 @@ final class JsonValueWriter {
     }
     switch (base) {
       case StructColumn struct -> writeStruct(struct, index, output);
+      case ArrayColumn map when type.kind() == TypeKind.MAP -> writeMap(map, index, output);
       case ArrayColumn array -> writeArray(array, index, output);
       case BytesColumn bytes -> {
         text.setValue(bytes, index);
@@ -93,6 +94,23 @@ final class JsonValueWriter {
       children.getFirst().writeValue(array.elements(), i, output);
     }
     output.appendByte(']');
+  }
+
+  private void writeMap(ArrayColumn map, int row, TextBuffer output) {
+    List<JsonValueWriter> writers = children.getFirst().children;
+    List<Column> fields = ((StructColumn) Columns.getBase(map.elements())).fields();
+    output.appendByte('{');
+    for (int i = map.offsets()[row]; i < map.offsets()[row + 1]; i++) {
+      if (i > map.offsets()[row]) {
+        output.appendByte(',');
+      }
+      int entry = Columns.getBaseRow(map.elements(), i);
+      String key = writers.getFirst().formatter.formatValue(fields.getFirst(), entry);
+      JsonStrings.writeQuoted(Slice.wrapBytes(key.getBytes(StandardCharsets.UTF_8)), output);
+      output.appendByte(':');
+      writers.getLast().writeValue(fields.getLast(), entry, output);
+    }
+    output.appendByte('}');
   }
 
   private void writeStruct(StructColumn struct, int row, TextBuffer output) {

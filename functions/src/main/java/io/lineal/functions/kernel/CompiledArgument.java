@@ -1,5 +1,6 @@
 package io.lineal.functions.kernel;
 
+import io.lineal.core.plan.Expression;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -17,8 +18,18 @@ public final class CompiledArgument<T> {
   private byte[] lastText = new byte[0];
   private @Nullable T lastValue;
 
+  /** Compiles a literal at once, so that the planner can refuse an invalid one. */
   public CompiledArgument(CallSite site, int argument, Function<String, T> compiler) {
     this(site, argument, (text, _) -> compiler.apply(text));
+    if (isConstant
+        && site.arguments().get(argument) instanceof Expression.Literal literal
+        && literal.value() != null) {
+      try {
+        lastValue = compiler.apply(literal.value());
+      } catch (RuntimeException e) {
+        throw RowErrors.convertLiteralFailure(site, literal.value(), e);
+      }
+    }
   }
 
   private CompiledArgument(CallSite site, int argument, BiFunction<String, Arguments, T> compiler) {
@@ -27,7 +38,7 @@ public final class CompiledArgument<T> {
     this.compiler = compiler;
   }
 
-  /** The compiler may also read the row's constant arguments. */
+  /** Compiles at the first row that needs the value, and may read that row's constant arguments. */
   public static <T> CompiledArgument<T> createWithRow(
       CallSite site, int argument, BiFunction<String, Arguments, T> compiler) {
     return new CompiledArgument<>(site, argument, compiler);

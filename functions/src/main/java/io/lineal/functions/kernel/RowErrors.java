@@ -54,6 +54,21 @@ public final class RowErrors {
     throw new LinealException(code, formatCall(row) + " failed: " + reason);
   }
 
+  /**
+   * Returns SQL_INVALID for a rejected literal argument, and any other {@code failure} as it is.
+   */
+  static RuntimeException convertLiteralFailure(
+      CallSite site, String text, RuntimeException failure) {
+    return switch (failure) {
+      case RowException _, IllegalArgumentException _, DateTimeException _ ->
+          new LinealException(
+              ErrorCode.SQL_INVALID,
+              "The argument '%s' of %s is invalid: %s"
+                  .formatted(text, site.name(), failure.getMessage()));
+      default -> failure;
+    };
+  }
+
   /** Returns the call with the current row's values, such as {@code CAST('x' AS INT)}. */
   public static String formatCall(Arguments row) {
     CallSite site = row.getSite();

@@ -31,7 +31,7 @@ public final class NestedFunctions {
   private NestedFunctions() {}
 
   public static FunctionFamily createFamily() {
-    FunctionFamily family = new FunctionFamily("Array and struct functions");
+    FunctionFamily family = new FunctionFamily("Array, map and struct functions");
     family
         .define("array(T...) -> ARRAY<T>", DETERMINISTIC)
         .implementNode(site -> frame -> createArrays(site, frame));
@@ -78,6 +78,8 @@ public final class NestedFunctions {
     ArraySearches.defineFunctions(family);
     ArrayTransforms.defineFunctions(family);
     Sequences.defineFunctions(family);
+    MapFunctions.defineFunctions(family);
+    HigherOrderFunctions.defineFunctions(family);
     return family;
   }
 
@@ -146,7 +148,7 @@ public final class NestedFunctions {
     return index >= 0 && index < type.children().size() ? type.children().get(index).type() : null;
   }
 
-  private static Column selectField(Column column, int index) {
+  static Column selectField(Column column, int index) {
     return switch (column) {
       case DictionaryColumn encoded ->
           selectField(encoded.dictionary(), index).gatherRows(encoded.ids(), 0, encoded.rowCount());

@@ -195,7 +195,8 @@ public final class RegexFunctions {
 
   private static Kernel createReplace(CallSite site) {
     CompiledArgument<Regex> pattern = compilePattern(site);
-    CompiledArgument<Replacement> replacement = new CompiledArgument<>(site, 2, Replacement::parse);
+    CompiledArgument<Replacement> replacement =
+        CompiledArgument.createWithRow(site, 2, (text, _) -> Replacement.parse(text));
     return Kernels.computeBytes(
         (row, output) -> {
           if (row.getInt(3, 1) < 1) {

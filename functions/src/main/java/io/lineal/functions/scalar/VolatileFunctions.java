@@ -4,29 +4,36 @@ import static io.lineal.core.plan.Determinism.RANDOM;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.value.Columns;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Functions whose value differs between runs. A seed is accepted and does not fix the values. */
+/** Functions whose value differs between runs. */
 public final class VolatileFunctions {
   private VolatileFunctions() {}
 
   public static FunctionFamily createFamily() {
     FunctionFamily family = new FunctionFamily("Volatile functions");
     family
-        .define("rand(BIGINT?) -> DOUBLE", RANDOM)
+        .define("rand() -> DOUBLE", RANDOM)
+        .resolveWith(VolatileFunctions::bindWithoutSeed)
         .addAliases("random")
         .implementNode(_ -> VolatileFunctions::drawUniform);
     family
-        .define("randn(BIGINT?) -> DOUBLE", RANDOM)
-        .acceptNulls()
+        .define("randn() -> DOUBLE", RANDOM)
+        .resolveWith(VolatileFunctions::bindWithoutSeed)
         .implementKernel(Kernels.computeDouble(_ -> ThreadLocalRandom.current().nextGaussian()));
     family.define("uuid() -> STRING", RANDOM).implementPerCall(_ -> createUuidKernel());
     family
@@ -36,6 +43,16 @@ public final class VolatileFunctions {
                 new ConstantNode(
                     _ -> Columns.createConstant(site.environment().stageAttemptId(), 1)));
     return family;
+  }
+
+  /** Tasks and row order depend on the cluster, so a seed could not make the values repeat. */
+  private static Binding bindWithoutSeed(List<Expression> arguments) {
+    if (!arguments.isEmpty()) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "A seed for random values is not supported, because it would not repeat them. Remove the seed, or derive repeatable values from a key: pmod(xxhash64(key, seed), 1000000) / 1e6");
+    }
+    return new Binding(List.of(), DataType.DOUBLE);
   }
 
   private static Column drawUniform(Frame frame) {

@@ -2,6 +2,7 @@ package io.lineal.functions.type;
 
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,9 +98,7 @@ public final class TypeCoercion {
     if (source.kind() == TypeKind.STRING) {
       return target.kind() != TypeKind.NULL;
     }
-    if (isInterval(source)) {
-      return target.isNumeric() && !target.isFloatingPoint();
-    }
+
     return (source.isNumeric() && (target.isNumeric() || convertsWithNumbers(target)))
         || (convertsWithNumbers(source) && target.isNumeric())
         || (isDateTime(source) && isDateTime(target));
@@ -116,7 +115,7 @@ public final class TypeCoercion {
   }
 
   public static boolean isNested(DataType type) {
-    return type.kind() == TypeKind.ARRAY || type.kind() == TypeKind.STRUCT;
+    return type.getLayout() == Layout.ARRAY || type.kind() == TypeKind.STRUCT;
   }
 
   /** Returns the width of an integral type. */

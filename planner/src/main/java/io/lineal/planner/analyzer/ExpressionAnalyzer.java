@@ -88,7 +88,14 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
 
   Expression createCall(SqlNode node, String function, List<Expression> arguments) {
     return SqlErrors.callAt(
-        node, () -> context.factory().createCall(function, arguments, SqlErrors.getPosition(node)));
+        node,
+        () ->
+            context
+                .factory()
+                .checkLiterals(
+                    context
+                        .factory()
+                        .createCall(function, arguments, SqlErrors.getPosition(node))));
   }
 
   Expression createStruct(SqlNode node, List<NamedValue> fields) {
@@ -102,6 +109,11 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
 
   Expression analyzeCast(Syntax.Cast cast, SqlNode node) {
     Expression operand = analyzeExpression(cast.operand());
+    if (IntervalCasts.isApplicable(operand.type(), cast.type())) {
+      operand =
+          new IntervalCasts(context.factory(), context.registry())
+              .countUnits(operand, cast.type(), node);
+    }
     if (!context.factory().getFunctions().canCast(operand.type(), cast.type())) {
       throw SqlErrors.createInvalid(node, operand.type() + " cannot be cast to " + cast.type());
     }
@@ -141,6 +153,10 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
    */
   private Expression resolveNames(List<String> names, SqlNode node) {
     String first = names.getFirst();
+    Expression parameter = LambdaScope.getScope(clause).findParameter(first);
+    if (parameter != null) {
+      return getFields(parameter, names.subList(1, names.size()), node);
+    }
     Clause.Aliases aliases = clause.aliases();
     for (Scope level = scope; level != null; level = level.outer()) {
       Scope current = level;
@@ -165,6 +181,10 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
   Expression getFields(Expression struct, List<String> path, SqlNode node) {
     Expression value = struct;
     for (String name : path) {
+      if (value.type().kind() == TypeKind.MAP) {
+        value = createCall(node, "get_item", value, new Literal(name, DataType.STRING));
+        continue;
+      }
       boolean array = value.type().kind() == TypeKind.ARRAY;
       DataType type = array ? value.type().getElementType() : value.type();
       List<Integer> indexes =

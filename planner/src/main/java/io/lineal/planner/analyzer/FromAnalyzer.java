@@ -120,13 +120,12 @@ final class FromAnalyzer {
       throw SqlErrors.createInvalid(
           sample.amount(), "TABLESAMPLE needs 0 to 100 percent, not " + percent);
     }
-    List<Expression> seed =
-        sample.seed() == null
-            ? List.of()
-            : List.of(
-                Expressions.createBigint(
-                    (Long) context.evaluateConstant(sample.seed(), DataType.BIGINT, "REPEATABLE")));
-    Expression draw = context.factory().createCall("rand", seed, position);
+    if (sample.seed() != null) {
+      throw SqlErrors.createInvalid(
+          sample.seed(),
+          "REPEATABLE is not supported, because a seed would not repeat the sample. Remove it, or filter by a key: pmod(xxhash64(key, seed), 100) < percent");
+    }
+    Expression draw = context.factory().createCall("rand", List.of(), position);
     Expression fraction = JavaValues.createLiteral(DataType.DOUBLE, percent / 100);
     return input.withPlan(
         new Filter(input.plan(), List.of(Expressions.createPredicate("<", draw, fraction))));

@@ -1,10 +1,12 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
+import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
@@ -56,6 +58,17 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
           .collect(
               Collectors.toMap(type -> type.toString().toLowerCase(Locale.ROOT), type -> type));
 
+  /** The aggregates whose arguments after the first are constants. */
+  private static final Set<String> CONFIGURED_AGGREGATES =
+      Set.of(
+          "percentile",
+          "percentile_approx",
+          "percentile_disc",
+          "approx_count_distinct",
+          "string_agg",
+          "first",
+          "last");
+
   private static final Set<String> NULL_SKIPPING =
       Set.of("first", "last", "first_value", "last_value", "any_value");
 
@@ -84,7 +97,10 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       case "grouping" -> analyzeIndicator(DataType.TINYINT);
       case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
       case "struct" -> analyzeStruct(node, call.arguments(), analyzer);
-      default -> analyzeScalar();
+      default ->
+          LambdaAnalyzer.hasLambda(call)
+              ? new LambdaAnalyzer(analyzer, call, node).analyzeCall()
+              : analyzeScalar();
     };
   }
 
@@ -134,9 +150,31 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
   }
 
   Functions.Signature resolveAggregate(List<Expression> arguments) {
-    return SqlErrors.callAt(
-        node,
-        () -> analyzer.context().factory().getFunctions().resolveFunction(call.name(), arguments));
+    ExpressionFactory factory = analyzer.context().factory();
+    Functions.Signature signature =
+        SqlErrors.callAt(
+            node, () -> factory.getFunctions().resolveFunction(call.name(), arguments));
+    if (call.distinct()) {
+      Grouping.refuseMapKeys(arguments, node);
+    }
+    if (CONFIGURED_AGGREGATES.contains(signature.name()) && arguments.size() > 1) {
+      List<Expression> options =
+          factory.castArguments(arguments, signature).subList(1, arguments.size());
+      if (!Expressions.getColumns(options).isEmpty()
+          || !Expressions.findVolatileCalls(options).isEmpty()) {
+        throw SqlErrors.createInvalid(
+            node, "Only the first argument of " + call.name() + " may vary between rows");
+      }
+      if (options.getFirst() instanceof Literal literal
+          && JavaValues.getValue(literal) instanceof Double fraction
+          && !(fraction >= 0 && fraction <= 1)) {
+        throw SqlErrors.createInvalid(
+            node,
+            "The second argument of %s must be between 0 and 1, not %s"
+                .formatted(call.name(), fraction));
+      }
+    }
+    return signature;
   }
 
   private Expression analyzeAggregate() {

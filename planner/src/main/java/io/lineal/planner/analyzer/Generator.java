@@ -86,6 +86,15 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
               analyzer.builder().evaluateOnce(arguments.getFirst()),
               nodes.subList(1, nodes.size()));
     }
+    if (arguments.size() == 1
+        && arguments.getFirst().type().kind() == TypeKind.MAP
+        && !name.equals("inline")) {
+      Deferred.Elements entries = explodeArray(analyzer.createCall(node, "map_entries", arguments));
+      List<NamedValue> fields = ExpressionAnalyzer.listFields(entries.element());
+      return name.equals("posexplode")
+          ? Lists.concat(List.of(new NamedValue("pos", entries.index())), fields)
+          : fields;
+    }
     if (arguments.size() != 1 || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
       throw SqlErrors.createInvalid(
           node, name + " takes one array, not " + Lists.map(arguments, Expression::type));

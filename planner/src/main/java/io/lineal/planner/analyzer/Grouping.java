@@ -6,6 +6,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.functions.Functions;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Expressions;
@@ -131,9 +132,23 @@ final class Grouping {
               });
     }
     keys = Lists.removeDuplicates(Lists.flatMap(keySets, set -> set));
+    refuseMapKeys(keys, group);
     if (keys.stream().anyMatch(builder::usesWindow)) {
       throw SqlErrors.createInvalid(group, "A window function is not allowed in GROUP BY");
     }
+  }
+
+  /** Equal maps can differ in the order of their entries, and would then form different groups. */
+  static void refuseMapKeys(List<Expression> keys, SqlNode node) {
+    if (keys.stream().anyMatch(key -> containsMap(key.type()))) {
+      throw SqlErrors.createInvalid(
+          node, "A MAP cannot be a grouping key; use sort_array(map_entries(m))");
+    }
+  }
+
+  private static boolean containsMap(DataType type) {
+    return type.kind() == TypeKind.MAP
+        || type.children().stream().anyMatch(field -> containsMap(field.type()));
   }
 
   private boolean isImplicitKey(Expression item) {

@@ -125,16 +125,21 @@ final class PlanBuilder {
         Lists.map(
             expressions, expression -> Expressions.replaceSubexpressions(expression, groupKeys));
     Set<ColumnReference> columns = Expressions.getColumns(result);
-    addWindows(columns, node);
-    // Generators come last, so that they multiply finished rows.
+    // Generators multiply finished rows, but as in Spark, window functions see the generated rows.
+    if (columns.stream().noneMatch(column -> deferred.get(column) instanceof Deferred.Elements)) {
+      addWindows(columns, node);
+    }
     for (boolean generators : List.of(false, true)) {
       for (ColumnReference column : columns) {
         Deferred operator = deferred.get(column);
-        if (operator != null && operator instanceof Deferred.Elements == generators) {
+        if (operator != null
+            && !(operator instanceof Deferred.WindowValue)
+            && operator instanceof Deferred.Elements == generators) {
           addOperator(operator, node);
         }
       }
     }
+    addWindows(columns, node);
     checkAvailable(columns, node);
     return result;
   }

@@ -68,6 +68,15 @@ public final class ColumnRegistry {
     return assignments.getLast().column();
   }
 
+  public List<? extends Expression> getSources(ColumnReference column) {
+    return definitions.get(column.index()).sources();
+  }
+
+  /** Returns whether an aggregate or window call computes {@code column}. */
+  public boolean isCallResult(ColumnReference column) {
+    return definitions.get(column.index()).position() != null;
+  }
+
   public String getName(ColumnReference column) {
     return definitions.get(column.index()).name();
   }

@@ -10,6 +10,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.Lambdas;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
@@ -57,6 +58,26 @@ public final class ExpressionFactory {
             deterministic ? null : Objects.requireNonNull(position)));
   }
 
+  /** Returns {@code expression}, or throws SQL_INVALID if its function rejects a string literal. */
+  public Expression checkLiterals(Expression expression) {
+    if (expression instanceof Call call
+        && !COMPARISONS.contains(call.function())
+        && call.arguments().stream().noneMatch(Lambdas::isLambda)
+        && call.arguments().stream()
+            .anyMatch(
+                argument ->
+                    argument instanceof Literal && argument.type().equals(DataType.STRING))) {
+      // Compiling a call parses its patterns, units and time zones.
+      functions.compileExpression(
+          Expressions.mapArguments(
+              call,
+              argument ->
+                  argument instanceof Literal ? argument : new ColumnReference(0, argument.type())),
+          environment);
+    }
+    return expression;
+  }
+
   public List<Expression> castArguments(List<Expression> arguments, Functions.Signature signature) {
     return IntStream.range(0, arguments.size())
         .mapToObj(i -> createCast(arguments.get(i), signature.argumentTypes().get(i)))
@@ -66,6 +87,10 @@ public final class ExpressionFactory {
   public Expression createCast(Expression operand, DataType type) {
     if (operand.type().equals(type)) {
       return operand;
+    }
+    if (Lambdas.isLambda(operand)) {
+      return Lambdas.createLambda(
+          Lambdas.getParameters(operand), createCast(Lambdas.getBody(operand), type));
     }
     return Expressions.isNull(operand)
         ? Expressions.createNull(type)
@@ -132,7 +157,8 @@ public final class ExpressionFactory {
   }
 
   private Expression foldConstants(Call call) {
-    boolean constant = call.arguments().stream().allMatch(Literal.class::isInstance);
+    boolean constant =
+        !Lambdas.isParameter(call) && call.arguments().stream().allMatch(Literal.class::isInstance);
     return constant && call.volatilePosition() == null && call.type().children().isEmpty()
         ? evaluateConstant(call)
         : call;

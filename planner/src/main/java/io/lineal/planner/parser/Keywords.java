@@ -22,7 +22,6 @@ final class Keywords implements SparkGrammarConstants {
           ELSE,
           ESCAPE,
           EXCEPT,
-          EXISTS,
           FALSE,
           FOLLOWING,
           FOR,
@@ -124,6 +123,7 @@ final class Keywords implements SparkGrammarConstants {
       case RECURSIVE -> previous == WITH && next != AS;
       case UNKNOWN -> previous == IS || (previous == NOT && getKind(index - 2) == IS);
       case ALL -> !isAnyOf(previous, BY, LIKE, ILIKE) && !isAnyOf(next, COMMA, FROM);
+      case EXISTS -> next != LPAREN || !hasLambdaArgument(index + 1);
       case END -> caseDepth > 0;
       case ASC, DESC -> endsOperand(index - 1);
       case DIV -> endsOperand(index - 1) && !isAnyOf(next, COMMA, FROM);
@@ -138,6 +138,18 @@ final class Keywords implements SparkGrammarConstants {
               : isConstant(index + 1);
       default -> RESERVED.contains(kind);
     };
+  }
+
+  /** Returns whether the parenthesis at {@code start} directly contains a lambda arrow. */
+  private boolean hasLambdaArgument(int start) {
+    int depth = 1;
+    for (int i = start + 1; depth > 0 && getKind(i) != EOF; i++) {
+      if (depth == 1 && getKind(i) == LAMBDA) {
+        return true;
+      }
+      depth += getKind(i) == LPAREN ? 1 : getKind(i) == RPAREN ? -1 : 0;
+    }
+    return false;
   }
 
   private boolean isFrameStart(int index) {

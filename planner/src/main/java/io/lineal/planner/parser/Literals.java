@@ -1,10 +1,14 @@
 package io.lineal.planner.parser;
 
+import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -99,11 +103,20 @@ final class Literals {
   static Syntax parseTypedString(Token type, Token value) {
     DataType target = parseType(type, List.of());
     return switch (target.kind()) {
-      case DATE, TIMESTAMP, TIMESTAMP_NTZ ->
-          new Syntax.Cast(
-              new SyntaxNode(createString(value.image), ScriptParser.getParserPosition(value)),
-              target,
-              false);
+      case DATE, TIMESTAMP, TIMESTAMP_NTZ -> {
+        byte[] text = value.image.getBytes(StandardCharsets.UTF_8);
+        if (!ValueParser.create(target, ZoneOffset.UTC)
+            .appendValue(text, 0, text.length, ColumnBuilder.create(target))) {
+          throw ScriptParser.createError(
+              ErrorCode.SQL_INVALID,
+              value,
+              "'%s' is not a valid %s".formatted(value.image, target));
+        }
+        yield new Syntax.Cast(
+            new SyntaxNode(createString(value.image), ScriptParser.getParserPosition(value)),
+            target,
+            false);
+      }
       case DECIMAL -> parseNumber(value, value.image + "BD");
       default ->
           throw ScriptParser.createSyntaxError(type, "use CAST to convert a string to " + target);

@@ -40,6 +40,8 @@ public sealed interface Syntax {
     }
   }
 
+  record Lambda(List<String> parameters, SqlNode body) implements Syntax {}
+
   record SelectItem(SqlNode expression, List<String> aliases, List<SqlNode> excludedColumns)
       implements Syntax {}
 

@@ -90,6 +90,10 @@ public final class IcebergSchemas {
       case Types.BinaryType _, Types.FixedType _ -> DataType.BINARY;
       case Types.ListType list ->
           DataType.createArray(convertType(tableName, list.fields().getFirst()));
+      case Types.MapType map ->
+          DataType.createMap(
+              convertType(tableName, map.fields().getFirst()),
+              convertType(tableName, map.fields().getLast()));
       case Types.StructType struct ->
           DataType.createStruct(convertFields(tableName, struct.fields()));
       default ->
@@ -131,6 +135,15 @@ public final class IcebergSchemas {
       case ARRAY -> {
         Types.NestedField element = createFields(type.children(), path + ".", assignId).getFirst();
         yield Types.ListType.ofOptional(element.fieldId(), element.type());
+      }
+      case MAP -> {
+        List<Types.NestedField> entry =
+            createFields(type.getElementType().children(), path + ".", assignId);
+        yield Types.MapType.ofOptional(
+            entry.get(0).fieldId(),
+            entry.get(1).fieldId(),
+            entry.get(0).type(),
+            entry.get(1).type());
       }
       case STRUCT -> Types.StructType.of(createFields(type.children(), path + ".", assignId));
       case NULL, INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH ->

@@ -5,6 +5,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,12 +74,14 @@ final class FieldBinder {
       return new FieldReader.NullReader(bindLeaf(stored, stored.type(), path, isNested), type);
     } else if (stored.isLeaf()) {
       return bindLeaf(stored, type, path, isNested);
-    } else if (storedKind != type.kind()) {
+    } else if (stored.type().getLayout() != type.getLayout()) {
       throw createTypeError(stored, type, path);
-    } else if (storedKind == TypeKind.ARRAY) {
+    } else if (type.getLayout() == Layout.ARRAY) {
+      // The paths of a key and a value do not name the entry.
+      String elementPath = type.kind() == TypeKind.MAP ? path : path + ".element";
       return new FieldReader.ListReader(
           stored,
-          bindField(stored.children().getFirst(), type.getElementType(), path + ".element", true));
+          bindField(stored.children().getFirst(), type.getElementType(), elementPath, true));
     }
     return bindStruct(stored, type, path);
   }

@@ -10,9 +10,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 
-/**
- * Converts a footer's flattened schema to a tree. A map becomes an array of key and value structs.
- */
+/** Converts a footer's flattened schema to a tree. */
 final class SchemaConverter {
   private static final int MAX_DEPTH = 200;
 
@@ -92,14 +90,15 @@ final class SchemaConverter {
 
   private static FileField createList(
       Node node, FileField element, int slotLevel, int level, int repetitionLevel) {
+    List<Field> fields = element.type().children();
+    DataType type =
+        isMap(node.element())
+                && !node.isRepeated()
+                && fields.stream().map(Field::name).toList().equals(List.of("key", "value"))
+            ? DataType.createMap(fields.get(0).type(), fields.get(1).type())
+            : DataType.createArray(element.type());
     return new FileField(
-        node.element(),
-        DataType.createArray(element.type()),
-        List.of(element),
-        slotLevel,
-        level,
-        repetitionLevel,
-        -1);
+        node.element(), type, List.of(element), slotLevel, level, repetitionLevel, -1);
   }
 
   /** Applies the format's backward-compatibility rules for lists of two levels. */

@@ -19,6 +19,7 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MapType;
 import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.NullType;
 import org.apache.parquet.format.SchemaElement;
@@ -89,6 +90,29 @@ public final class FileSchema {
             level + 2,
             repetitionLevel + 1);
       }
+      case MAP -> {
+        annotateElement(
+            element.setNum_children(1), ConvertedType.MAP, LogicalType.MAP(new MapType()));
+        elements.add(
+            new SchemaElement("key_value")
+                .setRepetition_type(FieldRepetitionType.REPEATED)
+                .setNum_children(2));
+        List<String> entryPath = appendName(path, "key_value");
+        int keyIndex = elements.size();
+        addField(
+            new Field("key", type.getKeyType()),
+            idPath + ".key",
+            entryPath,
+            level + 1,
+            repetitionLevel + 1);
+        elements.get(keyIndex).setRepetition_type(FieldRepetitionType.REQUIRED);
+        addField(
+            new Field("value", type.getValueType()),
+            idPath + ".value",
+            entryPath,
+            level + 2,
+            repetitionLevel + 1);
+      }
       case STRUCT -> {
         if (type.children().isEmpty()) {
           throw new LinealException(
@@ -142,7 +166,7 @@ public final class FileSchema {
               ConvertedType.UTF8,
               LogicalType.STRING(new StringType()));
       case BINARY -> element.setType(Type.BYTE_ARRAY);
-      case ARRAY, STRUCT ->
+      case ARRAY, STRUCT, MAP ->
           throw new IllegalArgumentException("Type " + type + " is not primitive");
     };
   }

@@ -6,6 +6,8 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.StructColumn;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -100,6 +102,8 @@ final class Shredder {
             expandElements(array, entries, repetitionLevel + 1),
             repetitionLevel + 1);
       }
+      case MAP ->
+          writeMap(type, (ArrayColumn) resolveRows(column, rows), entries, repetitionLevel + 1);
       case STRUCT -> {
         StructColumn struct = (StructColumn) resolveRows(column, rows);
         for (int i = 0; i < type.children().size(); i++) {
@@ -109,6 +113,28 @@ final class Shredder {
       }
       default -> writeLeaf(column, entries, repetitionLevel > 0);
     }
+  }
+
+  private void writeMap(DataType type, ArrayColumn maps, Entries parent, int repetitionLevel) {
+    Entries entries = expandElements(maps, parent, repetitionLevel);
+    int[] rows = entries.rows();
+    List<Column> fields = ((StructColumn) resolveRows(maps.elements(), rows)).fields();
+    // A key is required, so it lacks the definition level that writeField adds.
+    int[] keyDefinitions = entries.definitions().clone();
+    for (int i = 0; i < rows.length; i++) {
+      if (rows[i] >= 0 && fields.getFirst().isNull(rows[i])) {
+        throw new LinealException(
+            ErrorCode.CORRUPT_INPUT,
+            "A value of type " + type + " has a NULL key, which Parquet cannot store");
+      }
+      keyDefinitions[i] -= rows[i] < 0 ? 0 : 1;
+    }
+    writeField(
+        type.getKeyType(),
+        fields.getFirst(),
+        new Entries(entries.repetitions(), keyDefinitions, rows),
+        repetitionLevel);
+    writeField(type.getValueType(), fields.getLast(), entries, repetitionLevel);
   }
 
   private void writeLeaf(Column column, Entries entries, boolean isRepeated) {

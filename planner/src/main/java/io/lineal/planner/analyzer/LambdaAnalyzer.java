@@ -1,0 +1,89 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Lambdas;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
+
+/** Analyzes a call with lambda arguments, whose parameter types follow from the other arguments. */
+record LambdaAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, SqlNode node) {
+  private static final Set<String> MAP_FUNCTIONS =
+      Set.of("map_filter", "transform_keys", "transform_values");
+
+  static boolean hasLambda(Syntax.FunctionCall call) {
+    return call.arguments().stream()
+        .anyMatch(argument -> Syntax.unwrap(argument) instanceof Syntax.Lambda);
+  }
+
+  Expression analyzeCall() {
+    List<Expression> arguments = new ArrayList<>();
+    for (SqlNode argument : call.arguments()) {
+      arguments.add(
+          Syntax.unwrap(argument) instanceof Syntax.Lambda lambda
+              ? analyzeLambda(
+                  lambda, getParameterTypes(arguments, lambda.parameters().size()), argument)
+              : analyzer.analyzeExpression(argument));
+    }
+    return analyzer.createCall(node, call.name(), arguments);
+  }
+
+  private List<DataType> getParameterTypes(List<Expression> preceding, int declaredCount) {
+    TypeKind inputKind = MAP_FUNCTIONS.contains(call.name()) ? TypeKind.MAP : TypeKind.ARRAY;
+    DataType input = preceding.isEmpty() ? DataType.NULL : preceding.getFirst().type();
+    if (input.kind() == inputKind) {
+      DataType element = input.getElementType();
+      List<DataType> types =
+          switch (call.name() + "/" + preceding.size()) {
+            case "transform/1", "filter/1" ->
+                declaredCount == 1 ? List.of(element) : List.of(element, DataType.INT);
+            case "exists/1", "forall/1" -> List.of(element);
+            case "array_sort/1" -> List.of(element, element);
+            case "aggregate/2", "reduce/2" -> List.of(preceding.get(1).type(), element);
+            case "aggregate/3", "reduce/3" -> List.of(preceding.get(1).type());
+            case "map_filter/1", "transform_keys/1", "transform_values/1" ->
+                List.of(input.getKeyType(), input.getValueType());
+            default -> List.of();
+          };
+      if (!types.isEmpty()) {
+        return types;
+      }
+    }
+    throw SqlErrors.createInvalid(
+        node,
+        "%s takes no lambda function after the arguments %s"
+            .formatted(call.name(), Lists.map(preceding, Expression::type)));
+  }
+
+  private Expression analyzeLambda(Syntax.Lambda lambda, List<DataType> types, SqlNode lambdaNode) {
+    List<String> names = Lists.map(lambda.parameters(), name -> name.toLowerCase(Locale.ROOT));
+    if (names.size() != types.size() || Set.copyOf(names).size() != names.size()) {
+      throw SqlErrors.createInvalid(
+          lambdaNode,
+          "The lambda function of %s needs %d distinct parameters, not %s"
+              .formatted(call.name(), types.size(), lambda.parameters()));
+    }
+    LambdaScope scope = LambdaScope.getScope(analyzer.clause());
+    for (int i = 0; i < types.size(); i++) {
+      scope = scope.withParameter(names.get(i), types.get(i));
+    }
+    int deferredCount = analyzer.builder().getDeferredOperators().size();
+    Expression body =
+        analyzer
+            .withClause(new Clause("a lambda function", null, null, scope))
+            .analyzeExpression(lambda.body());
+    // A deferred operator runs once per row, and cannot read the parameters.
+    if (analyzer.builder().getDeferredOperators().size() != deferredCount) {
+      throw SqlErrors.createUnsupported(
+          lambdaNode, "A subquery or a repeatedly used volatile operand in a lambda function");
+    }
+    return Lambdas.createLambda(Lists.map(names, scope.parameters()::get), body);
+  }
+}
