@@ -63,7 +63,7 @@ public final class Threads {
   }
 
   /** Logs a stack trace only for a failure that has no error code. */
-  public static void logFailure(RuntimeException failure) {
+  public static void logFailure(Throwable failure) {
     if (failure instanceof LinealException) {
       LOG.log(Level.WARNING, Thread.currentThread().getName() + ": " + failure.getMessage());
     } else {

@@ -113,7 +113,7 @@ public final class ElectedLeadership implements Leadership {
       while (true) {
         try {
           leadUntilEnd(followUntilTakeover());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
           if (electionExecutor.isShutdown()) {
             return;
           }
