@@ -170,7 +170,7 @@ public final class LinealClient implements JobService {
         } catch (IOException e) {
           failure = e;
         } catch (LinealException e) {
-          if (e.getCode() != ErrorCode.NOT_LEADER) {
+          if (!isRetryable(e.getCode(), request.get())) {
             throw e;
           }
           failure = e;
@@ -188,6 +188,12 @@ public final class LinealClient implements JobService {
       Thread.currentThread().interrupt();
       throw createUnavailableError(remedy, e);
     }
+  }
+
+  /** A store error of a submit concerns its inputs; that of a read concerns history or results. */
+  private static boolean isRetryable(ErrorCode code, Request request) {
+    return code == ErrorCode.NOT_LEADER
+        || (code == ErrorCode.STORE_UNAVAILABLE && request.method().equals("GET"));
   }
 
   private LinealException createUnavailableError(@Nullable String remedy, Exception cause) {

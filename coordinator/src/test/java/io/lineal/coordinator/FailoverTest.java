@@ -209,6 +209,11 @@ class FailoverTest {
 
     assertThat(client.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(client.getClusterStatus().epoch()).isEqualTo(1);
+    waitUntil(
+        "history is written",
+        () -> cluster.listFiles("state/history-v1").stream().anyMatch(StoredJson::isJsonObject));
+    leaderStore.setUnavailable(true);
+    assertThat(client.getJobStatus(jobId).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test

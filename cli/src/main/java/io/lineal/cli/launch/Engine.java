@@ -4,6 +4,8 @@ import io.lineal.cli.Termination;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,18 @@ public interface Engine extends AutoCloseable {
     CompletableFuture<String> jobId = new CompletableFuture<>();
     Termination.addSignalAction(() -> service.cancelJob(jobId.join()));
     jobId.complete(service.submitJob(request).jobId());
-    return service.followJob(jobId.join(), PROGRESS_INTERVAL, listener);
+    try {
+      return service.followJob(jobId.join(), PROGRESS_INTERVAL, listener);
+    } catch (LinealException e) {
+      // The job exists, so a refused or failed status request is not its failure.
+      throw e.getCode() == ErrorCode.OUTCOME_UNKNOWN
+          ? e
+          : new LinealException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "Cannot follow job %s, which may still commit: %s"
+                  .formatted(jobId.join(), e.getMessage()),
+              e);
+    }
   }
 
   @Override

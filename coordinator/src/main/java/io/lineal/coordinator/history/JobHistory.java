@@ -10,6 +10,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobHistory {
   private static final int MAX_CACHED_SUMMARY_COUNT = 10_000;
+  private static final int MAX_RECENT_RECORD_COUNT = 1000;
 
   /** A job that outlasted the retention would otherwise lose its jars while it runs. */
   private static final Duration MIN_JAR_RETENTION = Duration.ofDays(30);
@@ -32,6 +34,7 @@ public final class JobHistory {
   private final Store store;
   private final StateLayout layout;
   private final Map<String, JobRecord> unwrittenRecords = new ConcurrentHashMap<>();
+  private final LinkedHashMap<String, JobRecord> recentRecords = new LinkedHashMap<>();
   private final Map<String, JobSummary> summaries = new ConcurrentHashMap<>();
   private final NavigableSet<String> jobIds = new ConcurrentSkipListSet<>();
   private volatile boolean listed;
@@ -42,7 +45,11 @@ public final class JobHistory {
   }
 
   /** Makes a job visible at once; {@link #persistJob} makes it durable. Does not block. */
-  public void addJob(JobRecord record) {
+  public synchronized void addJob(JobRecord record) {
+    recentRecords.put(record.status().jobId(), record);
+    if (recentRecords.size() > MAX_RECENT_RECORD_COUNT) {
+      recentRecords.pollFirstEntry();
+    }
     unwrittenRecords.put(record.status().jobId(), record);
     jobIds.add(record.status().jobId());
   }
@@ -61,6 +68,11 @@ public final class JobHistory {
       StoredJson.writeObject(store, getJobUri(jobId), record);
     }
     unwrittenRecords.remove(jobId);
+  }
+
+  /** Returns one of the last jobs added, without using the store. */
+  public synchronized @Nullable JobRecord findRecentJob(String jobId) {
+    return recentRecords.get(jobId);
   }
 
   public @Nullable JobRecord findJob(String jobId) {

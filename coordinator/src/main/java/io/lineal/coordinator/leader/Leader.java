@@ -133,11 +133,11 @@ public final class Leader implements AutoCloseable {
   /** Returns null if neither this leader nor history has the job. */
   public @Nullable JobRecord findJob(String jobId) {
     Optional<JobRecord> live = runQuery((state, nowMillis) -> readJob(state, jobId, nowMillis));
-    if (live.isPresent() && !live.get().status().state().isTerminal()) {
-      return live.get();
-    }
-    JobRecord stored = history.findJob(jobId);
-    return stored != null ? stored : live.orElse(null);
+    // A recent record also has the coordinator's CPU time. Neither source needs the store, so an
+    // outage cannot hide an outcome.
+    return live.isPresent()
+        ? Objects.requireNonNullElse(history.findRecentJob(jobId), live.get())
+        : history.findJob(jobId);
   }
 
   public @Nullable JobRecord findJobByKey(String submissionKey) {
