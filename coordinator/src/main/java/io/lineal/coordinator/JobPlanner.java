@@ -4,6 +4,9 @@ import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.service.UserJars;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class JobPlanner {
   /** Conversion and optimization recurse over the SQL, which generators make deep. */
   private static final long STACK_SIZE = 64L << 20;
+
+  /** Allows the planner's 400 nested calls, and stays below the decoder's limit of 1,000. */
+  private static final int MAX_ENCODED_DEPTH = 840;
 
   /** Bounds the heap that concurrent submits use. */
   private static final Semaphore PERMITS = new Semaphore(8, true);
@@ -84,12 +90,24 @@ public final class JobPlanner {
         jars.add(
             Files.write(Files.createTempFile("lineal-", "-" + Uris.getFileName(uri)), content));
       }
-      return Planner.planJob(
-          request.sql(), catalog, FunctionRegistry.create(jars), settings, context);
+      return checkNestingDepth(
+          Planner.planJob(
+              request.sql(), catalog, FunctionRegistry.create(jars), settings, context));
     } finally {
       for (Path jar : jars) {
         Files.delete(jar);
       }
     }
+  }
+
+  /** A logged plan that cannot be decoded would stop every worker and every later leader. */
+  private static JobPlan checkNestingDepth(JobPlan plan) throws IOException {
+    if (!Serialization.fitsNestingDepth(plan, MAX_ENCODED_DEPTH)) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The plan nests functions and ARRAY or STRUCT types too deeply: over %d levels when encoded. Flatten the types, or write an intermediate result to a table"
+              .formatted(MAX_ENCODED_DEPTH));
+    }
+    return plan;
   }
 }

@@ -263,6 +263,18 @@ class FailoverTest {
         .isEqualTo(JobState.SUCCEEDED);
   }
 
+  @Test
+  void planThatIsTooDeepToDecodeIsRefusedBeforeItIsLogged() {
+    String sql =
+        "SELECT HASH(%s id %s) %s FROM range(1)"
+            .formatted("ARRAY(".repeat(90), ")".repeat(90), " + id".repeat(300));
+
+    assertThatThrownBy(() -> leader.getJobService().submitJob(createRequest(sql)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SQL_UNSUPPORTED)
+        .hasMessageContaining("when encoded");
+    assertThat(leader.getJobService().listJobs(10, null)).isEmpty();
+  }
+
   private void crashLeader() {
     leaderStore.crashNow();
     leader.close();

@@ -3,8 +3,11 @@ package io.lineal.core;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -16,6 +19,8 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
@@ -31,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * its simple class name in {@code @type}, and only permitted subclasses can be instantiated.
  */
 public final class Serialization {
-  /** Above the deepest plan that the planner allows, with the deepest type in it. */
-  private static final int MAX_NESTING_DEPTH = 2000;
 
   public static final ObjectMapper JSON = configureMapper(new ObjectMapper());
   public static final ObjectMapper BINARY = configureMapper(new SmileMapper(createSmileFactory()));
@@ -63,6 +66,25 @@ public final class Serialization {
     }
   }
 
+  /** Returns whether the binary form of {@code value} nests at most {@code maxDepth} levels. */
+  public static boolean fitsNestingDepth(Object value, int maxDepth) throws IOException {
+    SmileFactory factory =
+        createSmileFactory()
+            .rebuild()
+            .streamWriteConstraints(
+                StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
+            .build();
+    try (JsonGenerator generator = factory.createGenerator(OutputStream.nullOutputStream())) {
+      BINARY.writeValue(generator, value);
+      return true;
+    } catch (JsonMappingException e) {
+      if (e.getCause() instanceof StreamConstraintsException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   /**
    * Any text must be writable, and whatever was written must be readable. Otherwise one job could
    * end each leader's term, or leave a log entry that no coordinator can replay.
@@ -70,11 +92,8 @@ public final class Serialization {
   private static SmileFactory createSmileFactory() {
     return SmileFactory.builder()
         .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
-        .streamWriteConstraints(
-            StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
         .streamReadConstraints(
             StreamReadConstraints.builder()
-                .maxNestingDepth(MAX_NESTING_DEPTH)
                 .maxNameLength(Integer.MAX_VALUE)
                 .maxStringLength(Integer.MAX_VALUE)
                 .build())

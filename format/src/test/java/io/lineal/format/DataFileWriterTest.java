@@ -8,6 +8,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.task.ExecutionId;
@@ -272,6 +273,17 @@ class DataFileWriterTest {
     try (TaskInput input = ResultFiles.open(STORE, fields, writer.finish())) {
       assertThat(readTask(input, 0, fields)).isEqualTo(rows);
     }
+  }
+
+  @Test
+  void refusesATypeThatTheReaderWouldRefuse() {
+    DataType type =
+        Stream.iterate(DataType.INT, DataType::createArray).skip(100).findFirst().orElseThrow();
+
+    TestFiles.assertFailure(
+        () -> TestFiles.writeTable(directory, List.of(new Field("c", type)), List.of()),
+        ErrorCode.SQL_UNSUPPORTED,
+        "more than 200 levels");
   }
 
   private static Object getValue(Expression.Literal literal) {

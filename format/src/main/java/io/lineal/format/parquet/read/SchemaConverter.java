@@ -11,8 +11,8 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 
 /** Converts a footer's flattened schema to a tree. */
-final class SchemaConverter {
-  private static final int MAX_DEPTH = 200;
+public final class SchemaConverter {
+  public static final int MAX_DEPTH = 200;
 
   private record Node(SchemaElement element, List<Node> children, int leafIndex) {
     boolean isRepeated() {

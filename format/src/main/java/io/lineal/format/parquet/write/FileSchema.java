@@ -6,6 +6,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
+import io.lineal.format.parquet.read.SchemaConverter;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,12 @@ public final class FileSchema {
   private void addField(
       Field field, String idPath, List<String> parentPath, int level, int repetitionLevel) {
     DataType type = field.type();
+    if (level > SchemaConverter.MAX_DEPTH) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "Column '%s' nests more than %d levels in Parquet, so it could not be read back; flatten it"
+              .formatted(parentPath.getFirst(), SchemaConverter.MAX_DEPTH));
+    }
     List<String> path = appendName(parentPath, field.name());
     SchemaElement element =
         new SchemaElement(field.name()).setRepetition_type(FieldRepetitionType.OPTIONAL);

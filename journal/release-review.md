@@ -1,0 +1,91 @@
+# Release review
+
+## Problem
+
+The tests were written by the authors of the code, so they share its assumptions. Before the release, a model that had
+written none of the code read it against the sources and specifications of its dependencies, then as a newcomer would.
+
+## Method
+
+`storage`, `table` and most of the Parquet reader were read line by line, as were the scheduler's acceptance, checkpoint,
+rollback, commit and cleanup code and the Parquet writer's statistics. The references were the Iceberg 1.12.0 sources,
+`parquet.thrift`, Calcite's grammar template and the projects' issue trackers. Amazon S3 was not available, so its behavior is
+tested on MinIO or with constructed replies. The operators, functions, shuffle and text formats were only searched by script.
+
+Each suspicion was first reproduced, by a failing test or on a running cluster. The two exceptions are marked †: they were
+fixed from reading, and their tests came afterwards.
+
+## One job could stop a cluster for good
+
+This was the worst finding, and it was not in any of the four dependencies that I set out to check. It came from asking
+whether everything that the log can write can also be read.
+
+| Input | What happened | Fix |
+| --- | --- | --- |
+| A column without an alias, whose expression has over 50,000 bytes | Its text becomes a map key in the plan. Jackson limits keys only when it reads, so the job was logged, no worker could decode it, and no coordinator could ever replay the log | The binary form has no read limit on names and strings |
+| `SELECT '\ud800'` | Smile refuses an unpaired surrogate, which ended the leader's term | It is written as U+FFFD |
+| 390 additions over a struct of 95 levels | The planner's depth limit ignored types | Submit encodes the plan, and refuses over 840 levels |
+
+My first fix for depth raised Jackson's limit from 1,000 to 2,000, which made it worse: the entry was now written, and
+decoding it overflowed the stack of the worker's link and of the election thread. A later test run overflowed 1 MiB at a
+depth that the planner had always accepted. Threads now have 8 MiB. The lesson is to measure the encoded form itself,
+before it is logged, instead of each thing that contributes to it.
+
+## Lost data and wrong answers
+
+| Area | Assumption | Fact | Effect before the fix |
+| --- | --- | --- | --- |
+| Expiry | A file in a `lineal-JOB` directory belongs to this table | Iceberg can import another table's files | Expiry deleted a live file of the other table |
+| History † | `jars/` below `--state` is ours | Users have directories of that name | Their files were deleted after 30 days; ours is now `jars-v1/` |
+| Iceberg | The library decodes any bound | Version 3 promotes `date` to `timestamp`, and the library returns the old days as microseconds | Matching files were pruned |
+| Iceberg | The library refuses unknown versions | It parses the unfinished version 4 | Such a table was read as if it were version 3 |
+| Parquet | `min_value` and `max_value` are always valid | They need `column_orders`. Arrow before 4.0 (PARQUET-1655) and ClickHouse until 2025 misordered decimals | Matching row groups were skipped |
+| Parquet | We can read what we write | The reader stops at 200 levels, and the writer did not | A committed table was unreadable |
+| S3 | An empty path segment marks a directory | `day=1//a.csv` is an ordinary key | The file's rows were omitted |
+| Listing | A directory of files has no Iceberg metadata | A glob can cover a table, and a first commit can land between pinning and listing | `v1.metadata.json` was taken for JSON Lines input |
+| Listing | A `data/` directory without metadata is ours | It can hold a table of plain files | `INSERT INTO` hid the existing rows |
+| Calcite | Its comments are Spark's | Spark's nest | `1 /* a /* b */ + 5 -- */` added the 5 |
+
+## Hangs and wrong errors
+
+| Area | Finding |
+| --- | --- |
+| REST | A commit refused with HTTP 400 counted as a lost race, so the job prepared new manifests in a loop and only logged the catalog's message. It now fails with that message |
+| REST † | The JDK's request timeout ends with the headers, so a stalled body would have blocked a commit indefinitely |
+| REST | One 429 or 503 on a read failed the submit. Reads are now repeated; commits still are not |
+| S3 | A key with a control character made every listing of its directory unparsable. Listings are now URL-encoded |
+| S3 | The SDK's throttling codes were fatal if the status was 400. `KMS.ThrottlingException` is retried as a precaution; I found no record of S3 returning it |
+| S3 | An empty `AWS_ENDPOINT_URL_S3` hid `AWS_ENDPOINT_URL` and selected Amazon |
+| S3 | The marker object of a directory made in the console blocked creating a table there |
+| Iceberg | Clearing the partition of NaN reported corrupt metadata; so did a consistency record of a later version |
+| Calcite | `SELECT 1 EXCEPT SELECT 2` did not parse |
+| CLI | `cluster start` accepted a token and a worker secret, and ignored them |
+
+## Checked without a finding
+
+- S3: paging, 1,000 keys per delete and its per-key errors, 409 against 412, the size of one PUT, range and version errors.
+- Iceberg: requirements against replay and late arrival, delete manifests, identity partition values, name mappings, branch
+  retention. Twelve awkward partition values (NaN, -0.0, NULL, empty, binary, before 1970) were overwritten here and read by PyIceberg.
+- Parquet: NaN and signed zero in bounds, truncated strings, deprecated statistics, legacy lists, both page versions.
+- Calcite: about 75 probes of precedence, literals and lexing, compared with Spark's grammar as I know it and not with a run.
+  Apart from the two above, each difference was an error message: `>>>`, `1 = 1 IN (true)`, a no-break space.
+
+Two hazards cannot be fixed on our side, and are now in `docs/tables.md`: NFS clients that cache a missing file, and another
+engine that deletes old `vN.metadata.json` objects during a commit.
+
+## Structure
+
+Module dependencies were sound, and no source file reached 400 lines. A duplicate search over 1,082 files gave 223 pairs; the
+largest 40 were option declarations, constructors, registration tables and test setup, and were left. Searching by purpose found
+what it missed: SHA-256 and recursive deletion were each written twice. Two unused members were removed, two store counters that
+nothing read became metrics, about 25 identifiers were renamed, and qualified class names became imports. Methods of small value
+types and builders, such as `clear` and `build`, keep one-word names.
+
+`StoredFormatTest` holds a log, history and table of release 0.1.0, cut off between an intent and its publication. Checking
+only that they parse would pass if a renamed field became null, so the test resumes the jobs and compares their rows.
+
+## Documentation
+
+The commands of the README and the examples of `sql.md`, `formats.md` and local table maintenance were run from a fresh clone,
+with 1 million clicks, and so were the release archive and two simulator commands. All worked. Links, anchors and named test
+classes were checked by script. The examples that need several machines, TLS or a remote catalog were not run in this review.
