@@ -42,4 +42,6 @@ Correlated predicates move up into the join where they can, which covers all of 
 
 The differential test runs plans on an in-memory shuffle, because a seed must decide the row order, and scales the statistics of 400-row tables by up to a million so that they get the plans of large ones. Its first 6,000 queries found no wrong answer, one syntax gap (`ORDER BY` after a parenthesized set operation inside `FROM`) and one refusal that was reported with the wrong message.
 
+Seed 12221 then found a wrong answer. `lead` in the select list and `row_number` in `QUALIFY` had the same window but were two operators, and the second broke ties by the first one's result, so they disagreed on the order of identical rows. Equal windows of all clauses are now one operator.
+
 Reading the rules found what the generator cannot, because its expressions never fail: `sum(6 DIV x) FILTER (WHERE x > 0)` computed its argument for all rows. The argument is now guarded by the filter.

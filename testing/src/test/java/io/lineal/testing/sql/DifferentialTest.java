@@ -90,6 +90,9 @@ class DifferentialTest {
     for (PlanRunner.Outcome outcome : outcomes) {
       assertThat(formatRows(outcome.rows(), query)).as("%s", context).isEqualTo(expected);
     }
+    assertThat(formatRows(PlanRunner.runPlanWithSplits(plan, seed, directory), query))
+        .as("with split inputs, %s", context)
+        .isEqualTo(expected);
     for (int i = 0; i < plan.stages().size(); i++) {
       if (plan.stages().get(i).effectiveDeterminism() == Determinism.DETERMINISTIC) {
         assertThat(outcomes.getLast().fingerprints().get(i))

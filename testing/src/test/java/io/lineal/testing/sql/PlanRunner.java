@@ -60,6 +60,7 @@ final class PlanRunner {
   private final Path spillDirectory;
   private final Map<Integer, List<List<Page>>> partitionsByStage = new HashMap<>();
   private final List<List<Object>> rows = new ArrayList<>();
+  private boolean splitsInputs;
 
   private PlanRunner(JobPlan plan, long seed, long memoryBytes, Path spillDirectory) {
     this.plan = plan;
@@ -91,6 +92,31 @@ final class PlanRunner {
     return runPlan(plan, 0, 1L << 30, spillDirectory).rows();
   }
 
+  /**
+   * Divides one splittable input of each stage between two runs of every task, as a skew split
+   * does.
+   */
+  static List<List<Object>> runPlanWithSplits(JobPlan plan, long seed, Path spillDirectory) {
+    PlanRunner runner = new PlanRunner(plan, seed, 1L << 30, spillDirectory);
+    runner.splitsInputs = true;
+    plan.stages().forEach(runner::runStage);
+    return runner.rows;
+  }
+
+  private void runSplitStage(StagePlan stage, StageExecutor executor, int splitStageId) {
+    List<List<Page>> partitions = partitionsByStage.get(splitStageId);
+    List<List<Page>> pieces = partitions.stream().map(pages -> shufflePages(pages)).toList();
+    for (int half = 0; half < 2; half++) {
+      int part = half;
+      List<List<Page>> halves =
+          pieces.stream()
+              .map(pages -> pages.subList(pages.size() * part / 2, pages.size() * (part + 1) / 2))
+              .toList();
+      executor.executeBatch(
+          new Batch(stage, new TaskRange(0, stage.taskCount()), Map.of(splitStageId, halves)));
+    }
+  }
+
   private List<Long> runStage(StagePlan stage) {
     for (StageInput input : stage.inputs()) {
       if (!input.broadcast()) {
@@ -106,9 +132,15 @@ final class PlanRunner {
     List<Long> fingerprints = new ArrayList<>();
     try (StageExecutor executor =
         new StageExecutor(plan, stage.id(), FUNCTIONS, new MemoryBudget(memoryBytes))) {
+      List<StageInput> splittable = stage.inputs().stream().filter(StageInput::splittable).toList();
+      if (splitsInputs && !splittable.isEmpty()) {
+        runSplitStage(stage, executor, splittable.get(random.nextInt(splittable.size())).stageId());
+        return List.of();
+      }
       for (int start = 0; start < stage.taskCount(); ) {
         int end = random.nextInt(start, stage.taskCount()) + 1;
-        TaskResults results = executor.executeBatch(new Batch(stage, new TaskRange(start, end)));
+        TaskResults results =
+            executor.executeBatch(new Batch(stage, new TaskRange(start, end), Map.of()));
         for (int i = 0; i < end - start; i++) {
           fingerprints.addAll(List.of(results.fingerprints()[i], results.rowCounts()[i]));
         }
@@ -119,19 +151,23 @@ final class PlanRunner {
   }
 
   /** Returns the rows of {@code pages} in a random order and in pages of random sizes. */
-  private Iterator<Page> shufflePages(List<Page> pages, List<Integer> columns) {
+  private List<Page> shufflePages(List<Page> pages) {
     List<Page> result = new ArrayList<>();
     for (Page page : pages) {
       List<Integer> order = new ArrayList<>(IntStream.range(0, page.rowCount()).boxed().toList());
       Collections.shuffle(order, random);
       int[] indexes = order.stream().mapToInt(Integer::intValue).toArray();
       int split = random.nextInt(indexes.length);
-      result.add(page.selectColumns(columns).gatherRows(indexes, 0, split));
-      result.add(page.selectColumns(columns).gatherRows(indexes, split, indexes.length - split));
+      result.add(page.gatherRows(indexes, 0, split));
+      result.add(page.gatherRows(indexes, split, indexes.length - split));
     }
     result.removeIf(page -> page.rowCount() == 0);
     Collections.shuffle(result, random);
-    return result.iterator();
+    return result;
+  }
+
+  private Iterator<Page> readPages(List<Page> pages, List<Integer> columns) {
+    return shufflePages(pages).stream().map(page -> page.selectColumns(columns)).iterator();
   }
 
   private static TaskInput createInput(IntFunction<Iterator<Page>> pagesByTask) {
@@ -151,9 +187,11 @@ final class PlanRunner {
   private final class Batch implements BatchContext {
     private final StagePlan stage;
     private final TaskRange tasks;
+    private final Map<Integer, List<List<Page>>> splitInputs;
     private final MemoryBudget budget = new MemoryBudget(memoryBytes);
 
-    Batch(StagePlan stage, TaskRange tasks) {
+    Batch(StagePlan stage, TaskRange tasks, Map<Integer, List<List<Page>>> splitInputs) {
+      this.splitInputs = splitInputs;
       this.stage = stage;
       this.tasks = tasks;
     }
@@ -178,7 +216,12 @@ final class PlanRunner {
       assertThat(stage.inputs())
           .anyMatch(input -> input.stageId() == read.stageId() && !input.broadcast());
       return createInput(
-          task -> shufflePages(partitionsByStage.get(read.stageId()).get(task), read.columns()));
+          task ->
+              readPages(
+                  splitInputs
+                      .getOrDefault(read.stageId(), partitionsByStage.get(read.stageId()))
+                      .get(task),
+                  read.columns()));
     }
 
     @Override
@@ -187,7 +230,7 @@ final class PlanRunner {
           .anyMatch(input -> input.stageId() == read.stageId() && input.broadcast());
       return createInput(
           _ ->
-              shufflePages(
+              readPages(
                   partitionsByStage.get(read.stageId()).stream().flatMap(List::stream).toList(),
                   read.columns()));
     }

@@ -134,6 +134,9 @@ final class RandomQueries {
 
   private Relation generateSelect(int depth, List<Value> outer, List<Type> types) {
     Relation from = generateFrom(depth, outer.isEmpty() ? MAX_JOIN_ROW_COUNT : 1000);
+    if (depth > 0 && outer.isEmpty() && from.maxRowCount() < 500 && expressions.drawChance(10)) {
+      from = joinLateral(from);
+    }
     List<Value> columns = from.columns();
     List<Value> visible = Stream.of(columns, columns, outer).flatMap(List::stream).toList();
     RandomExpressions.Subqueries subqueries =
@@ -310,6 +313,16 @@ final class RandomQueries {
               : new Relation(sql, columns, rowCount);
     }
     return from;
+  }
+
+  private Relation joinLateral(Relation left) {
+    Relation right = generateBody(0, left.columns(), chooseTypes());
+    String kind = expressions.chooseText("INNER", "LEFT");
+    return new Relation(
+        "%s\n%s JOIN LATERAL (%s) %s ON true"
+            .formatted(left.sql(), kind, right.sql(), createName("t")),
+        Stream.concat(left.columns().stream(), right.columns().stream()).toList(),
+        left.maxRowCount() * (right.maxRowCount() + 1));
   }
 
   private Relation generateSource(int depth) {
