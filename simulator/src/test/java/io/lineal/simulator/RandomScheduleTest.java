@@ -34,11 +34,8 @@ class RandomScheduleTest {
         .allMatch(counter -> summary.getScheduleCount(counter) >= 20);
   }
 
-  /** RollbackTest covers STALE_COMMIT_CHECK, whose failure needs too rare an ordering. */
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "STALE_COMMIT_CHECK"})
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void eachRemovedProtectionIsDetected(RemovedProtection protection) {
     boolean detected =
         LongStream.range(0, 50)

@@ -3,7 +3,10 @@ package io.lineal.simulator.model;
 import io.lineal.scheduler.api.Protection;
 import java.util.Set;
 
-/** A mechanism that a simulation can lack, to show that the checks then fail. */
+/**
+ * A mechanism that a simulation can lack, to show that the checks then fail. {@link
+ * Protection#STALE_COMMIT_CHECK} has a scripted test instead, because its ordering is too rare.
+ */
 public enum RemovedProtection {
   NONE,
   ROLLBACK(Protection.ROLLBACK),
@@ -16,7 +19,7 @@ public enum RemovedProtection {
   WRITE_AHEAD(Protection.WRITE_AHEAD),
   PUBLISHED_CONSUMER_CHECK(Protection.PUBLISHED_CONSUMER_CHECK, Protection.COMMIT_VERIFICATION),
   INTENT_RESOLUTION(Protection.INTENT_RESOLUTION),
-  STALE_COMMIT_CHECK(Protection.STALE_COMMIT_CHECK),
+
   REPEATED_CLEANUP(Protection.REPEATED_CLEANUP),
   /** The store ignores put-if-absent for log entries. */
   FENCING,
