@@ -36,7 +36,7 @@ before it is logged, instead of each thing that contributes to it.
 | Area | Assumption | Fact | Effect before the fix |
 | --- | --- | --- | --- |
 | Expiry | A file in a `lineal-JOB` directory belongs to this table | Iceberg can import another table's files | Expiry deleted a live file of the other table |
-| History † | `jars/` below `--state` is ours | Users have directories of that name | Their files were deleted after 30 days; ours is now `jars-v1/` |
+| History † | `jars/` below `--state` is ours | Users have directories of that name | Their files would have been deleted after 30 days; ours is now `jars-v1/` |
 | Iceberg | The library decodes any bound | Version 3 promotes `date` to `timestamp`, and the library returns the old days as microseconds | Matching files were pruned |
 | Iceberg | The library refuses unknown versions | It parses the unfinished version 4 | Such a table was read as if it were version 3 |
 | Parquet | `min_value` and `max_value` are always valid | They need `column_orders`. Arrow before 4.0 (PARQUET-1655) and ClickHouse until 2025 misordered decimals | Matching row groups were skipped |
@@ -58,6 +58,7 @@ before it is logged, instead of each thing that contributes to it.
 | S3 | An empty `AWS_ENDPOINT_URL_S3` hid `AWS_ENDPOINT_URL` and selected Amazon |
 | S3 | The marker object of a directory made in the console blocked creating a table there |
 | Iceberg | Clearing the partition of NaN reported corrupt metadata; so did a consistency record of a later version |
+| Iceberg | A map's key is always required, which counted as a constraint that a write cannot check, so no table with a map accepted an append |
 | Calcite | `SELECT 1 EXCEPT SELECT 2` did not parse |
 | CLI | `cluster start` accepted a token and a worker secret, and ignored them |
 

@@ -162,4 +162,21 @@ class IcebergSpecificationTest {
 
     assertThat(catalog.findTable("t", null)).isNull();
   }
+
+  @Test
+  void requiredKeyOfAMapDoesNotPreventAnAppend() {
+    List<Field> schema =
+        List.of(
+            new Field("id", DataType.BIGINT),
+            new Field("labels", DataType.createMap(DataType.STRING, DataType.INT)));
+    for (long id = 1; id <= 2; id++) {
+      TableTarget target =
+          warehouse
+              .createCatalog()
+              .planWrite("t", TableTarget.WriteMode.APPEND, schema, null, false);
+      warehouse.commitFiles(target, "job" + id, warehouse.stageFile(target, "job" + id, id));
+    }
+
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
 }

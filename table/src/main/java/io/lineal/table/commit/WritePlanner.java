@@ -77,17 +77,23 @@ public final class WritePlanner {
         : findColumns(schema, getPartitionColumnNames());
   }
 
-  /** Returns a fixed-length field, or a required nested one, whose nulls no metric counts. */
+  /** Returns a fixed-length field, or a required one whose nulls nothing would detect. */
   static @Nullable String findUnwritableField(Schema schema) {
-    return IcebergSchemas.indexFields(schema).entrySet().stream()
+    Map<String, Types.NestedField> fieldsByPath = IcebergSchemas.indexFields(schema);
+    // Metrics count the nulls of top-level primitives, and the file writer refuses a NULL map key.
+    Set<Integer> checkedIds = new HashSet<>();
+    schema.columns().stream()
+        .filter(column -> column.type().isPrimitiveType())
+        .forEach(column -> checkedIds.add(column.fieldId()));
+    fieldsByPath.values().stream()
+        .filter(field -> field.type().isMapType())
+        .forEach(field -> checkedIds.add(field.type().asMapType().keyId()));
+    return fieldsByPath.entrySet().stream()
         .filter(
             entry -> {
               Types.NestedField field = entry.getValue();
-              boolean hasMetrics =
-                  field.type().isPrimitiveType()
-                      && schema.asStruct().field(field.fieldId()) != null;
               return field.type().typeId() == Type.TypeID.FIXED
-                  || (field.isRequired() && !hasMetrics);
+                  || (field.isRequired() && !checkedIds.contains(field.fieldId()));
             })
         .map(Map.Entry::getKey)
         .findFirst()
