@@ -18,6 +18,8 @@ Sampling rows at planning time was not built. It would mainly lower task counts,
 
 A CTE with several readers is shuffled once, by the keys that its readers have in common. That partitioning is then offered downward as a preference: the main job's `credits` groups by `(visitor_id, salt, click_id)`, but is shuffled by `(visitor_id, salt)` and so finishes inside the last stage. A preference is taken only if it has enough values, and it stops at a computed column, so the deduplication is never shuffled by the skewed `visitor_id`.
 
+Sharing hides a reader's filter from the scans, so a view over all history that two statements filter by date would be computed in full. The disjunction of the readers' filters is therefore pushed into the shared plan, if every reader has one.
+
 The first version copied `salted_clicks`, a cheap projection, into both readers and shared `drawn` below it. Inlining single-reader plans before judging cost fixed that.
 
 ## Semi-join reduction

@@ -76,6 +76,21 @@ class PlanShapeTest {
   }
 
   @Test
+  void pushesTheFiltersOfAllReadersIntoASharedView() {
+    String script =
+        """
+        CREATE TEMPORARY VIEW totals AS SELECT day, a, sum(b) AS total FROM t GROUP BY day, a;
+        INSERT OVERWRITE today SELECT * FROM totals WHERE day = :run_date;
+        INSERT OVERWRITE earlier SELECT * FROM totals""";
+
+    assertThat(explainQuery(script + " WHERE day < '2026-01-01'"))
+        .containsSubsequence("Filter (($2 = 2026-12-01) or ($2 < 2026-01-01))", "Scan t");
+    assertThat(listScans(catalog.planJob(script)))
+        .extracting(TableScan::pruningPredicate)
+        .containsOnlyNulls();
+  }
+
+  @Test
   void broadcastsOnlyBelowTheThreshold() {
     String sql = "SELECT b, name FROM t JOIN dimension USING (a)";
 

@@ -87,7 +87,7 @@ class RefusalTest {
     return Stream.of(
         "SELECT " + "(".repeat(5000) + "1" + ")".repeat(5000),
         "SELECT a" + " + b".repeat(1000) + " FROM t",
-        "SELECT " + "NOT ".repeat(2000) + "a > 1 FROM t",
+        "SELECT " + "- ".repeat(2000) + "a FROM t",
         "SELECT 1 -- " + "x".repeat(5 << 20),
         "SELECT count(*) FROM t GROUP BY CUBE (" + "a, ".repeat(40) + "b)");
   }

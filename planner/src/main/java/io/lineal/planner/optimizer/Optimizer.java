@@ -1,9 +1,11 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
@@ -32,8 +34,12 @@ public final class Optimizer {
   public List<QueryOutput> optimizeOutputs(List<QueryOutput> outputs) {
     List<QueryOutput> result = SharedPlanInliner.inlinePlans(outputs, registry);
     result = Lists.map(result, output -> output.withPlan(simplifyPlan(output.plan(), true)));
-    listSharedPlans(result)
-        .forEach(shared -> shared.setPlan(simplifyPlan(shared.getPlan(), false)));
+    for (SharedPlan shared : listSharedPlans(result)) {
+      Expression filter = SharedFilters.deriveFilter(shared, Lists.map(result, QueryOutput::plan));
+      shared.setPlan(
+          simplifyPlan(
+              Plans.addFilter(shared.getPlan(), Expressions.splitConjuncts(filter)), false));
+    }
     result = ColumnPruner.pruneOutputs(result);
 
     Estimator estimator = new Estimator();
