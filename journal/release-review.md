@@ -89,4 +89,4 @@ only that they parse would pass if a renamed field became null, so the test resu
 
 The commands of the README and the examples of `sql.md`, `formats.md` and local table maintenance were run from a fresh clone,
 with 1 million clicks, and so were the release archive and two simulator commands. All worked. Links, anchors and named test
-classes were checked by script. The examples that need several machines, TLS or a remote catalog were not run in this review.
+classes were checked by script. The TLS recipe was run on loopback. The examples that need several machines or a remote catalog were not run in this review.

@@ -24,6 +24,13 @@ evolved.update_schema().update_column("id", LongType()).rename_column("region", 
 evolved.update_schema().add_column("note", StringType()).commit()
 evolved.append(pa.table({"id": [1 << 40], "area": ["eu"], "note": ["new"]}))
 
+map_type = pa.map_(pa.string(), pa.struct([("x", pa.int64()), ("y", pa.int64())]))
+rows = pa.table({"m": pa.array([[("k", {"x": 1, "y": 2})], []], map_type), "s": [{"a": 1}, None]})
+nested = create_table("nested", rows)
+nested.append(rows)
+nested.update_schema().delete_column("m.value.x").add_column(("s", "b"), LongType()).delete_column("s.a").commit()
+nested.update_schema().rename_column("m.value.y", "x").commit()
+
 rows = pa.table({"id": [5], "region": ["eu"]})
 pq.write_table(rows, f"{sys.argv[2]}/plain.parquet")
 create_table("imported", rows).add_files([f"{sys.argv[2]}/plain.parquet"])

@@ -107,6 +107,8 @@ class PyIcebergTest {
               evolved.planScan(List.of(0), createComparison("=", 0, DataType.BIGINT, "2")).files())
           .hasSize(1);
       assertThat(evolved.estimateStatistics(1).uncompressedBytes()).isPositive();
+      assertThat(TableRows.readRows(store, catalog.findTable("nested", null), null))
+          .hasToString("[[[[k, [2]]], [null]], [[], null]]");
       assertThat(TableRows.readRows(store, catalog.findTable("imported", null), null))
           .containsExactly(List.of(5L, "eu"));
       assertFailure(

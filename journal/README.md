@@ -1,0 +1,50 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. Its figures date
+from the time of the decision; the current ones are in [Performance](../docs/performance.md).
+
+## Consistency and recovery
+
+| Entry | Subject |
+| --- | --- |
+| [rollback-rule](rollback-rule.md) | What runs again when the output of a random stage is lost |
+| [job-log](job-log.md) | A log on an object store that fences a paused leader, also after truncation |
+| [failover](failover.md) | When a standby takes over |
+| [commit-protocol](commit-protocol.md) | Atomic publication with unknown outcomes, and cleanup by ownership |
+
+## Planning and execution
+
+| Entry | Subject |
+| --- | --- |
+| [planner-front-end](planner-front-end.md) | How much of Calcite to use |
+| [planner-rewrites](planner-rewrites.md) | Estimates, join order and stage boundaries |
+| [expression-evaluation](expression-evaluation.md) | Spark's semantics at a few nanoseconds per row |
+| [hash-tables](hash-tables.md) | The tables behind joins, aggregation and `DISTINCT` |
+| [partial-aggregation](partial-aggregation.md) | When to aggregate before a shuffle, and what to fingerprint |
+| [sorting-and-windows](sorting-and-windows.md) | Prefix sorts and window frames |
+| [operator-memory](operator-memory.md) | Spilling, also when one key has most of the rows |
+
+## Shuffle and I/O
+
+| Entry | Subject |
+| --- | --- |
+| [shuffle-layout](shuffle-layout.md) | One segment format for 1 to 60,000 partitions |
+| [shuffle-strings](shuffle-strings.md) | Compressing short strings in small pages |
+| [shuffle-recovery](shuffle-recovery.md) | Reading past dead, paused and damaged sources |
+| [transport](transport.md) | Connections, authentication and TLS |
+| [parquet-codec](parquet-codec.md) | Why Lineal has its own Parquet reader and writer |
+| [text-formats](text-formats.md) | Splitting and inferring CSV and JSON Lines |
+| [s3-store](s3-store.md) | The S3 client's CPU cost, its timeouts, and sharded buckets |
+
+## Start-up
+
+| Entry | Subject |
+| --- | --- |
+| [cold-start](cold-start.md) | Where the time of a small job goes |
+| [jit-compilation](jit-compilation.md) | The cost of compilation in new workers |
+
+## Measurements and reviews
+
+| Entry | Subject |
+| --- | --- |
+| [release-review](release-review.md) | The code read against its dependencies, and as a newcomer |
