@@ -8,7 +8,7 @@ written none of the code read it against the sources and specifications of its d
 ## Method
 
 `storage`, `table` and most of the Parquet reader were read line by line, as were the scheduler's acceptance, checkpoint,
-rollback, commit and cleanup code and the Parquet writer's statistics. The references were the Iceberg 1.12.0 sources,
+rollback, commit and cleanup code, the analysis of writes and the Parquet writer's statistics. The references were the Iceberg 1.12.0 sources,
 `parquet.thrift`, Calcite's grammar template and the projects' issue trackers. Amazon S3 was not available, so its behavior is
 tested on MinIO or with constructed replies. The operators, functions, shuffle and text formats were only searched by script.
 
@@ -35,6 +35,7 @@ before it is logged, instead of each thing that contributes to it.
 
 | Area | Assumption | Fact | Effect before the fix |
 | --- | --- | --- | --- |
+| Planner | The catalog checks each `PARTITION` clause | Only a table's first write in a script reaches the catalog | A later `INSERT OVERWRITE t PARTITION (day = 'b')` replaced all of an unpartitioned table, and succeeded |
 | Expiry | A file in a `lineal-JOB` directory belongs to this table | Iceberg can import another table's files | Expiry deleted a live file of the other table |
 | History † | `jars/` below `--state` is ours | Users have directories of that name | Their files would have been deleted after 30 days; ours is now `jars-v1/` |
 | Iceberg | The library decodes any bound | Version 3 promotes `date` to `timestamp`, and the library returns the old days as microseconds | Matching files were pruned |
@@ -78,7 +79,7 @@ engine that deletes old `vN.metadata.json` objects during a commit.
 
 Module dependencies were sound, and no source file reached 400 lines. A duplicate search over 1,082 files gave 223 pairs; the
 largest 40 were option declarations, constructors, registration tables and test setup, and were left. Searching by purpose found
-what it missed: SHA-256 and recursive deletion were each written twice. Two unused members were removed, two store counters that
+what it missed: SHA-256 and recursive deletion were each written twice, and so was the filter for cleared partitions. Two unused members were removed, two store counters that
 nothing read became metrics, about 25 identifiers were renamed, and qualified class names became imports. Methods of small value
 types and builders, such as `clear` and `build`, keep one-word names.
 

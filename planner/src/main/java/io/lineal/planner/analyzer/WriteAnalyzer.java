@@ -151,13 +151,12 @@ final class WriteAnalyzer {
           name, "Table '" + earlier.key() + "' exists; use CREATE OR REPLACE");
     }
     if (earlier != null && keepsRows(statement.mode())) {
+      checkPartitionColumns(statement, earlier.target());
       return earlier.target().withMode(statement.mode(), earlier.target().readByJob());
     }
     List<String> partitionColumns =
         statement.partitionColumns() == null && earlier != null
-            ? Lists.map(
-                Lists.select(earlier.target().schema(), earlier.target().partitionColumns()),
-                Field::name)
+            ? getPartitionColumnNames(earlier.target())
             : statement.partitionColumns();
     return SqlErrors.callAt(
         name,
@@ -168,6 +167,25 @@ final class WriteAnalyzer {
                 getStorableFields(query),
                 partitionColumns,
                 earlier != null && earlier.target().readByJob()));
+  }
+
+  /** The catalog checks only a table's first write, and a wrong clause would replace other rows. */
+  private static void checkPartitionColumns(Statement.Write statement, TableTarget target) {
+    List<String> givenNames = statement.partitionColumns();
+    List<String> expectedNames = getPartitionColumnNames(target);
+    if (givenNames != null
+        && !(givenNames.size() == expectedNames.size()
+            && expectedNames.stream()
+                .allMatch(name -> givenNames.stream().anyMatch(name::equalsIgnoreCase)))) {
+      throw SqlErrors.createInvalid(
+          statement.table(),
+          "Table %s is partitioned by %s, not by %s; use CREATE OR REPLACE TABLE to change that"
+              .formatted(target.name(), expectedNames, givenNames));
+    }
+  }
+
+  private static List<String> getPartitionColumnNames(TableTarget target) {
+    return Lists.map(Lists.select(target.schema(), target.partitionColumns()), Field::name);
   }
 
   /** Returns the partition of an overwrite that gives each partition column a constant, if any. */
@@ -243,18 +261,6 @@ final class WriteAnalyzer {
                   Plans.addFilter(content.plan(), notCleared),
                   replacing.plan(),
                   conditions));
-      for (List<Expression.Literal> partition : target.clearedPartitions()) {
-        List<ColumnReference> columns =
-            Lists.select(content.getColumns(), target.partitionColumns());
-        List<Expression> matches =
-            IntStream.range(0, columns.size())
-                .<Expression>mapToObj(
-                    i -> Expressions.createPredicate("<=>", columns.get(i), partition.get(i)))
-                .toList();
-        Expression isOtherPartition =
-            Expressions.createPredicate("not", Expressions.combineConjuncts(matches));
-        kept = kept.withPlan(new LogicalNode.Filter(kept.plan(), List.of(isOtherPartition)));
-      }
     }
     return SetOperations.createUnion(List.of(kept, written), context);
   }

@@ -97,6 +97,21 @@ class WriteStatementTest {
   }
 
   @Test
+  void refusesAWrongPartitionClauseAfterAnEarlierWriteOfTheTable() {
+    runJob("CREATE TABLE unpartitioned AS SELECT 1 AS id, 'a' AS day");
+    String script =
+        """
+    INSERT INTO unpartitioned SELECT 2, 'a';
+    COMMIT;
+    INSERT OVERWRITE unpartitioned PARTITION (day = 'b') SELECT 3
+    """;
+
+    assertThatThrownBy(() -> runJob(script))
+        .hasMessageContaining("partitioned by [], not by [day]");
+    assertThat(readRows("TABLE unpartitioned")).containsExactly("1|a");
+  }
+
+  @Test
   void rerunsANightlyScriptThatDeclaresItsTable() {
     String script =
         """
