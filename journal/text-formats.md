@@ -20,7 +20,8 @@ right by construction, so by induction a job that reads all its input reads each
 
 We first planned no verification, only a limit on the length of quoted values. That has a hole: a
 malformed row just after a boundary contradicts the true assumption, and the false one then skips it.
-A reader that stops early, under `LIMIT`, does not verify.
+A reader that stops early, under `LIMIT`, first did not verify; it now parses the rest of its batch
+(see [spark-compatibility.md](spark-compatibility.md)).
 
 ## Detection
 

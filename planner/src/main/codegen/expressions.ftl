@@ -155,7 +155,7 @@ SqlNode FunctionCall() :
     <RPAREN>
     [
         <WITHIN> <GROUP> <LPAREN> order = OrderBy(true) <RPAREN>
-        { arguments.add(0, ScriptParser.getPercentileOperand(name, order)); }
+        { arguments.add(0, ScriptParser.getWithinGroupArgument(name, order)); }
     ]
     [ <FILTER> <LPAREN> <WHERE> filter = Expression(ExprContext.ACCEPT_SUB_QUERY) <RPAREN> ]
     [ ignoreNulls = SparkNullTreatment() ]

@@ -188,6 +188,27 @@ SqlNode SparkPivot(SqlNode relation) :
     <FOR> column = CompoundIdentifier()
     <IN> <LPAREN> AddSelectItem(values) ( <COMMA> AddSelectItem(values) )* <RPAREN> <RPAREN>
     { return new SyntaxNode(new Syntax.Pivot(relation, aggregates, column, values), span.end(this)); }
+|
+    relation = SparkUnpivot(relation) { return relation; }
+}
+
+SqlNode SparkUnpivot(SqlNode relation) :
+{
+    final Span span;
+    boolean includeNulls = false;
+    final String valueColumn;
+    final String nameColumn;
+    final List<SqlNode> columns = new ArrayList<SqlNode>();
+}
+{
+    <UNPIVOT> { span = span(); includeNulls = ScriptParser.isWord(getToken(1), "INCLUDE"); }
+    [ Word(includeNulls ? "INCLUDE" : "EXCLUDE") Word("NULLS") ]
+    <LPAREN> valueColumn = Identifier() <FOR> nameColumn = Identifier()
+    <IN> <LPAREN> AddSelectItem(columns) ( <COMMA> AddSelectItem(columns) )* <RPAREN> <RPAREN>
+    {
+        return new SyntaxNode(
+            new Syntax.Unpivot(relation, includeNulls, valueColumn, nameColumn, columns), span.end(this));
+    }
 }
 
 SqlNode Sample(SqlNode relation) :

@@ -31,6 +31,8 @@ void AddStatement(List<Statement> statements) :
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "CACHE") || ScriptParser.isWord(getToken(1), "UNCACHE") })
         <IDENTIFIER> Cache(statements) { return; }
     |
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "DROP") }) <IDENTIFIER> statement = Drop(token)
+    |
         <INSERT> statement = Insert(null)
     |
         <CREATE> statement = Create()
@@ -85,6 +87,25 @@ void AddPartition(List<String> columns, Map<String, SqlNode> values) :
 {
     column = Identifier() { columns.add(column); }
     [ <EQ> value = Expression(ExprContext.ACCEPT_NON_QUERY) { values.put(column, value); } ]
+}
+
+/** DROP TABLE and the CREATE TABLE after it become one atomic replacement. */
+Statement Drop(Token keyword) :
+{
+    boolean isTable = false;
+    boolean ifExists = false;
+    final SqlIdentifier name;
+    Statement creation = null;
+}
+{
+    ( <TABLE> { isTable = true; } | Word("VIEW") )
+    [ LOOKAHEAD({ ScriptParser.isWord(getToken(1), "IF") }) <IDENTIFIER> <EXISTS> { ifExists = true; } ]
+    name = CompoundIdentifier()
+    [
+        LOOKAHEAD(<SEMICOLON> <CREATE> <TABLE>, { isTable })
+        <SEMICOLON> <CREATE> <TABLE> creation = CreateTable(true)
+    ]
+    { return isTable ? ScriptParser.checkRecreation(keyword, name, creation) : new Statement.DropView(name, ifExists); }
 }
 
 Statement Create() :

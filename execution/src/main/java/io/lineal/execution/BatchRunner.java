@@ -49,6 +49,7 @@ final class BatchRunner {
         sink.addPage(page, pagePartitions);
       }
     }
+    resources.finishInputs();
     return fingerprints.getResults();
   }
 
@@ -83,6 +84,7 @@ final class BatchRunner {
         sink.addPage(page, assignPartitions(taskIndex, page));
       }
     }
+    resources.finishInputs();
     return fingerprints.getResults();
   }
 

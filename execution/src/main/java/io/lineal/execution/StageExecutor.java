@@ -59,9 +59,10 @@ public final class StageExecutor implements AutoCloseable {
   public TaskResults executeBatch(BatchContext context) {
     Functions.Environment environment =
         new Functions.Environment(
-            job.settings().getValue(Settings.TIME_ZONE),
-            job.submitTimeMicros(),
-            context.getStageAttemptId());
+                job.settings().getValue(Settings.TIME_ZONE),
+                job.submitTimeMicros(),
+                context.getStageAttemptId())
+            .withBatchIndex(context.getBatchIndex());
     try (BatchResources resources = new BatchResources(context, functions, environment)) {
       PlanNode fingerprinted =
           fingerprintsInput ? stage.root().getInputs().getFirst() : stage.root();

@@ -152,4 +152,17 @@ class JsonReaderTest {
   private TableScan planText(String text, Map<String, String> options) {
     return planScan(options, writeText(directory.resolve("t.jsonl"), text));
   }
+
+  @Test
+  void readsObjectsAsDeclaredMaps() {
+    Map<String, String> options = Map.of("schema", "m MAP<INT, STRING>");
+    Path valid = writeText(directory.resolve("a.json"), "{\"m\": {\"1\": \"x\", \"2\": null}}\n");
+    Path duplicate =
+        writeText(directory.resolve("b.json"), "{\"m\": {\"1\": \"x\", \"1\": \"y\"}}\n");
+
+    assertThat(readRows(planScan(options, valid)))
+        .containsExactly(createRow(List.of(createRow(1L, "x"), createRow(2L, null))));
+    assertFailure(
+        () -> readRows(planScan(options, duplicate)), ErrorCode.CORRUPT_INPUT, "key '1' of 'm'");
+  }
 }

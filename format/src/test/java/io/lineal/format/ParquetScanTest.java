@@ -1,6 +1,14 @@
 package io.lineal.format;
 
 import static io.lineal.format.TestFiles.*;
+import static io.lineal.format.TestFiles.STORE;
+import static io.lineal.format.TestFiles.assertFailure;
+import static io.lineal.format.TestFiles.createParquetScan;
+import static io.lineal.format.TestFiles.createRow;
+import static io.lineal.format.TestFiles.pinFile;
+import static io.lineal.format.TestFiles.runDuckDb;
+import static io.lineal.format.TestFiles.selectColumns;
+import static io.lineal.format.TestFiles.writeTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
@@ -346,5 +354,44 @@ class ParquetScanTest {
         directory.resolve(name + ".parquet"),
         "SELECT range AS id FROM range(%d, %d)".formatted(start, end),
         "ROW_GROUP_SIZE 4096");
+  }
+
+  @Test
+  void failsOnAColumnOutsideTheSampleIfAllColumnsAreRead() {
+    Path sampled =
+        writeWithDuckDb(
+            directory.resolve("a.parquet"), "SELECT 1 id, {'x': 1} s", "FORMAT parquet");
+    Map<String, String> queriesByField =
+        Map.of("'extra'", "SELECT 2 id, 3 extra", "'s.y'", "SELECT 2 id, {'y': 3} s");
+    queriesByField.forEach(
+        (field, query) -> {
+          Path other =
+              writeWithDuckDb(
+                  directory.resolve(query.length() + ".parquet"), query, "FORMAT parquet");
+          TableScan scan =
+              createParquetScan(
+                  planScan(sampled).schema(), Map.of(), List.of(pinFile(other)), null);
+
+          assertFailure(() -> readRows(scan), ErrorCode.CORRUPT_INPUT, field, "sample_files=all");
+          assertThat(readRows(selectColumns(scan, 0))).containsExactly(createRow(2L));
+        });
+  }
+
+  @Test
+  void readsAndWritesMaps() {
+    String query = "SELECT * FROM (VALUES (MAP {'a': [1], 'b': NULL}), (NULL), (MAP {})) t(m)";
+    TableScan scan =
+        planScan(writeWithDuckDb(directory.resolve("t.parquet"), query, "FORMAT parquet"));
+    List<DataFile> copy;
+    try (TaskInput input = FileScans.open(STORE, scan, 1, new TaskRange(0, 1))) {
+      copy = writeTable(directory.resolve("copy"), scan.schema(), List.of(input.readPage(0)));
+      assertThat(input.getRetainedBytes()).isPositive();
+    }
+
+    assertThat(scan.schema().getFirst().type()).hasToString("MAP<STRING, ARRAY<INT>>");
+    assertThat(
+            runDuckDb(
+                "SELECT m::VARCHAR FROM '%s'".formatted(Uris.convertToPath(copy.getFirst().uri()))))
+        .containsExactly("{a=[1], b=NULL}", null, "{}");
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.format;
 
 import static io.lineal.format.TestFiles.*;
+import static io.lineal.format.TestFiles.readTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
@@ -9,6 +10,8 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
 import io.lineal.core.text.TypeParser;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -128,6 +131,26 @@ class TextSplitTest {
     assertFailure(() -> readRows(planScan(file), 4, 1), ErrorCode.CORRUPT_INPUT, "split=false");
     assertThat(readRows(planScan(Map.of("split", "false"), file), 4, 1))
         .containsExactly(createRow(1L, value), createRow(2L, "y"));
+  }
+
+  @Test
+  void verifiesTheNextSplitAfterStoppingEarly() {
+    String rows = "1,y\n".repeat(50_000);
+    TableScan valid = planScan(writeText(directory.resolve("a.csv"), "id,text\n" + rows.repeat(3)));
+    TableScan ambiguous =
+        planScan(
+            writeText(
+                directory.resolve("b.csv"), "id,text\n" + rows + "2,\"" + rows.repeat(3) + "\"\n"));
+
+    try (TaskInput input = FileScans.open(STORE, valid, 4, new TaskRange(0, 2))) {
+      assertThat(input.readPage(0)).isNotNull();
+      assertThat(readTask(input, 1, valid.schema())).isEqualTo(readTasks(valid, 4, 1).get(1));
+      input.finishReading();
+    }
+    try (TaskInput input = FileScans.open(STORE, ambiguous, 2, new TaskRange(0, 1))) {
+      assertThat(input.readPage(0)).isNotNull();
+      assertFailure(input::finishReading, ErrorCode.CORRUPT_INPUT, "split=false");
+    }
   }
 
   @Test

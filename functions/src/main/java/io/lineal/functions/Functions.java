@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in functions plus one job's user functions. Thread-safe. */
@@ -23,8 +24,29 @@ public interface Functions {
       Determinism determinism,
       List<DataType> stateTypes) {}
 
-  /** Values that are fixed for a stage attempt. */
-  record Environment(ZoneId timeZone, long submitTimeMicros, long stageAttemptId) {}
+  /**
+   * The context of one batch's expressions.
+   *
+   * @param nextRowId the next value of {@code monotonically_increasing_id}
+   */
+  record Environment(
+      ZoneId timeZone, long submitTimeMicros, long stageAttemptId, AtomicLong nextRowId) {
+    /** A batch may draw 2^36 row ids before it reaches those of another. */
+    private static final int ROW_ID_BITS = 36;
+
+    public Environment(ZoneId timeZone, long submitTimeMicros, long stageAttemptId) {
+      this(timeZone, submitTimeMicros, stageAttemptId, new AtomicLong());
+    }
+
+    /** Returns the environment of the batch that {@code batchIndex} identifies in its stage. */
+    public Environment withBatchIndex(int batchIndex) {
+      return new Environment(
+          timeZone,
+          submitTimeMicros,
+          stageAttemptId,
+          new AtomicLong((long) batchIndex << ROW_ID_BITS));
+    }
+  }
 
   boolean isAggregate(String name);
 

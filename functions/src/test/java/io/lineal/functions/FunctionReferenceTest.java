@@ -54,7 +54,13 @@ class FunctionReferenceTest {
   void onlyTheReviewedFunctionsAreNotDeterministic() {
     assertThat(listNames(Determinism.RANDOM))
         .containsExactlyInAnyOrder(
-            "rand", "randn", "uuid", "stage_attempt_id", "raise_error", "assert_true");
+            "rand",
+            "randn",
+            "uuid",
+            "stage_attempt_id",
+            "monotonically_increasing_id",
+            "raise_error",
+            "assert_true");
     assertThat(listNames(Determinism.ORDER_SENSITIVE))
         .containsExactlyInAnyOrder(
             "sum",

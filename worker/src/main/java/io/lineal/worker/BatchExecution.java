@@ -222,6 +222,11 @@ final class BatchExecution {
     }
 
     @Override
+    public int getBatchIndex() {
+      return command.batch().tasks().start();
+    }
+
+    @Override
     public long getStageAttemptId() {
       return command.stageAttemptId();
     }

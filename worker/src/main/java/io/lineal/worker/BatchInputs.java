@@ -165,6 +165,16 @@ final class BatchInputs implements AutoCloseable {
     }
 
     @Override
+    public long getRetainedBytes() {
+      return input.getRetainedBytes();
+    }
+
+    @Override
+    public void finishReading() {
+      input.finishReading();
+    }
+
+    @Override
     public void close() {
       input.close();
     }

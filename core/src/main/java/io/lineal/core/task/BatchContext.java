@@ -8,6 +8,14 @@ import java.nio.file.Path;
 public interface BatchContext {
   TaskRange getTasks();
 
+  /**
+   * Returns the index of the batch's first task, which differs even among the parts of a skew
+   * split.
+   */
+  default int getBatchIndex() {
+    return getTasks().start();
+  }
+
   /** Returns the value of STAGE_ATTEMPT_ID(). */
   long getStageAttemptId();
 

@@ -11,6 +11,14 @@ public interface TaskInput extends AutoCloseable {
    */
   @Nullable Page readPage(int taskIndex);
 
+  /** Returns the size of the decoded data that the input holds between pages. */
+  default long getRetainedBytes() {
+    return 0;
+  }
+
+  /** Called when the batch has succeeded, also if it left rows unread; may still fail it. */
+  default void finishReading() {}
+
   @Override
   void close();
 }

@@ -1,6 +1,7 @@
 package io.lineal.execution.runtime;
 
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
@@ -31,6 +32,7 @@ public final class BatchResources implements AutoCloseable {
   private final Set<SpillFile> spillFiles = new HashSet<>();
   private final ByteWriter spillBuffer = new ByteWriter();
   private long spillFileCount;
+  private long inputBytes;
 
   public BatchResources(
       BatchContext context, Functions functions, Functions.Environment environment) {
@@ -101,6 +103,10 @@ public final class BatchResources implements AutoCloseable {
             });
   }
 
+  public void finishInputs() {
+    inputs.forEach(TaskInput::finishReading);
+  }
+
   public void checkCancelled() {
     context.checkCancelled();
   }
@@ -115,6 +121,7 @@ public final class BatchResources implements AutoCloseable {
   @Override
   public void close() {
     reservations.forEach(MemoryReservation::release);
+    context.getMemoryBudget().release(inputBytes);
     try {
       inputs.forEach(TaskInput::close);
     } finally {
@@ -126,7 +133,19 @@ public final class BatchResources implements AutoCloseable {
     inputs.add(input);
     return () -> {
       context.checkCancelled();
-      return input.readPage(taskIndex);
+      Page page = input.readPage(taskIndex);
+      reserveInputMemory();
+      return page;
     };
+  }
+
+  /** An input cannot spill, so its memory makes the operators spill sooner. */
+  private void reserveInputMemory() {
+    long byteCount = 0;
+    for (TaskInput input : inputs) {
+      byteCount += input.getRetainedBytes();
+    }
+    context.getMemoryBudget().forceReserve(byteCount - inputBytes);
+    inputBytes = byteCount;
   }
 }

@@ -46,7 +46,7 @@ public final class CsvReader {
       columns[i] = index < 0 ? null : new CsvColumn(fields.get(i), index, options);
     }
     unknownFields =
-        IntStream.range(0, TextReader.requiresAllValues(request) ? names.size() : 0)
+        IntStream.range(0, request.requiresAllValues() ? names.size() : 0)
             .filter(i -> FieldNames.findField(request.scan().schema(), names.get(i)) < 0)
             .toArray();
   }

@@ -50,6 +50,11 @@ final class CsvRecords implements RecordSource {
   }
 
   @Override
+  public boolean isSeekExact() {
+    return layout.dialect().quote() == ReadOptions.NO_CHARACTER;
+  }
+
+  @Override
   public int readRecords(long endOffset) {
     while (input.getOffset() < endOffset) {
       int start = input.getPosition();

@@ -30,11 +30,7 @@ public final class JsonReader {
     rowType = DataType.createStruct(columns.stream().map(request.scan().schema()::get).toList());
     decoder =
         new ObjectDecoder(
-            "",
-            rowType.children(),
-            request.scan().schema(),
-            options,
-            TextReader.requiresAllValues(request));
+            "", rowType.children(), request.scan().schema(), options, request.requiresAllValues());
     rows = (StructColumnBuilder) ColumnBuilder.create(rowType);
   }
 

@@ -14,6 +14,14 @@ public interface FileReader extends AutoCloseable {
    */
   @Nullable Page readPage(long startOffset, long endOffset);
 
+  /** Returns the size of the pages and dictionaries that the reader holds. */
+  default long getRetainedBytes() {
+    return 0;
+  }
+
+  /** Fails if the next batch would start inside a row; skips this batch's unread rows. */
+  default void verifyBatchEnd() {}
+
   @Override
   void close();
 }

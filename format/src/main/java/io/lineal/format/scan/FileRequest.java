@@ -4,12 +4,14 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.table.TableScan;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What one batch reads from one file.
  *
  * @param partitionValues the values of the columns that the file does not store, by name
  * @param columns the indexes in the scan's schema of the columns to read from the file
+ * @param startOffset the start of the batch's first range
  * @param endOffset the end of the batch's last range, which limits read-ahead
  * @param taskBytes the size of a task's range, which is the same for all batches of the scan
  */
@@ -18,5 +20,15 @@ public record FileRequest(
     PinnedFile file,
     Map<String, Expression.Literal> partitionValues,
     List<Integer> columns,
+    long startOffset,
     long endOffset,
-    long taskBytes) {}
+    long taskBytes) {
+  /**
+   * Returns whether dropping a value that has no column would lose data unnoticed, as in {@code
+   * SELECT *}.
+   */
+  public boolean requiresAllValues() {
+    return !new ReadOptions(scan.options()).hasDeclaredSchema()
+        && Set.copyOf(scan.columns()).size() == scan.schema().size();
+  }
+}

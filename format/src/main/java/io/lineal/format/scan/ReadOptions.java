@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public record ReadOptions(Map<String, String> values) {
   public static final String COLUMN_FORMAT_PREFIX = "format.";
 
+  public static final byte NO_CHARACTER = (byte) 0xFF;
+
   private static final List<String> COMMON_NAMES = List.of("schema", "sample_files");
   private static final List<String> TEXT_NAMES =
       List.of("sample_bytes", "encoding", "split", "time_zone", "date_format", "timestamp_format");
@@ -147,7 +149,7 @@ public record ReadOptions(Map<String, String> values) {
             switch (text.toLowerCase(Locale.ROOT)) {
               case "tab", "\\t" -> Byte.valueOf((byte) '\t');
               case "space" -> Byte.valueOf((byte) ' ');
-              case "none" -> Byte.valueOf((byte) 0xFF);
+              case "none" -> Byte.valueOf(NO_CHARACTER);
               default ->
                   text.matches("[\\p{ASCII}&&[^\\r\\n]]")
                       ? Byte.valueOf((byte) text.charAt(0))

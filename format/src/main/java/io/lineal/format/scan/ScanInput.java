@@ -6,6 +6,7 @@ import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
@@ -34,6 +35,7 @@ public final class ScanInput implements TaskInput {
   private final Function<FileRequest, FileReader> readerFactory;
   private final int taskCount;
   private final long totalBytes;
+  private final long batchStart;
   private final long batchEnd;
 
   private final Map<Integer, PinnedFile> upcomingFiles = new HashMap<>();
@@ -55,6 +57,7 @@ public final class ScanInput implements TaskInput {
     this.readerFactory = readerFactory;
     this.taskCount = taskCount;
     this.totalBytes = scan.files().stream().mapToLong(InputFile::size).sum();
+    this.batchStart = getTaskStart(tasks.start());
     this.batchEnd = getTaskStart(tasks.end());
     this.partitionValues = new FlatColumn[scan.columns().size()];
   }
@@ -79,12 +82,35 @@ public final class ScanInput implements TaskInput {
       if (end < file.size()) {
         break;
       }
-      close();
-      upcomingFiles.remove(fileIndex);
-      fileStart += file.size();
-      fileIndex++;
+      advanceFile();
     }
     return null;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return reader == null ? 0 : reader.getRetainedBytes();
+  }
+
+  /** Only a CSV split starts at a guess, which the batch before it has to verify. */
+  @Override
+  public void finishReading() {
+    while (scan.format() == FileFormat.CSV && batchStart < batchEnd && fileStart < batchEnd) {
+      InputFile file = scan.files().get(fileIndex);
+      if (fileStart + file.size() > batchEnd) {
+        reader = reader == null ? openFile(file) : reader;
+        reader.verifyBatchEnd();
+        return;
+      }
+      advanceFile();
+    }
+  }
+
+  private void advanceFile() {
+    close();
+    upcomingFiles.remove(fileIndex);
+    fileStart += scan.files().get(fileIndex).size();
+    fileIndex++;
   }
 
   @Override
@@ -119,6 +145,7 @@ public final class ScanInput implements TaskInput {
             pinned,
             file.partitionValues(),
             storedColumns,
+            Math.max(batchStart - fileStart, 0),
             endOffset,
             totalBytes / taskCount));
   }

@@ -5,6 +5,11 @@ public interface RecordSource {
   /** Returns whether {@link #seekRecord} is supported. */
   boolean isSplittable();
 
+  /** Returns whether {@link #seekRecord} is always right, instead of a guess from nearby text. */
+  default boolean isSeekExact() {
+    return true;
+  }
+
   /**
    * Moves the input to the first line that starts at or after {@code offset} and outside any
    * record.

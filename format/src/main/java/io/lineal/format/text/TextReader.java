@@ -1,11 +1,9 @@
 package io.lineal.format.text;
 
 import io.lineal.core.column.Page;
-import io.lineal.core.table.TableScan;
 import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
 import io.lineal.format.scan.ReadOptions;
-import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,21 +29,18 @@ public final class TextReader implements FileReader {
         records.isSplittable() && new ReadOptions(request.scan().options()).getFlag("split", true);
   }
 
-  /**
-   * Returns whether dropping a value that has no column would lose data unnoticed, as in {@code
-   * SELECT *}.
-   */
-  public static boolean requiresAllValues(FileRequest request) {
-    TableScan scan = request.scan();
-    return !new ReadOptions(scan.options()).hasDeclaredSchema()
-        && Set.copyOf(scan.columns()).size() == scan.schema().size();
-  }
-
   @Override
   public @Nullable Page readPage(long startOffset, long endOffset) {
     int recordCount =
         isSplit ? readSplit(startOffset, endOffset) : readWhole(startOffset, endOffset);
     return recordCount == 0 ? null : pageBuilder.apply(recordCount);
+  }
+
+  @Override
+  public void verifyBatchEnd() {
+    if (isSplit && !records.isSeekExact()) {
+      readSplit(request.endOffset(), request.endOffset());
+    }
   }
 
   @Override
@@ -64,11 +59,18 @@ public final class TextReader implements FileReader {
     if (isFinished) {
       return 0;
     }
-    if (input.getOffset() < startOffset) {
+    // Only the batch's own start is verified, so a guessing source must parse the rows that it
+    // skips.
+    long seekOffset = records.isSeekExact() ? startOffset : request.startOffset();
+    if (input.getOffset() < seekOffset) {
       input.setReadAheadEnd(0);
-      records.seekRecord(startOffset);
+      records.seekRecord(seekOffset);
     }
     input.setReadAheadEnd(request.endOffset());
+    boolean hasSkippedRecords = input.getOffset() < startOffset;
+    while (hasSkippedRecords) {
+      hasSkippedRecords = records.readRecords(startOffset) > 0;
+    }
     int recordCount = records.readRecords(endOffset);
     boolean isBatchBoundary =
         endOffset == request.endOffset()

@@ -26,6 +26,7 @@ final class DateTimeText {
   static void defineFunctions(FunctionFamily family) {
     family
         .define("date_format(TIMESTAMP, STRING) -> STRING", DETERMINISTIC)
+        .addAliases("to_char", "to_varchar")
         .implementPerCall(site -> createFormatter(site, DEFAULT_PATTERN, 1));
     family
         .define("from_unixtime(BIGINT, STRING?) -> STRING", DETERMINISTIC)

@@ -78,6 +78,7 @@ public final class NestedFunctions {
     ArraySearches.defineFunctions(family);
     ArrayTransforms.defineFunctions(family);
     Sequences.defineFunctions(family);
+    ArrayZip.defineFunctions(family);
     MapFunctions.defineFunctions(family);
     HigherOrderFunctions.defineFunctions(family);
     return family;

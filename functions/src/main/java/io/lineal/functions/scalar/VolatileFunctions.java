@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 
 /** Functions whose value differs between runs. */
 public final class VolatileFunctions {
@@ -42,6 +43,17 @@ public final class VolatileFunctions {
             site ->
                 new ConstantNode(
                     _ -> Columns.createConstant(site.environment().stageAttemptId(), 1)));
+    family
+        .define("monotonically_increasing_id() -> BIGINT", RANDOM)
+        .implementNode(
+            site ->
+                frame -> {
+                  long firstId = site.environment().nextRowId().getAndAdd(frame.getRowCount());
+                  return new LongColumn(
+                      frame.getRowCount(),
+                      LongStream.range(firstId, firstId + frame.getRowCount()).toArray(),
+                      null);
+                });
     return family;
   }
 

@@ -78,6 +78,9 @@ final class FromAnalyzer {
       case Syntax.LateralQuery lateral -> analyzeRelation(lateral.query());
       case Syntax.Pivot pivot ->
           PivotAnalyzer.analyzePivot(pivot, analyzeRelation(pivot.relation()), context);
+      case Syntax.Unpivot unpivot ->
+          UnpivotAnalyzer.analyzeUnpivot(
+              unpivot, node, analyzeRelation(unpivot.relation()), context);
       case Syntax.Sample sample -> analyzeSample(sample, node);
       case Syntax.LateralView view -> addLateralView(analyzeRelation(view.input()), view);
       case Syntax.FunctionCall call when call.name().equals("range") -> analyzeRange(call, node);

@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.functions.Functions;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
@@ -73,6 +74,9 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       Set.of("first", "last", "first_value", "last_value", "any_value");
 
   Expression analyzeCall() {
+    if (OrderedListAnalyzer.isCall(call)) {
+      return new OrderedListAnalyzer(analyzer, call, node).analyzeCall();
+    }
     if (call.window() != null) {
       return new WindowAnalyzer(this).analyzeCall();
     }
@@ -96,6 +100,8 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     return switch (call.name()) {
       case "grouping" -> analyzeIndicator(DataType.TINYINT);
       case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
+      case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
+      case "arrays_zip" -> nameZippedFields(analyzeScalar());
       case "struct" -> analyzeStruct(node, call.arguments(), analyzer);
       default ->
           LambdaAnalyzer.hasLambda(call)
@@ -125,6 +131,36 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
           Lists.concat(List.of(new Literal(unit.getSimple(), DataType.STRING)), operands));
     }
     return analyzer.createCall(node, call.name(), analyzeArguments(analyzer));
+  }
+
+  /**
+   * Analyzes {@code decode(value, search, result, ... [, default])}, in which NULL matches NULL.
+   */
+  private Expression analyzeDecode() {
+    List<Expression> arguments = analyzeArguments(analyzer);
+    Expression value = analyzer.builder().evaluateOnce(arguments.getFirst());
+    List<Expression> branches = new ArrayList<>(arguments.subList(1, arguments.size()));
+    for (int i = 0; i + 1 < branches.size(); i += 2) {
+      branches.set(i, analyzer.createCall(node, "<=>", value, branches.get(i)));
+    }
+    if (branches.size() % 2 == 0) {
+      branches.add(Expressions.createNull(DataType.NULL));
+    }
+    return analyzer.createCall(node, "case", branches);
+  }
+
+  /** Names each field after its array, if that is a column. */
+  private Expression nameZippedFields(Expression zipped) {
+    List<Field> fields = new ArrayList<>(zipped.type().getElementType().children());
+    for (int i = 0; i < call.arguments().size(); i++) {
+      if (call.arguments().get(i) instanceof SqlIdentifier column && !column.isStar()) {
+        fields.set(i, new Field(column.names.getLast(), fields.get(i).type()));
+      }
+    }
+    return analyzer
+        .context()
+        .factory()
+        .createCast(zipped, DataType.createArray(DataType.createStruct(fields)));
   }
 
   /** Returns the arguments with stars expanded; {@code count(*)} has none. */

@@ -121,7 +121,7 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
     return elements;
   }
 
-  private List<NamedValue> expandStructs(Expression array) {
+  List<NamedValue> expandStructs(Expression array) {
     if (array.type().getElementType().kind() != TypeKind.STRUCT) {
       throw SqlErrors.createInvalid(node, name + " takes an array of structs, not " + array.type());
     }

@@ -45,6 +45,10 @@ record LambdaAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, Sql
             case "transform/1", "filter/1" ->
                 declaredCount == 1 ? List.of(element) : List.of(element, DataType.INT);
             case "exists/1", "forall/1" -> List.of(element);
+            case "zip_with/2" ->
+                preceding.get(1).type().kind() == TypeKind.ARRAY
+                    ? List.of(element, preceding.get(1).type().getElementType())
+                    : List.of();
             case "array_sort/1" -> List.of(element, element);
             case "aggregate/2", "reduce/2" -> List.of(preceding.get(1).type(), element);
             case "aggregate/3", "reduce/3" -> List.of(preceding.get(1).type());

@@ -53,6 +53,15 @@ final class Namespace {
     resolveView(key, view, context);
   }
 
+  void dropView(Statement.DropView drop) {
+    String key = getKey(drop.name());
+    if (views.remove(key) == null && !drop.ifExists()) {
+      throw SqlErrors.createInvalid(
+          drop.name(), "View '" + key + "' does not exist; use DROP VIEW IF EXISTS");
+    }
+    invalidateViews(key);
+  }
+
   boolean isView(SqlIdentifier name) {
     return views.containsKey(getKey(name));
   }

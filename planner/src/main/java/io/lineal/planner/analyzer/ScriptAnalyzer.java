@@ -36,11 +36,13 @@ public final class ScriptAnalyzer {
     for (int i = 0; i < statements.size(); i++) {
       switch (statements.get(i)) {
         case Statement.CreateView view -> namespace.defineView(view, context);
+        case Statement.DropView drop -> namespace.dropView(drop);
         case Statement.Write write -> writes.addWrite(write, commitGroup);
         case Statement.Commit _ -> commitGroup += writes.hasWrite(commitGroup) ? 1 : 0;
         case Statement.Query(SqlNode query) -> {
           if (!statements.subList(i + 1, statements.size()).stream()
-              .allMatch(Statement.Commit.class::isInstance)) {
+              .allMatch(
+                  item -> item instanceof Statement.Commit || item instanceof Statement.DropView)) {
             throw SqlErrors.createInvalid(
                 query, "Only the last statement of a script may return rows");
           }

@@ -124,6 +124,7 @@ final class Keywords implements SparkGrammarConstants {
       case UNKNOWN -> previous == IS || (previous == NOT && getKind(index - 2) == IS);
       case ALL -> !isAnyOf(previous, BY, LIKE, ILIKE) && !isAnyOf(next, COMMA, FROM);
       case EXISTS -> next != LPAREN || !hasLambdaArgument(index + 1);
+      case UNPIVOT -> isAnyOf(next, LPAREN, INCLUDE, EXCLUDE);
       case END -> caseDepth > 0;
       case ASC, DESC -> endsOperand(index - 1);
       case DIV -> endsOperand(index - 1) && !isAnyOf(next, COMMA, FROM);

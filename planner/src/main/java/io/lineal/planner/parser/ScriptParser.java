@@ -10,11 +10,13 @@ import java.util.Set;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.jspecify.annotations.Nullable;
 
 /** Parses a script in Spark SQL's dialect with the grammar generated from Calcite's template. */
 public final class ScriptParser {
@@ -50,15 +52,18 @@ public final class ScriptParser {
     }
   }
 
-  /** Returns the operand in the WITHIN GROUP clause of a percentile function. */
-  static SqlNode getPercentileOperand(String function, SqlNodeList order) {
+  /** Returns the sort keys of {@code listagg}, or the operand of a percentile function. */
+  static SqlNode getWithinGroupArgument(String function, SqlNodeList order) {
+    if (function.equals("listagg") || function.equals("string_agg")) {
+      return order;
+    }
     SqlNode key = order.getFirst();
     if (!function.startsWith("percentile_")
         || order.size() > 1
         || key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
       throw SqlErrors.createUnsupported(
           order,
-          "WITHIN GROUP, other than with one ascending key for percentile_cont or percentile_disc,");
+          "WITHIN GROUP, other than for listagg or with one ascending key for percentile_cont or percentile_disc,");
     }
     return key;
   }
@@ -73,12 +78,22 @@ public final class ScriptParser {
     return createError(ErrorCode.SQL_SYNTAX, token, "Unexpected " + text + ": " + explanation);
   }
 
+  /** Returns {@code creation}, which must create the table that DROP TABLE names. */
+  static Statement checkRecreation(Token drop, SqlIdentifier table, @Nullable Statement creation) {
+    if (creation instanceof Statement.Write write
+        && write.table().toString().equalsIgnoreCase(table.toString())) {
+      return write;
+    }
+    throw createError(
+        ErrorCode.SQL_UNSUPPORTED,
+        drop,
+        "DROP TABLE is supported only directly before CREATE TABLE of the same table");
+  }
+
   static LinealException createStatementError(Token token) {
     return createSyntaxError(
         token,
-        isWord(token, "SET")
-            ? "a script cannot change settings; pass them with --set, and parameters with --param"
-            : "a statement is a query, INSERT, CREATE TABLE, CREATE TEMPORARY VIEW or COMMIT");
+        "a statement is a query, INSERT, CREATE TABLE, CREATE TEMPORARY VIEW, DROP VIEW or COMMIT");
   }
 
   static LinealException createError(ErrorCode code, Token token, String message) {

@@ -32,5 +32,7 @@ public sealed interface Statement {
   record CreateView(SqlIdentifier name, List<String> columns, boolean replace, SqlNode query)
       implements Statement {}
 
+  record DropView(SqlIdentifier name, boolean ifExists) implements Statement {}
+
   record Commit() implements Statement {}
 }

@@ -35,7 +35,7 @@ public sealed interface Syntax {
       @Nullable SqlNode filter,
       @Nullable SqlNode window)
       implements Syntax {
-    static FunctionCall create(String name, List<SqlNode> arguments) {
+    public static FunctionCall create(String name, List<SqlNode> arguments) {
       return new FunctionCall(name, arguments, false, false, null, null);
     }
   }
@@ -66,6 +66,15 @@ public sealed interface Syntax {
       SqlNode relation, List<SqlNode> aggregates, SqlIdentifier column, List<SqlNode> values)
       implements Syntax {}
 
+  /** UNPIVOT; {@code columns} are select items. */
+  record Unpivot(
+      SqlNode relation,
+      boolean includeNulls,
+      String valueColumn,
+      String nameColumn,
+      List<SqlNode> columns)
+      implements Syntax {}
+
   record OrderedQuery(
       SqlNode query,
       List<SqlNode> orderBy,
@@ -74,6 +83,11 @@ public sealed interface Syntax {
       @Nullable SqlNode limit,
       @Nullable SqlNode offset)
       implements Syntax {}
+
+  /** Returns a node for a construct that a rewrite introduces in place of {@code original}. */
+  static SqlNode wrap(Syntax syntax, SqlNode original) {
+    return new SyntaxNode(syntax, original.getParserPosition());
+  }
 
   /** Returns the construct that {@code node} holds, or null for one of Calcite's own nodes. */
   static @Nullable Syntax unwrap(@Nullable SqlNode node) {

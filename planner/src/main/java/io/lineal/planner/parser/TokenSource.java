@@ -33,7 +33,11 @@ final class TokenSource extends SparkGrammarTokenManager {
     this.parameters = parameters;
     input_stream.setTabSize(1);
     do {
-      addToken(readToken());
+      Token token = readToken();
+      addToken(
+          SetStatements.isStart(token, tokens)
+              ? SetStatements.skipStatement(token, this::readToken)
+              : token);
     } while (tokens.getLast().kind != EOF);
     Keywords.classifyWords(tokens);
     checkNestingDepth();

@@ -85,6 +85,17 @@ class WriteStatementTest {
   }
 
   @Test
+  void dropsAndRecreatesATableOfMaps() {
+    String script = "DROP TABLE IF EXISTS maps; CREATE TABLE maps AS SELECT map('k', %s) AS m";
+    runJob(script.formatted("1"));
+    runJob(script.formatted("array('a')"));
+    runJob("INSERT INTO maps VALUES (map()), (NULL)");
+
+    assertThat(readRows("SELECT size(m), m['k'] FROM maps"))
+        .containsExactly("0|null", "1|[a]", "null|null");
+  }
+
+  @Test
   void overwritesOnlyTheWrittenPartitions() {
     runJob(
         "CREATE TABLE daily PARTITIONED BY (day) AS SELECT DATE '2026-01-01' + int(id) AS day, id FROM range(6)");

@@ -19,6 +19,10 @@ final class ChunkDictionary {
     this.values = values;
   }
 
+  long getRetainedBytes() {
+    return values.getRetainedBytes();
+  }
+
   long getAverageValueBytes() {
     return values.getRetainedBytes() / Math.max(values.rowCount(), 1);
   }

@@ -45,6 +45,13 @@ final class ChunkInput extends InputStream {
     return window.slice(window.position() - length, length);
   }
 
+  /** Frees a window that grew for one page, because a wide table cannot afford one per column. */
+  void shrinkWindow() {
+    if (windowBytes > 0 && window.capacity() > 4L * windowBytes) {
+      window = ByteBuffer.allocate(window.remaining()).put(window).flip();
+    }
+  }
+
   void skipBytes(int length) {
     checkRemaining(length);
     int bufferedLength = Math.min(length, window.remaining());

@@ -7,6 +7,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
+import io.lineal.format.schema.FieldNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,25 @@ final class FieldBinder {
     return leaves;
   }
 
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (LeafReader leaf : leaves) {
+      byteCount += leaf.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  /** Fails the batch before it exhausts the heap, which would end the whole worker. */
+  private void checkMemory() {
+    long limitBytes = Runtime.getRuntime().maxMemory() / 2;
+    if (getRetainedBytes() > limitBytes) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "One page and dictionary of each of the %d columns read from %s exceed %d MiB, half of the heap. Select fewer columns, or give the worker more memory"
+              .formatted(leaves.size(), file.getUri(), limitBytes >> 20));
+    }
+  }
+
   @Nullable FileField findColumn(Field column) {
     return findField(file.getFields(), column.name(), column.name());
   }
@@ -46,6 +66,27 @@ final class FieldBinder {
   @Nullable FieldReader bindColumn(Field column) {
     FileField stored = findColumn(column);
     return stored == null ? null : bindField(stored, column.type(), column.name(), false);
+  }
+
+  /** Fails if the file has a column or nested field that the sampled {@code schema} lacks. */
+  void checkSampledFields(List<Field> schema) {
+    for (FileField stored : file.getFields()) {
+      checkSampledField(new Field(stored.getName(), stored.type()), schema, "");
+    }
+  }
+
+  private void checkSampledField(Field stored, List<Field> sampled, String pathPrefix) {
+    int index = FieldNames.findField(sampled, stored.name());
+    if (index < 0) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "Column '%s' of %s is not in the schema, which was inferred from a sample. Declare the option schema, or set sample_files=all"
+              .formatted(pathPrefix + stored.name(), file.getUri()));
+    }
+    for (Field child : stored.type().children()) {
+      checkSampledField(
+          child, sampled.get(index).type().children(), pathPrefix + stored.name() + ".");
+    }
   }
 
   private @Nullable FileField findField(List<FileField> candidates, String name, String path) {
@@ -110,7 +151,8 @@ final class FieldBinder {
     if (conversion == null) {
       throw createTypeError(stored, type, path);
     }
-    LeafReader reader = new LeafReader(stored, type, conversion, isNested, decompressor);
+    LeafReader reader =
+        new LeafReader(stored, type, conversion, isNested, decompressor, this::checkMemory);
     leaves.add(reader);
     return reader;
   }

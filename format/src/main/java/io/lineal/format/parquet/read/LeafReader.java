@@ -26,6 +26,7 @@ final class LeafReader implements FieldReader {
   private final UnaryOperator<FlatColumn> conversion;
   private final boolean isNested;
   private final PageReader pages;
+  private final Runnable memoryCheck;
   private final Levels levels = new Levels();
 
   private @Nullable ChunkDictionary dictionary;
@@ -44,7 +45,9 @@ final class LeafReader implements FieldReader {
       DataType type,
       UnaryOperator<FlatColumn> conversion,
       boolean isNested,
-      Decompressor decompressor) {
+      Decompressor decompressor,
+      Runnable memoryCheck) {
+    this.memoryCheck = memoryCheck;
     this.field = field;
     this.type = type;
     this.conversion = conversion;
@@ -54,6 +57,10 @@ final class LeafReader implements FieldReader {
 
   FileField getField() {
     return field;
+  }
+
+  long getRetainedBytes() {
+    return pages.getRetainedBytes() + (dictionary == null ? 0 : dictionary.getRetainedBytes());
   }
 
   void startChunk(CompressionCodec codec, List<ChunkInput> parts) {
@@ -224,6 +231,7 @@ final class LeafReader implements FieldReader {
         skippedCount += entryCount;
       } else {
         startPage(DataPage.parse(header, pages.readPage(header), field));
+        memoryCheck.run();
         return skippedCount;
       }
     }

@@ -41,6 +41,10 @@ final class PageReader {
     return inputs.isEmpty() ? null : Util.readPageHeader(inputs.getFirst());
   }
 
+  long getRetainedBytes() {
+    return pageBytes.length;
+  }
+
   void skipPage(PageHeader header) {
     inputs.getFirst().skipBytes(header.getCompressed_page_size());
   }
@@ -78,6 +82,7 @@ final class PageReader {
     }
     decompressor.decompressPage(
         isCompressed ? codec : CompressionCodec.UNCOMPRESSED, source, target);
+    inputs.getFirst().shrinkWindow();
     return new ByteInput(bytes, 0, size);
   }
 }

@@ -46,6 +46,10 @@ public final class ParquetReader implements FileReader {
       readers[i] = binder.bindColumn(getColumn(i));
     }
     batchEndRow = locator.locateRow(request.endOffset());
+    // An Iceberg table has field ids, and its schema is not a sample.
+    if (request.scan().fieldIds().isEmpty() && request.requiresAllValues()) {
+      binder.checkSampledFields(request.scan().schema());
+    }
   }
 
   @Override
@@ -58,6 +62,11 @@ public final class ParquetReader implements FileReader {
     } catch (IOException | RuntimeException e) {
       throw file.createReadError("row group " + rowGroupIndex, e);
     }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return binder.getRetainedBytes();
   }
 
   @Override
