@@ -1,0 +1,71 @@
+# Fault harness and audit
+
+## Problem
+
+The simulator runs the real scheduler against models of workers, network and Iceberg. A wrong success can also come
+from what it leaves out: operators, the shuffle's checksums, the S3 client, process start-up, cleanup of real
+directories. The audit was done by a model that had not written the engine, from the promises and the manual alone.
+
+## Design of the harness
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| Partitions | Network namespaces; TCP proxies | Proxies need no privileges. Each process listens on one address of 127/8 and advertises another, so the engine needs no test hook. Lost: a standby probes the leader's control port directly, and shuffle traffic can be cut by destination only |
+| Whose rows did a reader see? | Trust the snapshot summary; mark the rows | Each job writes its own marker into every row. The checker then needs nothing from the engine but the final status |
+| Reference for random jobs | Attempt tags alone; also checksums | Each job is built so that the columns other than the salt are deterministic, and random values are summed across outputs. Tags alone would not do: see the run without rollback below |
+| Making faults hit | Large inputs; a function that sleeps | A sleeping user function, 1 ms per 200 rows. The median job takes 2 s at the defaults and 7 to 11 s in the dense runs |
+| Reading tables | `lineal query`; another engine | Iceberg's scan planning and DuckDB, so that a bug in Lineal's reader cannot hide one in its writer |
+
+## Does it detect anything?
+
+With `lineal.test.disabledProtections=ROLLBACK`, 36 jobs and 24 worker kills gave one wrong success: 294,099 rows
+for 294,050, and two tables with different sums of the salt. Its attempt tags all agreed, because a partial rerun
+keeps the attempt. One in 36 also says that a few dozen real jobs prove little; most kills meet a checkpoint or a
+stage that nobody has read yet.
+
+## Runs
+
+All runs shared a busy 32-core machine, mostly on 12 of its cores. "Affected" jobs saw a worker loss, drain,
+failover, damaged copy, failed batch or recomputation. Jobs were cancelled only on request. Runs 1 to 8 used a
+build from just before the named commit, and runs 1 to 5 had the first 9 of the 13 workloads.
+
+| Run | Commit | Options besides `--jobs` | Jobs | Affected | Faults | Reads | Committed, cancelled, failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | c3e65ab | `--seed 1` | 150 | 59 | 37 | 593 | 142, 7, 1 | 0 |
+| 2 | c3e65ab | `--seed 2 --store minio` | 150 | 64 | 42 | 508 | 141, 8, 1 | 0 |
+| 3 | c3e65ab | `--seed 3 --clicks 600000 --fault-interval PT1S` | 100 | 90 | 469 | 1,914 | 87, 6, 7 | 0 |
+| 4 | 2033fa1 | `--seed 4 --rest-catalog --fault-interval PT2S` | 60 | 31 | 35 | 310 | 57, 3, 0 | 0 |
+| 5 | 2033fa1 | Seed 6; three nearly full worker disks, few other faults | 45 | 38 | 5 | 183 | 43, 2, 0 | 0 |
+| 6 | f0c16db | Seed 9; MinIO, 3,000 clicks, leader, reset and store faults only, to hit commits | 69 | 32 | 67 | 944 | 65, 4, 0 | 0 |
+| 7 | f0c16db | Seed 10; REST catalog, 3,000 clicks, leader and catalog faults only | 386 | 40 | 63 | 1,244 | 380, 6, 0 | 0 |
+| 8 | f0c16db | Seed 8; the four new workloads and CSV input | 40 | 16 | 12 | 158 | 39, 1, 0 | 0 |
+| 9 | 861df4e | `--seed 11 --store minio --clicks 600000 --fault-interval PT2S` | 156 | 119 | 188 | 1,275 | 140, 12, 4 | 0 |
+| 10 | 861df4e | `--seed 12 --workers 10 --clicks 600000 --fault-interval PT2S` | 156 | 88 | 70 | 758 | 151, 4, 1 | 0 |
+| 11 | 2e57aba | Seed 13; MinIO, pauses and partitions of up to 4 minutes | 226 | 15 | 10 | 793 | 219, 7, 0 | 0 |
+| 12 | 190c922 | `--seed 14 --store minio --rest-catalog` | 312 | 118 | 95 | 1,216 | 296, 14, 2 | 0 |
+
+## Findings
+
+| Finding | Fix |
+| --- | --- |
+| A job whose output filled a `file://` warehouse (8 MB tmpfs) could not log its end. It retried without end, SIGTERM did not stop it within 10 s, and its files kept the disk full, since deletion waits for the logged end | Objects of 16 KiB or more must leave 32 MiB free; log entries are exempt. The check follows the write, because concurrent writers would all pass one made before it. On a 48 MB tmpfs the job now fails with `NO_PROGRESS` naming the file system, or cancels with exit code 3, and leaves no file |
+| Cleanup wrote the job's history before it deleted anything, so a full store could block the deletion that would free it. Found by reading | Deletion runs whether or not history was written |
+| `CONSUMER_ALREADY_COMMITTED` told a job with `checkpoint=auto` to use `checkpoint=auto` | The remedy now depends on the cause: no checkpoints, a damaged checkpoint, or a mislabelled function |
+| The manual listed a full store under `DISK_FULL`; it is reported as `STORE_UNAVAILABLE` | The manual was corrected. `DISK_FULL` makes a worker copy segments to the store, which would be the wrong response |
+| No test caused the job errors on real processes, and none ran a whole job through a REST catalog under faults | `NamedFailureTest`, and `--rest-catalog` |
+| Several limits of the promises were written nowhere, such as an input replaced with the same size and modification time, or a job that cannot end while its commit is open | Listed in [guarantees](../docs/guarantees.md) |
+
+Checked with single commands, without a finding: a flipped bit in a Parquet page with a CRC and in Lineal's own
+output, truncated and empty Parquet files, truncated gzip and a wrong gzip trailer (all `CORRUPT_INPUT`); SIGKILL,
+SIGTERM and SIGINT at three points each of a standalone append (no row published, and the next run left no file);
+workers with disks of 64 kB, 3 MB and 20 MB (run 5). In runs 1 to 5, fingerprints reclassified a stage only in
+the jobs whose function was really mislabelled.
+
+## Wrong guesses
+
+- The first version of the skewed join "failed" P2 in all 8 jobs, with the same checksum each time. The reference
+  was wrong: DuckDB's `CONCAT` skips NULL, and Spark's returns NULL. The query now uses `||`, which returns NULL in
+  both; the check itself is unchanged. That run of 40 jobs is not in the table.
+- Two tiny jobs of run 6 took over 200 s and looked stuck. The log showed a leader or store fault every 4 s on
+  average, and a new leader waits 3 s for registrations before it repairs anything. Both committed.
+- A 31 s stall in run 11 was a leader cut off from its clients while the other coordinator was still partitioned.
