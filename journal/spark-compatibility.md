@@ -16,7 +16,7 @@ without broadcast joins, and compared rows and types. The tables had up to 3,000
 | `ORDER BY` in a subquery did not order `collect_list` | Documented. Spark keeps that order only by accident of its plan |
 | `x IN (subquery)` in a select list was NULL, and false in Spark | Kept, as the standard says |
 | A lateral subquery with `LIMIT 2` and a cast in its correlation gave 130 rows, and 1 row in Spark | Kept. Without the cast both engines agree |
-| `INSERT OVERWRITE t` replaces the schema of an existing table, where Spark casts by position | Open, and documented |
+| `INSERT OVERWRITE t` replaces the column names and types of an existing table with the query's | Documented, and still a trap for a script that declares its table first |
 
 A wrong guess: `row_number() OVER (ORDER BY event_id)` beside `explode` still differed after the fix, because the
 generated rows tie. `count(*) OVER ()` is the test that can tell.
@@ -48,8 +48,8 @@ merged two projections. The analyzer now derives it from the column's sources, o
 ## Scans
 
 A CSV batch that `LIMIT` stopped did not verify where the next batch starts. No bounded look-behind is sound, because a
-quoted value can be as long as a row. The batch now parses its remaining rows without converting them, which makes
-a preview of a large file as slow as counting its rows; `quote=none` avoids that.
+quoted value can be as long as a row. The batch now parses its remaining rows without converting them, so a filtered
+`LIMIT` reads the whole file. An unfiltered preview runs in one task, and `quote=none` needs no check.
 
 A file of 600 double columns with 1 MiB pages and dictionaries ended a JVM with a 1 GiB heap. Freeing the compressed
 page after decompression was not enough, since one page and one dictionary per column are 1.2 GiB. The scan now

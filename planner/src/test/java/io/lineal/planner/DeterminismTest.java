@@ -39,6 +39,9 @@ class DeterminismTest {
           SELECT last_value(b) OVER (PARTITION BY a ORDER BY c) FROM t              | ORDER_SENSITIVE
           SELECT b, rank() OVER w, row_number() OVER w FROM t WINDOW w AS (ORDER BY c) | ORDER_SENSITIVE
           SELECT /*+ REPARTITION(9) */ * FROM t                                     | ORDER_SENSITIVE
+          SELECT transform(array(a), x -> x + b) FROM t                             | DETERMINISTIC
+          SELECT a FROM t WHERE exists(array(b), x -> x < rand())                   | RANDOM
+          SELECT monotonically_increasing_id() FROM t                               | RANDOM
           SELECT uuid() FROM t                                                      | RANDOM
           SELECT stage_attempt_id()                                                 | RANDOM
           SELECT * FROM VALUES (rand())                                             | RANDOM
