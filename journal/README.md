@@ -47,4 +47,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 
 | Entry | Subject |
 | --- | --- |
+| [main-job-profile](main-job-profile.md) | Where the attribution job's time goes |
+| [spark-compatibility](spark-compatibility.md) | Whole queries compared with Spark |
+| [fault-audit](fault-audit.md) | Client histories under faults, checked against the promises |
 | [release-review](release-review.md) | The code read against its dependencies, and as a newcomer |
