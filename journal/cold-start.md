@@ -49,4 +49,12 @@ A smaller young generation shortens the pauses and costs throughput. One run eac
 | 300 MB, promotion after one collection | 0.38 s | 27.9 s | 499 ms | 20.3 s |
 | 120 MB | 0.12 s | 35.6 s | 337 ms | 23.3 s |
 
-The main job decides, so the default stays. A cluster that serves short queries can start `lineal worker` with `LINEAL_JAVA_OPTIONS=-Xmn120m`.
+The main job decides, so the size stays. And the size was the wrong explanation: of 26.6 s of pauses in one run, 23.5 s were system time. The collector was faulting in heap pages that had never been touched, which is slow on this VM. `-XX:+AlwaysPreTouch` moves that to the start (4 workers of 4 cores, load average near 20, in this order):
+
+| Heap | Longest pause | System time in pauses | Small query p95, idle and busy | Main job | Whole run, with cluster start |
+| --- | --- | --- | --- | --- | --- |
+| Pre-touched | 0.07 s | 0.2 s | 161, 302 ms | 14.1 s | 64 s |
+| Default | 1.31 s | 5.2 s | 145, 382 ms | 15.5 s | 33 s |
+| Pre-touched | 0.09 s | 0.2 s | 117, 299 ms | 14.2 s | 58 s |
+
+It is off by default, because it added 25 to 30 s to the start of four 7 GB workers, which `run --workers` and every replacement of a preempted worker would pay. Turn it on for a long-lived cluster that serves short queries: `LINEAL_JAVA_OPTIONS=-XX:+AlwaysPreTouch`.
