@@ -43,6 +43,26 @@ build from just before the named commit, and runs 1 to 5 had the first 9 of the 
 | 10 | 861df4e | `--seed 12 --workers 10 --clicks 600000 --fault-interval PT2S` | 156 | 88 | 70 | 758 | 151, 4, 1 | 0 |
 | 11 | 2e57aba | Seed 13; MinIO, pauses and partitions of up to 4 minutes | 226 | 15 | 10 | 793 | 219, 7, 0 | 0 |
 | 12 | 190c922 | `--seed 14 --store minio --rest-catalog` | 312 | 118 | 95 | 1,216 | 296, 14, 2 | 0 |
+| 13 | ad35e6b | `--seed 15 --fault-interval PT2S` | 156 | 56 | 37 | 545 | 146, 10, 0 | 0 |
+| 14 | ad35e6b | `--seed 16 --store minio --fault-interval PT2S` | 156 | 100 | 88 | 713 | 151, 5, 0 | 0 |
+| All | | | 2,162 | 866 | 1,218 | 11,154 | 2,057, 89, 16 | 0 |
+
+105 jobs had a rollback. The faults include 68 kills aimed at 30% of the workers (fewer if some already had a fault),
+25 of all workers and 46 of all processes. In every run, the store and the workers' disks had no stray file at most
+7 s after the last job's end.
+
+With `checkpoint=auto`, 1,018 of the 1,023 jobs that were not cancelled committed, or 99.5%. Runs 1, 2, 3 and 9 were
+each below 99%, run 3 at 95%, and many jobs of runs 7 and 11 met no fault.
+
+| Failures | Checkpoint mode | Code | Cause |
+| --- | --- | --- | --- |
+| 4 | `auto` | `CONSUMER_ALREADY_COMMITTED` | After `COMMIT`, the harness damaged a checkpoint in the store and killed the worker with the other copy |
+| 1 | `always`, on peers | `CONSUMER_ALREADY_COMMITTED` | The same; a stage that is shared across a commit is copied to the store |
+| 1 | `auto` | `ROLLBACK_LIMIT_EXCEEDED` | Run 3: one job lost six workers, and checkpoints of its later attempts were damaged |
+| 6 | `never` | `ROLLBACK_LIMIT_EXCEEDED` | A random stage lost output four times |
+| 4 | `never` | `CONSUMER_ALREADY_COMMITTED` | A shared random stage lost output after `COMMIT` |
+
+So no job with checkpoints failed unless the store itself had lost data.
 
 ## Findings
 
