@@ -64,7 +64,7 @@ class TextRoundTripTest {
   void schemaErrorNamesTheOffset() {
     assertThat(TypeParser.parseSchema("`a b` array<struct<c: decimal(5, 2)>>"))
         .containsExactly(new Field("a b", TypeParser.parseType("ARRAY<STRUCT<c DECIMAL(5,2)>>")));
-    assertThatThrownBy(() -> TypeParser.parseSchema("a INT, b map<int,int>"))
-        .hasMessageContaining("a supported type instead of MAP at offset 12");
+    assertThatThrownBy(() -> TypeParser.parseSchema("a INT, b variant"))
+        .hasMessageContaining("a supported type instead of VARIANT at offset 16");
   }
 }
