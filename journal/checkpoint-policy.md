@@ -1,17 +1,94 @@
-# What to checkpoint, and where
+# Checkpoint policy
 
-A rollback alone cannot finish a job that loses a worker every 30 s, but copies cost bandwidth. The timed simulator ran
-30 TB on 400 workers. Cells are simulated medians over the time without faults or checkpoints, at 240 and 1,250 MB/s per
-worker; "miss" means that the job did not finish.
+## Problem
 
-| Policy | No fault | 5% at once | 5% spread | 3% per hour |
+With 5% of 400 workers killed every 10 minutes, no stage of the 30 TB job finishes between two losses, so rollback
+alone never ends. Copies fix that and cost network and store bandwidth. The questions were which stages to copy, where
+to, and how to read the copies.
+
+## Method
+
+The timed simulator runs the production scheduler. Its stage costs are scaled from this run of 100 million clicks on
+4 x 4 cores with compiled code:
+
+| Stage | CPU s | Read | Written |
+| --- | --- | --- | --- |
+| Scan clicks | 36.0 | 3,507 MB | 3,178 MB |
+| Deduplicate and salt | 34.4 | 3,415 MB | 3,179 MB |
+| Scan orders | 1.5 | 246 MB | 210 MB |
+| Join | 9.5 | 2,199 MB | 262 MB |
+| Last touch | 1.7 | 261 MB | 154 MB |
+| Outer join and write | 43.3 | 3,330 MB | 2,636 MB |
+
+All 30 TB figures are simulated: 400 workers of 16 cores, 60,000 tasks per stage, a store that serves 50,000 requests
+per second. They are multiples of the time without faults or checkpoints, as median and worst of three seeds. A miss
+is a failure, or more than three times that time.
+
+Links of 240 MB/s and a store of 200 GB/s: 1,337 s without faults or checkpoints.
+
+| Policy | No faults | 5% at once per 10 min | 5% spread over 10 min | 3% per hour |
 | --- | --- | --- | --- | --- |
-| Never | 1.00, 1.00 | miss, 1.15 | miss, miss | miss, 1.52 |
-| Random stage, store | 1.18, 1.13 | 1.27, 1.16 | miss, 1.68 | 1.27, 1.16 |
-| All stages, store | 1.21, 1.33 | 1.24, 1.36 | 1.24, 1.38 | 1.22, 1.34 |
-| All stages, peers | 1.42, 1.27 | 2.36, 1.33 | 2.71, 2.18 | 1.95, 1.34 |
-| `auto` | 1.21, 1.13 | 1.23, 1.34 | 1.24, 1.39 | 1.22, 1.18 |
+| No checkpoints | 1.00 | miss | miss | miss |
+| `auto` (default) | 1.21 | 1.23 / 1.24 | 1.24 / 1.25 | 1.22 / 1.23 |
+| All stages | 1.21 | 1.24 / 1.24 | 1.24 / 1.25 | 1.22 / 1.23 |
+| All stages, on peers | 1.42 | 2.36 / 2.59 | 2.71 / 2.92 | 1.95 / 2.05 |
+| Random stage only | 1.18 | 1.27 / 1.28 | miss | 1.27 / 1.29 |
+| `auto`, direct reads only | 1.21 | miss | miss | 1.22 / 1.26 |
+| `auto`, 1 MiB slices | 1.34 | 1.37 / 1.39 | 1.51 / 1.52 | 1.36 / 1.37 |
+| `auto`, 1 KiB slices | 1.21 | 1.23 / 1.24 | 1.23 / 1.23 | 1.21 / 1.21 |
 
-No fixed policy wins every column, so `auto` has two tiers: the nondeterministic stages from 0.1 expected losses, and all
-stages from 2. Peers lose in the simulator, but cost far less than a slow store on [real machines](cluster-scale.md), so
-they remain as `checkpoint.target=peer`.
+Links of 1.25 GB/s and a store of 400 GB/s: 305 s without faults or checkpoints.
+
+| Policy | No faults | 5% at once per 10 min | 5% spread over 10 min | 3% per hour |
+| --- | --- | --- | --- | --- |
+| No checkpoints | 1.00 | 1.15 / 1.54 | miss | 1.52 / 1.74 |
+| `auto` (default) | 1.13 | 1.34 / 1.35 | 1.39 / 1.47 | 1.18 / 1.37 |
+| All stages | 1.33 | 1.36 / 1.39 | 1.38 / 1.39 | 1.34 / 1.35 |
+| All stages, on peers | 1.27 | 1.33 / 1.76 | 2.18 / 2.62 | 1.34 / 1.36 |
+| Random stage only | 1.13 | 1.16 / 1.35 | 1.68 / 1.69 | 1.16 / 1.18 |
+| `auto`, direct reads only | 1.13 | miss | miss | 1.20 / 1.33 |
+| `auto`, 1 MiB slices | 1.58 | 1.58 / 1.71 | 1.91 / 1.93 | 1.56 / 1.70 |
+| `auto`, 1 KiB slices | 1.11 | 1.35 / 1.52 | 1.54 / 1.59 | 1.17 / 1.31 |
+
+## Direct reads do not scale; restore onto everyone
+
+The starting design had readers use a checkpoint directly, because restoring a dead worker's segments onto one
+replacement takes minutes. The first simulation missed P5 outright with it. Every reading batch sends requests for
+every dead segment: after 10 kills that is 1,500 segments x 30,000 batches x 2 requests, half an hour at the store's
+request rate, and more workers die meanwhile.
+
+The mistake was "onto one". Spread over 400 links, a dead worker's 68 GB take under a second of each. So from 64 slots up,
+each needed checkpoint is downloaded by the next worker in turn, and direct reads only bridge the gap. With spread kills
+at 240 MB/s:
+
+| Change | Time at 50,000 requests/s | Store requests | Time at 5,000 requests/s |
+| --- | --- | --- | --- |
+| Direct reads only | Stage 2 unfinished at 3,500 s | 213 million by then | |
+| Restore onto all workers | 1,762 s | 21 million | 2,523 s |
+| Smaller and movable batches at a stage's end, two tiers | 1,661 s | 15 million | |
+| New readers wait while more than 16 restores run | 1,662 s | 4.9 million | 1,838 s |
+
+The last step came from a regression test on a slow store. Waiting is nearly free, because the restores need the same
+links as the readers.
+
+A later regression run showed a second source of requests. A stage was freed on the workers as soon as it was checkpointed, so a
+repair of its consumer read all of its segments from the store. Local segments now stay until the consumers are checkpointed too:
+3,363 s became 1,986 s on 40 workers with a store of 500 requests per second.
+
+## All stages against nondeterministic stages
+
+Copying only the random stage is cheaper while losses are few. With many, each repair stalls all readers and needs
+repairs of its own inputs. On 10 Gbit/s links it won at one expected loss and lost at ten; at 240 MB/s and four losses it
+lost narrowly. So `auto` has two thresholds, 0.1 and 2. On a small cluster one loss takes a large share of all output, and the
+second threshold falls to a tenth of the workers.
+
+The first estimate of a job's duration came from the planner's bytes alone. A CPU-heavy 30-minute job was taken for a short one
+and copied nothing until its first loss. The estimate now also extrapolates from the completed share.
+
+## The store against peers
+
+Both are built; `checkpoint.target=peer` selects the second. A peer copy uses two links where a store copy uses one, which
+matters when the network is the limit. A burst of 20 kills among 400 hits two neighbours of the ring in about 62% of cases,
+and the rollback then costs more than all copies saved. On one machine, the store and peers cost the same within the noise
+of a loaded machine: 11.5 s without checkpoints, 11.3 s with the store and 12.3 s with peers, one run each. The store is the
+default. Peers are for a store that is much slower than the workers' links together, where workers die one at a time.

@@ -1,10 +1,71 @@
-# Recovery tuning
+# Failure detection and recovery tuning
 
-- **Direct checkpoint reads alone failed in the simulator.** With every reader fetching a dead worker's slices from the
-  store, the 30 TB job made 75 to 211 million requests and did not finish under 5% kills. Restoring those segments onto
-  the remaining workers cut that to 2 to 5 million, and the job to 1.23 to 1.39 times its base time.
-- **Fixed timeouts failed on real machines.** A saturated one-core worker missed the 1.5 s suspicion timeout without any
-  fault, which started a recomputation. The suspicion and loss timeouts now grow with late heartbeats, up to 6 and 19 s.
-- **Time in a worker's queue counted as straggling,** which duplicated 15 healthy batches in one run. It no longer counts.
+## Problem
 
-The remaining defaults of `SchedulerConfig` have no recorded measurement of their own.
+At 1,000 workers and 5% per 10 minutes, a worker dies every 12 s, and every reader needs every worker. So reads
+must move within about a second. But a wrong verdict must be cheap, because a garbage collection pause looks like
+a death, and a rollback cannot be undone.
+
+## Two verdicts
+
+Suspicion, after 1.5 s of silence or a closed connection, starts only work that is harmless if wrong: reading
+checkpoints, recomputing deterministic segments, duplicating batches. If the worker returns, the repairs are
+cancelled. A loss needs 10 s of silence, 1 s without reconnection, or a closed connection plus a failed fetch. After
+SIGKILL on one machine the last of these takes milliseconds.
+
+The batches of a suspected worker are duplicated with the same task range, not reassigned. Reassigning would form
+other ranges, and a late success would then overlap several of them. With equal ranges, suspicion and stragglers are
+one mechanism. Cancelling them outright was rejected too: on an overloaded cluster, long batches might never finish.
+
+**A wrong guess: 1.5 s is enough.** Fresh JVMs on a machine with twice as many busy threads as cores were suspected
+several times in one 26 s job without any fault, and so was a saturated one-core machine. No job rolled back, and only 2
+to 16 tasks were recomputed, but consumers wait meanwhile. Both timeouts now rise when a live worker turns out to have
+been late, and decay within a minute. The value is shared by all workers: saturation is rarely local, and one value
+keeps the workers ordered by deadline, so a tick visits only those that have expired. A pause of the leader itself
+restarts all timeouts.
+
+## Who is at fault for a failed fetch?
+
+Counting reports against the source lets one isolated reader get every peer declared dead. A failure therefore counts
+against the reader first, which backs off. The source is suspected only when several readers name it, or when every
+worker has a failed fetch, which settles the two-worker case. The first time, it is only asked to checkpoint, because an
+overloaded source looks the same as an unreachable one. A read that succeeded from the checkpoint counts against nobody.
+
+## Speculation
+
+A batch is duplicated after 3 s plus four times the time that its bytes predict. The factor is high because a skewed
+join's time is not linear in its bytes, and that duplicate only wastes a core. Age first counted from the assignment,
+which gave 15 useless duplicates in one 30-minute run: a small batch had waited behind a long one. It now counts from the
+moment that the batch gets a slot.
+
+## The compressed schedule
+
+The main job on 100 million clicks with default settings, on one idle 32-core AMD EPYC VM, commit b3fcb52. Workers have one
+core and 2 GiB. A round lasts a sixth of the failure-free time; each round kills 5% of the workers with SIGKILL, and they
+restart with an empty disk after a tenth of a round. Every output was verified, and no run rolled back.
+
+| Cluster | Failure-free, `never` | Failure-free, `auto` | Kills per run | With kills, s | Median | Worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 workers on 20 cores, one kill at a time | 9.9, 10.6 s | 10.9, 11.3 s | 7 to 9 | 13.7, 12.8, 11.5, 11.6, 14.9, 11.2, 11.9, 15.4, 13.3 | 1.25x | 1.50x |
+| 40 workers on 32 cores, two kills at once | 8.9 s | 9.1 s | 18 to 24 | 12.7, 16.0, 17.0, 16.0 | 1.80x | 1.91x |
+
+Both keep P5's 2.5x, and the second misses the target of 1.3x. It used 311 to 391 CPU seconds against 199 to 257 for the
+first. The probable cause is that each replacement JVM compiles the job again, a cost that does not shrink with the schedule;
+it was not profiled. A time limit ended both series early, so these are 13 runs and not the intended 20. The run that was in
+progress at each limit is not counted.
+
+A replacement worker also delayed the end of every stage, because its first batch of each runs uncompiled. Idle slots now duplicate
+such a batch 50 ms after its expected end, and the worker gets normal batches once it has run one at normal speed. With a kill
+every 1.5 s on 20 workers, slot use was 85%, 86% and 87% with that change and 83% and 79% without, on a machine too loaded for times.
+
+## The leader's cost
+
+The scheduler alone, without network, encoding or log I/O, for 6 x 60,000 tasks on 1,000 simulated workers with
+`checkpoint=always`. Three runs in one JVM, the first uncompiled, on a 32-core AMD EPYC VM, commit b3fcb52:
+
+| Batches | Task completions per second (target 100,000) | Heap (target 1 GiB) |
+| --- | --- | --- |
+| Default sizes: 9,811 | 512,000; 3,017,000; 4,246,000 | 33 to 43 MiB |
+| Forced to one task each: 360,000 | 78,000; 98,000; 112,000 | 603 MiB |
+
+With one task per batch the profile is flat: ordered-map lookups of segments and claims take the largest shares.

@@ -11,7 +11,7 @@ reports arrive late, when several workers die together and when the leader chang
 
 | Option | Who does it | Why not |
 | --- | --- | --- |
-| Rerun only lost tasks | Ray, Ballista | Wrong. Built here as `Protection.ROLLBACK`: 2,566 of 20,000 schedules then publish a result that mixes two versions |
+| Rerun only lost tasks | Ray, Ballista | Wrong. Built here as `Protection.ROLLBACK`: 2,496 of 20,000 schedules then fail in a way that a user sees |
 | Rerun lost tasks, and roll consumers back if a checksum differs | Spark 4.2 | Keeps one version per task and not per stage, so per-attempt tags disagree. A random stage always mismatches, so the rerun only delays the rollback. Spark also aborts once its result stage has started |
 | Restart all consumers of any lost output | Flink batch | Right, but a loss in a deterministic stage discards all later work |
 | Make every output durable, and select one attempt per task | Trino with task retries | Right, and needs no rollback. Every job pays for the copies, and a damaged copy has no remedy |
