@@ -11,6 +11,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [job-log](job-log.md) | A log on an object store that fences a paused leader, also after truncation |
 | [failover](failover.md) | When a standby takes over |
 | [commit-protocol](commit-protocol.md) | Atomic publication with unknown outcomes, and cleanup by ownership |
+| [simulator](simulator.md) | Modelling data independently of the scheduler, and what the schedules found |
 
 ## Planning and execution
 
