@@ -89,3 +89,38 @@ the jobs whose function was really mislabelled.
 - Two tiny jobs of run 6 took over 200 s and looked stuck. The log showed a leader or store fault every 4 s on
   average, and a new leader waits 3 s for registrations before it repairs anything. Both committed.
 - A 31 s stall in run 11 was a leader cut off from its clients while the other coordinator was still partitioned.
+
+## Independent check of two changed tests
+
+Two tests were changed after they had failed. A model that wrote neither change ran their original forms.
+
+**`CONCAT` to `||` in the skewed join: the test was wrong, and its replacement is as strict.** Each run had 2 jobs on
+100,000 clicks and no fault.
+
+| Lineal's query | DuckDB's query | Violations |
+| --- | --- | --- |
+| `CONCAT` | `CONCAT` | 2 of 2, with the right row count and one checksum |
+| `CONCAT` | Written separately: NULL if the order's status is NULL | 0 |
+| `\|\|` | `\|\|` | 0 |
+
+The results recorded from Spark in `SparkCompatibilityTest` give NULL for `concat('a', NULL)`. In Lineal both spellings are
+one function, so the job, its plan, its data and the check are the same as before.
+
+**`ScaleTest.restoringCheckpointsSparesTheStoresRequestRate`: loosened twice.** The test compares restoring checkpoints with
+reading them directly. Direct reads never finish, so their "job time" is the simulated timeout, and "twice as slow" really
+bounds the other run by half of that timeout.
+
+| Code, seed 1 | Time | Requests | Original: under 676,000 requests | 88818ca: under 1,800 s | 3c650ee: under 3,000 s |
+| --- | --- | --- | --- | --- | --- |
+| 8b3fea2 | 1,640 s | 78,000 | Passes | Passes | Passes |
+| db0ea02 | 3,159 s | 991,000 | Fails | Fails | Fails |
+| 88818ca | 1,629 s | 60,000 | Passes | Passes | Passes |
+| 3c650ee | 1,986 s | 285,000 | Passes | **Fails** | Passes |
+| f2ecef1 without the retention fix of 3c650ee | 3,363 s | 1,140,000 | Fails | Fails | Fails |
+| f2ecef1 without the waiting readers of 88818ca | 1,675 s | 139,000 | Passes | Passes | Passes |
+
+- 88818ca fixed the system, after which the original assertion passed. Removing it was needless, and left the requests unchecked.
+- 3c650ee raised the timeout from 3,600 s to 6,000 s, which hid a slowdown of 22% on this seed. Seeds 2 to 6 take 1,623 to 1,650 s.
+- No form of the test detected the removal of the waiting readers on the later code, although that adds 35 to 110% to the requests of seeds 2 to 6.
+
+The strict form has both assertions and the timeout of 3,600 s. It failed on f2ecef1, so the scheduler had to change.
