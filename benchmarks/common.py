@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import attribution
@@ -74,14 +75,16 @@ class LocalCluster:
     """A cluster of processes on the first core_count cores, stopped at the end of a with statement."""
 
     def __init__(self, directory: Path, worker_count: int, worker_cores: int, core_count: int, options: tuple = ()):
+        self.directory = directory
         self.directory_option = f"--directory={directory}"
         command = [LINEAL, "cluster", "start", self.directory_option, f"--workers={worker_count}",
                    f"--worker-cores={worker_cores}", "--format=json", *options]
         self.url = json.loads(subprocess.check_output(pin_command(command, core_count)))["url"]
 
     def list_worker_pids(self) -> list[int]:
-        status = json.loads(subprocess.check_output([LINEAL, "cluster", "status", self.directory_option, "--format=json"]))
-        return [worker["pid"] for worker in status["workers"]]
+        # `cluster status` would start a JVM on the cores of the job that is being timed.
+        pids = [worker["pid"] for worker in json.loads((self.directory / "cluster.json").read_text())["workers"]]
+        return [pid for pid in pids if Path(f"/proc/{pid}").exists()]
 
     def __enter__(self):
         return self
@@ -93,8 +96,10 @@ class LocalCluster:
 class KillSchedule:
     """Sends SIGKILL to kill_count random workers every interval_seconds (None: never), from a random phase."""
 
-    def __init__(self, cluster: LocalCluster, interval_seconds: float | None, kill_count: int):
+    def __init__(self, cluster: LocalCluster, interval_seconds: float | None, kill_count: int,
+                 before_kill: Callable[[int], None] = lambda pid: None):
         self.cluster, self.interval_seconds, self.kill_count = cluster, interval_seconds, kill_count
+        self.before_kill = before_kill
         self.killed_count = 0
         self.stopped = threading.Event()
         self.thread = threading.Thread(target=self.kill_workers)
@@ -103,11 +108,10 @@ class KillSchedule:
         if self.interval_seconds is None:
             return
         kill_time = time.monotonic() + random.uniform(0, self.interval_seconds)
-        while True:
+        while not self.stopped.wait(max(0, kill_time - time.monotonic())):
             pids = self.cluster.list_worker_pids()
-            if self.stopped.wait(max(0, kill_time - time.monotonic())):
-                return
             for pid in random.sample(pids, min(self.kill_count, len(pids))):
+                self.before_kill(pid)
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
                     self.killed_count += 1
@@ -120,5 +124,3 @@ class KillSchedule:
     def __exit__(self, *_):
         self.stopped.set()
         self.thread.join()
-        if self.interval_seconds is not None:
-            print(f"killed {self.killed_count} workers")

@@ -11,21 +11,35 @@ import tempfile
 from pathlib import Path
 
 import common
+from cpu_profile import CpuProfile
 
 WARM_UP_RUN_COUNT = 2
 NO_REPLACEMENT_MILLIS = 86_400_000
 
 
 def run_main_job(cluster: common.LocalCluster, args: argparse.Namespace, configuration: str,
-                 interval_seconds: float | None = None, kill_count: int = 0) -> dict:
-    """Return the report of one verified run."""
-    with tempfile.TemporaryDirectory(dir=args.directory) as warehouse:
+                 interval_seconds: float | None = None, kill_count: int = 0, verify: bool = True) -> dict:
+    """Return the report of one run, with its kills and the workers' CPU time by kind of thread."""
+    with tempfile.TemporaryDirectory(dir=args.directory, ignore_cleanup_errors=True) as warehouse:
         options = [*common.get_table_options(args.data_directory), f"--warehouse={warehouse}",
                    f"--coordinator={cluster.url}", *(f"--set={setting}" for setting in configuration.split(","))]
-        with common.KillSchedule(cluster, interval_seconds, kill_count):
+        profile = CpuProfile(cluster.list_worker_pids())
+        with common.KillSchedule(cluster, interval_seconds, kill_count, profile.sample_process) as schedule:
             report = common.run_job(common.MAIN_JOB, options, args.cores)
-        common.check_and_delete_output(args.data_directory, Path(warehouse) / "attributed_clicks")
-    return report
+        for pid in cluster.list_worker_pids():
+            profile.sample_process(pid)
+        if verify:
+            common.check_and_delete_output(args.data_directory, Path(warehouse) / "attributed_clicks")
+    return report | {"killed_count": schedule.killed_count, "thread_seconds": profile.get_seconds_by_kind()}
+
+
+def print_run(label: str, report: dict) -> None:
+    def sum_stages(field: str) -> int:
+        return sum(stage[field] for stage in report["stages"])
+
+    cpu_seconds = ", ".join(f"{kind} {seconds:.0f}" for kind, seconds in report["thread_seconds"].items())
+    print(f"{label}: {report['wall_seconds']:.1f} s; {report['killed_count']} kills, {report['rollback_count']} rollbacks, "
+          f"{sum_stages('recomputed_task_count')} tasks recomputed; CPU s: {cpu_seconds}")
 
 
 def start_cluster(directory: str, args: argparse.Namespace, restart_delay_millis: int) -> common.LocalCluster:
@@ -33,40 +47,41 @@ def start_cluster(directory: str, args: argparse.Namespace, restart_delay_millis
     return common.LocalCluster(Path(directory), args.workers, args.worker_cores, args.cores, options)
 
 
-def warm_up_cluster(cluster: common.LocalCluster, args: argparse.Namespace) -> None:
-    for _ in range(WARM_UP_RUN_COUNT):
-        run_main_job(cluster, args, "checkpoint=always")
+def warm_up_cluster(cluster: common.LocalCluster, args: argparse.Namespace, run_count: int) -> None:
+    for _ in range(run_count):
+        run_main_job(cluster, args, "checkpoint=always", verify=False)
 
 
 def measure_failure_free_seconds(args: argparse.Namespace) -> float:
     seconds = {configuration: [] for configuration in dict.fromkeys(["checkpoint=never", *args.configurations])}
     with tempfile.TemporaryDirectory(dir=args.directory) as directory, start_cluster(directory, args, 0) as cluster:
-        warm_up_cluster(cluster, args)
+        warm_up_cluster(cluster, args, WARM_UP_RUN_COUNT)
         for _ in range(args.failure_free_runs):
             for configuration, runs in seconds.items():
-                runs.append(run_main_job(cluster, args, configuration)["wall_seconds"])
-    for configuration, runs in seconds.items():
-        print(f"failure-free {configuration}: {format_seconds(runs)}")
+                report = run_main_job(cluster, args, configuration)
+                print_run(f"failure-free {configuration}", report)
+                runs.append(report["wall_seconds"])
     return min(map(statistics.median, seconds.values()))
 
 
 def measure_with_kills(args: argparse.Namespace, base_seconds: float) -> None:
     round_seconds = base_seconds / args.rounds
     round_kill_count = math.ceil(args.workers / 20)
-    schedules = {"at-once": (round_seconds, round_kill_count), "spread": (round_seconds / round_kill_count, 1)}
+    schedules = {"at-once": (round_seconds, round_kill_count), "spread": (round_seconds * 20 / args.workers, 1)}
     delay_millis = NO_REPLACEMENT_MILLIS if args.no_replacement else round(100 * round_seconds)
     reports = {(pattern, configuration): [] for pattern in args.patterns for configuration in args.configurations}
     # Without replacement each run needs a complete cluster of its own.
     for run_count in [1] * args.runs if args.no_replacement else [args.runs]:
         with (tempfile.TemporaryDirectory(dir=args.directory) as directory,
               start_cluster(directory, args, delay_millis) as cluster):
-            warm_up_cluster(cluster, args)
+            warm_up_count = WARM_UP_RUN_COUNT
             for _ in range(run_count):
                 for (pattern, configuration), runs in reports.items():
+                    warm_up_cluster(cluster, args, warm_up_count)
+                    warm_up_count = args.warm_ups_between_runs
                     runs.append(run_main_job(cluster, args, configuration, *schedules[pattern]))
-                    print(f"{pattern} {configuration}: {runs[-1]['wall_seconds']:.1f} s, "
-                          f"{runs[-1]['cpu_seconds']:.0f} CPU s, {runs[-1]['rollback_count']} rollbacks")
-    print(f"{args.workers} workers, {round_kill_count} killed every {round_seconds:.2f} s, base {base_seconds:.2f} s")
+                    print_run(f"{pattern} {configuration}", runs[-1])
+    print(f"{args.workers} workers, rounds of {round_seconds:.2f} s, base {base_seconds:.2f} s")
     for (pattern, configuration), runs in reports.items():
         seconds = [run["wall_seconds"] for run in runs]
         print(f"{pattern} {configuration}: median {statistics.median(seconds) / base_seconds:.2f}x, "
@@ -88,6 +103,8 @@ def main() -> None:
     parser.add_argument("--patterns", nargs="+", choices=["at-once", "spread"], default=["spread"],
                         help="they differ only from 21 workers up")
     parser.add_argument("--configurations", nargs="+", default=["checkpoint=auto"])
+    parser.add_argument("--warm-ups-between-runs", type=int, default=0,
+                        help="untimed jobs that let one run's replacement workers compile before the next run")
     parser.add_argument("--no-replacement", action="store_true")
     args = parser.parse_args()
     if args.no_replacement and len(args.patterns) * len(args.configurations) > 1:

@@ -80,11 +80,13 @@ def run_lineal(args: argparse.Namespace, data_directory: Path, query_files: list
     worker_cores = min(4, args.cores)
     with common.LocalCluster(directory / "cluster", args.cores // worker_cores, worker_cores, args.cores) as cluster:
         seconds = {}
-        with common.KillSchedule(cluster, args.kill_interval, kill_count=1):
+        with common.KillSchedule(cluster, args.kill_interval, kill_count=1) as schedule:
             for query_file in query_files:
                 job_file = directory / query_file.name
                 job_file.write_text(f"INSERT OVERWRITE {query_file.stem}\n{query_file.read_text()}")
                 seconds[query_file.stem] = common.run_job(job_file, [f"--coordinator={cluster.url}", *options], args.cores)["wall_seconds"]
+        if args.kill_interval is not None:
+            print(f"killed {schedule.killed_count} workers")
         return seconds
 
 
