@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * they yield to stages that need the memory for something else. Thread-safe.
  */
 public final class BlockPool {
-  static final int BLOCK_BYTES = 1 << 20;
+  /** With its object header, a block fits in one heap region of 1 MiB. */
+  static final int BLOCK_BYTES = (1 << 20) - 64;
 
   private final Deque<SoftReference<byte[]>> freeBlocks = new ArrayDeque<>();
   private final Deque<SoftReference<SortArrays>> freeSortArrays = new ArrayDeque<>();
