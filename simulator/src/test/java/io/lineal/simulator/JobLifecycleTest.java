@@ -7,6 +7,7 @@ import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -130,6 +131,22 @@ class JobLifecycleTest {
 
     assertThat(empty.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
     assertThat(empty.getStatus().errorMessage()).contains("no worker is registered");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,", "0,NO_PROGRESS"})
+  void aLongTaskIsProgressWhileItsStepCountRises(int increment, ErrorCode expectedError) {
+    cluster.submitJob(createWrite(1, 1).setSetting("progress.timeout_seconds", "4"));
+    Assignment assignment = cluster.assignments.getFirst();
+
+    for (int second = 0; second < 20; second++) {
+      cluster.advanceTime(1000);
+      cluster.sendMessage(
+          assignment.workerId(),
+          new WorkerMessage.BatchAdvanced(assignment.run().batch(), 1 + (long) second * increment));
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(expectedError);
   }
 
   @Test

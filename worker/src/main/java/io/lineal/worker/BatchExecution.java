@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class BatchExecution {
   private final StageState stage;
   private final WorkerResources resources;
   private final BatchInputs inputs;
+  private final ProgressReporter progress;
   private final MemoryBudget operatorBudget;
   private volatile boolean cancelled;
   private @Nullable Path spillDirectory;
@@ -54,7 +56,9 @@ final class BatchExecution {
       CoordinatorMessage.RunBatch command,
       JobState job,
       WorkerResources resources,
-      ReadEnvironment environment) {
+      ReadEnvironment environment,
+      Consumer<WorkerMessage> reporter) {
+    progress = new ProgressReporter(command.batch(), job.getPlan().settings(), reporter);
     this.command = command;
     this.resources = resources;
     inputs = new BatchInputs(command, job, environment, resources.store(), this::checkNotCancelled);
@@ -276,6 +280,7 @@ final class BatchExecution {
     @Override
     public void checkCancelled() {
       checkNotCancelled();
+      progress.countStep();
     }
   }
 }

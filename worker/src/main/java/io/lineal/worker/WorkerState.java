@@ -114,11 +114,11 @@ final class WorkerState {
         + memory.getBroadcastBudget().getReservedBytes();
   }
 
-  /** Returns whether the worker has anything that is worth waiting for. */
+  /** Returns whether the worker has a job. A later leader learns of the drain by registration. */
   synchronized boolean startDraining() {
     draining = true;
     sendMessage(new WorkerMessage.Draining());
-    return channel != null && !jobs.isEmpty();
+    return !jobs.isEmpty();
   }
 
   synchronized void applyCommand(CoordinatorMessage command) {
@@ -185,7 +185,8 @@ final class WorkerState {
               run,
               getJob(run.batch().stage()),
               resources,
-              Objects.requireNonNull(readEnvironment)));
+              Objects.requireNonNull(readEnvironment),
+              this::sendMessage));
     }
   }
 

@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,10 +71,14 @@ class WorkerTest {
                 TransportSecurity.NONE),
             Stores.create());
     address = leader.becomeLeader(1).address();
+    startJob(Settings.DEFAULT);
+  }
+
+  private void startJob(Settings settings) {
     leader.sendMessage(
         new CoordinatorMessage.StartJob(
             "job",
-            createPlan(),
+            createPlan(settings),
             List.of(Uris.normalizeUri(directory.resolve("store").toString()))));
   }
 
@@ -176,7 +181,8 @@ class WorkerTest {
                     TransportSecurity.NONE),
                 Stores.create())) {
       first.becomeLeader(1);
-      first.sendMessage(new CoordinatorMessage.StartJob("job", createPlan(), List.of()));
+      first.sendMessage(
+          new CoordinatorMessage.StartJob("job", createPlan(Settings.DEFAULT), List.of()));
       BatchId missing = new BatchId(PRODUCER, new ExecutionId(1, 99), segment.tasks());
       for (BatchId id : List.of(missing, segment, segment)) {
         first.sendMessage(new CoordinatorMessage.CopySegment(address, id));
@@ -214,6 +220,39 @@ class WorkerTest {
   }
 
   @Test
+  void waitsForTheNextLeaderWhileItDrains() throws Exception {
+    BatchId segment = runProducer();
+    leader.close();
+    // The worker does not show when it has noticed the closed connection.
+    Thread.sleep(300);
+    Thread drain = Thread.ofPlatform().start(worker::drainAndClose);
+    while (drain.isAlive() && drain.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(10);
+    }
+    assertThat(listFiles()).hasSize(1);
+
+    WorkerMessage.Register registration = standby.becomeLeader(2);
+
+    assertThat(registration.draining()).isTrue();
+    assertThat(registration.segments()).containsExactly(segment);
+    standby.sendMessage(new CoordinatorMessage.Shutdown());
+    drain.join();
+  }
+
+  @Test
+  void reportsThatALongBatchAdvances() throws Exception {
+    leader.sendMessage(new CoordinatorMessage.EndJob("job"));
+    startJob(Settings.parse(Map.of("progress.timeout_seconds", "1")));
+    BatchId batch = startBatch(ENDLESS, false);
+
+    WorkerMessage.BatchAdvanced first = leader.receiveMessage(WorkerMessage.BatchAdvanced.class);
+
+    assertThat(first.batch()).isEqualTo(batch);
+    assertThat(leader.receiveMessage(WorkerMessage.BatchAdvanced.class).stepCount())
+        .isGreaterThan(first.stepCount());
+  }
+
+  @Test
   void recoversAfterItsDirectoryIsDeleted() throws Exception {
     DataDirectory.deleteTree(dataDirectory);
     runProducer();
@@ -243,7 +282,7 @@ class WorkerTest {
         .hasMessageContaining("8 cores and 64 MiB");
   }
 
-  private static JobPlan createPlan() {
+  private static JobPlan createPlan(Settings settings) {
     PlanNode endless =
         new PlanNode.Aggregate(
             new PlanNode.Range(0, 0, 1L << 50, TYPES),
@@ -259,7 +298,7 @@ class WorkerTest {
                 new PlanNode.ShuffleRead(1, List.of(0), TYPES),
                 List.of(new StageInput(1, false, true))),
             createStage(3, endless, List.of()));
-    return new JobPlan("", stages, Settings.DEFAULT, 0, List.of());
+    return new JobPlan("", stages, settings, 0, List.of());
   }
 
   private static StagePlan createStage(int id, PlanNode root, List<StageInput> inputs) {

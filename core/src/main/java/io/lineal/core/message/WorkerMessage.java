@@ -44,6 +44,13 @@ public sealed interface WorkerMessage {
       implements WorkerMessage {}
 
   /**
+   * A running batch still processes rows. It is sent a few times per progress timeout of the job.
+   *
+   * @param stepCount the pages that the batch's operators have handled so far
+   */
+  record BatchAdvanced(BatchId batch, long stepCount) implements WorkerMessage {}
+
+  /**
    * The batch's segment is readable by peers, or all its files are durable. The worker keeps the
    * segment until it is told to free it.
    *

@@ -73,7 +73,7 @@ public record Settings(Map<String, String> values) {
           "progress.timeout_seconds",
           "1800",
           Settings::parsePositiveInteger,
-          "Seconds without a completed task after which the job fails with NO_PROGRESS.");
+          "Seconds in which no task processes new rows, after which the job fails with NO_PROGRESS.");
   public static final Key<ZoneId> TIME_ZONE =
       defineKey("time_zone", "UTC", ZoneId::of, "Time zone of TIMESTAMP values.");
 

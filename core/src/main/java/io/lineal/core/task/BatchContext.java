@@ -37,6 +37,6 @@ public interface BatchContext {
   /** Adds to the spilled bytes in the batch's metrics. */
   default void recordSpilledBytes(long byteCount) {}
 
-  /** Throws CANCELLED if the batch was cancelled; call it once per page. */
+  /** Throws CANCELLED if the batch was cancelled. Call it once per page: it counts as progress. */
   void checkCancelled();
 }

@@ -109,7 +109,9 @@ final class JobLifecycle {
     context.outbox.getDurableChannel().issueCommand(new Command.Reply(event.requestId(), jobId));
   }
 
-  /** Fails a job that has accepted no new task for its timeout. Repairs are not progress (F12). */
+  /**
+   * Fails a job in which no new task has advanced for its timeout. Repairs are not progress (F12).
+   */
   void checkProgress(JobRun job) {
     int timeoutSeconds = job.state.getSetting(Settings.PROGRESS_TIMEOUT);
     if (context.getNowMillis() - job.lastProgressMillis >= timeoutSeconds * 1000L
@@ -117,7 +119,7 @@ final class JobLifecycle {
       stopJob(
           job,
           ErrorCode.NO_PROGRESS,
-          "No new task completed within %s=%d in stages %s: %s"
+          "No new task advanced within %s=%d in stages %s: %s"
               .formatted(
                   Settings.PROGRESS_TIMEOUT.name(),
                   timeoutSeconds,
@@ -135,7 +137,7 @@ final class JobLifecycle {
     }
     return job.lastError != null
         ? "the last error was that " + job.lastError + ". Remove that cause, and run the job again."
-        : "a task is very slow, or output is lost faster than it is recomputed. Raise the timeout,"
+        : "a task is blocked, or output is lost faster than it is recomputed. Raise the timeout,"
             + " raise shuffle.partitions, or use checkpoint=always.";
   }
 

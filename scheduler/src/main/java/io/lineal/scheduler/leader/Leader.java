@@ -133,6 +133,12 @@ public final class Leader {
           SegmentRetention.evictSegments(context, checkpoints, worker);
         }
       }
+      case WorkerMessage.BatchAdvanced advance -> {
+        StageRun run = context.findCurrentRun(advance.batch().stage());
+        if (run != null) {
+          run.recordAdvance(advance.batch().tasks(), advance.stepCount());
+        }
+      }
       case WorkerMessage.BatchSucceeded success -> {
         Execution execution = findRunningExecution(worker, success.batch());
         if (execution != null) {

@@ -12,8 +12,10 @@ import io.lineal.scheduler.cluster.Worker;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.state.StageState;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,9 @@ final class StageRun {
 
   /** The recently joined workers that have run one of its batches at about the mean speed. */
   private final Set<Worker> warmWorkers = new HashSet<>();
+
+  /** The most steps that any execution of a long batch has reported, by its first task. */
+  private final Map<Integer, Long> maxStepCounts = new HashMap<>();
 
   private int restoreCount;
 
@@ -130,6 +135,15 @@ final class StageRun {
   /** Returns whether the stage is so small that running it first delays the others little. */
   boolean isSmall() {
     return weights.getTotalWeight() <= SMALL_STAGE_BYTES;
+  }
+
+  /** Repeated work is not progress, so repairs and retries cannot keep a job alive (F12). */
+  void recordAdvance(TaskRange tasks, long stepCount) {
+    if (attempt.findSegment(tasks.start()) == null
+        && stepCount > maxStepCounts.getOrDefault(tasks.start(), 0L)) {
+      maxStepCounts.put(tasks.start(), stepCount);
+      job.markProgress();
+    }
   }
 
   int getMissingTaskCount() {
