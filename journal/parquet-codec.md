@@ -79,6 +79,38 @@ it, because each further encoding excludes more readers: the vectorized reader o
 rejects `DELTA_BINARY_PACKED`, which 1.10.2, 1.11.0 and 1.12.0 read correctly. We kept that one for
 its 4 to 9 s.
 
+## Second pass over the writer
+
+In the main job the writer cost 400 ns per row on a busy machine: 200 for the URL, 62 for the visitor's dictionary, and 55 for
+six columns' definition levels and values that are mostly null. Each step was timed on a million rows of the job's output,
+with all builds in one JVM under separate class loaders and passes taken in turn, since separate runs differed by a factor of 2.
+The figures are medians of 11 or 15 passes in ns per row; only the two of one line are comparable.
+
+| Change | Column | Before | After |
+| --- | --- | --- | --- |
+| String bounds test the bounds' common prefix and one word, in place of two comparisons that each end at a random byte | URL | 128.7 | 116.6 |
+| A 1,024-entry zstd hash table, if a sample page grows by under 2% with it | URL | 116.6 | 108.6 |
+| Pages are only copied after one that compresses to over 90%, not 97% (0.15 bytes per row more) | Campaign | 9.9 | 7.0 |
+| Dictionary lookup in blocks of 512, with two branch-free passes before the misses | Visitor | 27.9 | 19.2 |
+| The same | Salt | 15.3 | 12.7 |
+| One bit per definition level in place of an `int` | Order count | 7.8 | 6.3 |
+| A minimum match of 7 with the small table, also for pages from 4 KiB; null flags packed without a serial dependency | Country | 17.0 | 11.1 |
+| String pages of 256 KiB in place of 1 MiB | URL | 96.6 | 95.1 |
+| All of them | All 14 | 351 | 271 |
+
+The output grew from 27.81 to 27.92 bytes per row. The first two lines were timed with the prefix encoding below.
+The earlier two-pass lookup had failed; this one also compares the keys without a branch.
+
+What did not pay:
+
+- **Delta encoding's subtraction on equal indexes**, so that C2 could vectorize it: 11.6 against 12.0 ns.
+- **Remembering a failed dictionary.** A trial costs one page of the 33 in a chunk, and most batches write one chunk. Not built.
+- **Other zstd parameters for URLs.** Level 1 takes 78 ns for 5.89 bytes, and 72 ns with the small table. Level -3 takes 64 ns for 9.5 bytes, which
+  would use most of the allowed size. Windows of 16 KiB and less are slower, because they also shrink the blocks.
+- **`DELTA_BYTE_ARRAY`, built and reverted** (the commit "Omit the shared prefixes of strings in Parquet pages"). With every prefix cut to one
+  length, URLs took 119 ns against 172 for the release, and 4.52 bytes against 5.90; that is about 3 CPU s of the job beyond the changes above.
+  Iceberg's vectorized reader for Spark has this encoding only from 1.11, and release 0.1.0 promised that 1.10 reads our files.
+
 ## Smaller changes
 
 - **Page headers.** A compilation profile showed 1.3 s of C2 time per JVM in Thrift's writer for page

@@ -33,7 +33,36 @@ public final class HybridEncoder {
     writePackedRun(values, packedStart, count, bitWidth, output);
   }
 
-  public static void writeRepeatedRun(int value, int count, int bitWidth, ByteWriter output) {
+  /** Writes the first {@code count} bits of {@code words}, whose other bits are zero. */
+  public static void writeBits(long[] words, int count, ByteWriter output) {
+    int wordCount = Math.ceilDiv(count, Long.SIZE);
+    for (int start = 0, end; start < wordCount; start = end) {
+      int value = getRunValue(words, start, count);
+      end = start + 1;
+      while (end < wordCount && getRunValue(words, end, count) == value) {
+        end++;
+      }
+      int bitCount = Math.min(end * Long.SIZE, count) - start * Long.SIZE;
+      if (value >= 0) {
+        writeRepeatedRun(value, bitCount, 1, output);
+        continue;
+      }
+      int groupCount = Math.ceilDiv(bitCount, 8);
+      output.writeVarLong(((long) groupCount << 1) | 1);
+      int offset = output.allocateBytes(groupCount);
+      for (int i = start; i < end; i++, offset += Long.BYTES) {
+        LittleEndian.putLong(output.getBytes(), offset, words[i]);
+      }
+    }
+  }
+
+  /** Returns the value of all bits of a word before bit {@code count}, or -1 if they differ. */
+  private static int getRunValue(long[] words, int index, int count) {
+    int setCount = Long.bitCount(words[index]);
+    return setCount == 0 ? 0 : setCount == Math.min(count - index * Long.SIZE, Long.SIZE) ? 1 : -1;
+  }
+
+  private static void writeRepeatedRun(int value, int count, int bitWidth, ByteWriter output) {
     output.writeVarLong((long) count << 1);
     int offset = output.allocateBytes(Math.ceilDiv(bitWidth, 8));
     LittleEndian.putInt(output.getBytes(), offset, value);

@@ -25,6 +25,14 @@ final class BytesBounds {
 
   private byte[] maximum = new byte[0];
 
+  /** The common prefix and the following bytes of bounds that the current ones contain. */
+  private int prefixLength;
+
+  private long[] prefixWords = new long[1];
+  private long minimumKey;
+  private long maximumKey;
+  private boolean areKeysStale;
+
   BytesBounds(DataType type) {
     this.type = type;
   }
@@ -32,16 +40,11 @@ final class BytesBounds {
   void addValues(BytesColumn values) {
     byte[] bytes = values.bytes();
     int[] offsets = values.offsets();
-    for (int i = 0; i < values.rowCount(); i++) {
-      int start = offsets[i];
-      int end = start + Math.min(offsets[i + 1] - start, MAX_BOUND_BYTES + 1);
-      if (!hasValues || compareBytes(bytes, start, end, minimum) < 0) {
-        minimum = Arrays.copyOfRange(bytes, start, end);
-      }
-      if (!hasValues || compareBytes(bytes, start, end, maximum) > 0) {
-        maximum = Arrays.copyOfRange(bytes, start, end);
-      }
-      hasValues = true;
+    int rowCount = values.rowCount();
+    for (int row = skipInnerValues(bytes, offsets, 0, rowCount);
+        row < rowCount;
+        row = skipInnerValues(bytes, offsets, row + 1, rowCount)) {
+      addValue(bytes, offsets[row], offsets[row + 1]);
     }
   }
 
@@ -58,19 +61,67 @@ final class BytesBounds {
   }
 
   /**
-   * Compares words inline: for short values the call to the JDK's vectorized routine costs more.
+   * Returns the first row from {@code startRow} that may be a new bound. The others have the prefix
+   * that the bounds share, and then a word between theirs, which takes no unpredictable branch.
    */
-  private static int compareBytes(byte[] bytes, int start, int end, byte[] bound) {
-    int wordsEnd = Math.min(end - start, bound.length) - Long.BYTES;
-    int index = 0;
-    for (; index <= wordsEnd; index += Long.BYTES) {
-      long left = LittleEndian.getLong(bytes, start + index);
-      long right = LittleEndian.getLong(bound, index);
-      if (left != right) {
-        return Long.compareUnsigned(Long.reverseBytes(left), Long.reverseBytes(right));
+  private int skipInnerValues(byte[] bytes, int[] offsets, int startRow, int endRow) {
+    int length = prefixLength;
+    long[] words = prefixWords;
+    int lastWord = words.length - 1;
+    long lastMask = (1L << (8 * (length % Long.BYTES))) - 1;
+    for (int row = startRow; row < endRow; row++) {
+      int start = offsets[row];
+      int suffixLength = offsets[row + 1] - start - length;
+      if (suffixLength < 0 || start + length > bytes.length - Long.BYTES) {
+        return row;
+      }
+      long difference =
+          (LittleEndian.getLong(bytes, start + lastWord * Long.BYTES) ^ words[lastWord]) & lastMask;
+      for (int i = 0; i < lastWord; i++) {
+        difference |= LittleEndian.getLong(bytes, start + i * Long.BYTES) ^ words[i];
+      }
+      long key = readSortKey(bytes, start + length, suffixLength);
+      if (difference != 0 || key <= minimumKey || key >= maximumKey) {
+        return row;
       }
     }
-    return Arrays.compareUnsigned(bytes, start + index, end, bound, index, bound.length);
+    return endRow;
+  }
+
+  private void addValue(byte[] bytes, int start, int valueEnd) {
+    int end = start + Math.min(valueEnd - start, MAX_BOUND_BYTES + 1);
+    boolean isMinimum =
+        !hasValues || Arrays.compareUnsigned(bytes, start, end, minimum, 0, minimum.length) < 0;
+    boolean isMaximum =
+        !hasValues || Arrays.compareUnsigned(bytes, start, end, maximum, 0, maximum.length) > 0;
+    if (isMinimum || isMaximum) {
+      byte[] value = Arrays.copyOfRange(bytes, start, end);
+      minimum = isMinimum ? value : minimum;
+      maximum = isMaximum ? value : maximum;
+      hasValues = true;
+      areKeysStale = true;
+    } else if (areKeysStale) {
+      // Not at each new bound, which every value of a sorted column is.
+      computeKeys();
+    }
+  }
+
+  private void computeKeys() {
+    int mismatch = Arrays.mismatch(minimum, maximum);
+    prefixLength = mismatch < 0 ? minimum.length : mismatch;
+    byte[] lower = Arrays.copyOf(minimum, prefixLength + Long.BYTES);
+    byte[] upper = Arrays.copyOf(maximum, prefixLength + Long.BYTES);
+    prefixWords = new long[prefixLength / Long.BYTES + 1];
+    Arrays.setAll(prefixWords, i -> LittleEndian.getLong(lower, i * Long.BYTES));
+    minimumKey = readSortKey(lower, prefixLength, Long.BYTES);
+    maximumKey = readSortKey(upper, prefixLength, Long.BYTES);
+    areKeysStale = false;
+  }
+
+  /** Returns a signed number that orders the first 7 of {@code length} bytes. */
+  private static long readSortKey(byte[] bytes, int offset, int length) {
+    long mask = (1L << (8 * Math.min(length, Long.BYTES - 1))) - 1;
+    return Long.reverseBytes(LittleEndian.getLong(bytes, offset) & mask) ^ Long.MIN_VALUE;
   }
 
   private @Nullable Literal truncateValue(byte[] value) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes strings and binaries with a dictionary while most values repeat, and plainly after that.
  */
 final class BytesEncoder implements ValueEncoder {
-  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MAX_PAGE_BYTES = 256 << 10;
 
   /** Bounds a page of ids by the size that it has if the dictionary is abandoned. */
   private static final int MAX_EXPANDED_PAGE_BYTES = 16 << 20;

@@ -27,29 +27,27 @@ final class ChunkWriter {
 
   private static final int PAGE_ENTRY_COUNT = 16_384;
 
-  /** After a page that compresses to more than this share, the next pages are only copied. */
-  private static final double INCOMPRESSIBLE_RATIO = 0.97;
-
-  private static final int COPIED_PAGE_COUNT = 15;
-
   private final LeafColumn column;
   private final PageCompressor compressor;
+  private final CompressionPolicy compression;
   private final ValueEncoder encoder;
+  private final ValidityBuffer validity = new ValidityBuffer();
   private final LevelBuffer repetitions;
   private final LevelBuffer definitions;
   private final List<DataPage> pages = new ArrayList<>();
   private final Map<Encoding, Integer> pageCounts = new EnumMap<>(Encoding.class);
   private long rowCount;
   private long pageFirstRow;
+  private int pageEntryCount;
   private long entryCount;
   private long valueCount;
   private long compressedBytes;
   private long uncompressedBytes;
-  private int remainingCopiedPages;
 
   ChunkWriter(LeafColumn column, PageCompressor compressor) {
     this.column = column;
     this.compressor = compressor;
+    compression = new CompressionPolicy(compressor);
     encoder =
         switch (column.type().getLayout()) {
           case BYTES -> new BytesEncoder(column.type());
@@ -60,14 +58,6 @@ final class ChunkWriter {
     definitions = new LevelBuffer(column.definitionLevel());
   }
 
-  LevelBuffer getRepetitions() {
-    return repetitions;
-  }
-
-  LevelBuffer getDefinitions() {
-    return definitions;
-  }
-
   long getCompressedBytes() {
     return compressedBytes;
   }
@@ -75,24 +65,28 @@ final class ChunkWriter {
   long getRetainedBytes() {
     return compressedBytes
         + encoder.getRetainedBytes()
+        + validity.getRetainedBytes()
         + repetitions.getRetainedBytes()
         + definitions.getRetainedBytes();
   }
 
-  /** Adds the non-null values of rows whose levels the caller has just added. */
-  void addValues(Column values, int addedRowCount) {
-    if (values.rowCount() > 0) {
-      encoder.addValues(values);
-    }
-    valueCount += values.rowCount();
-    rowCount += addedRowCount;
-    if (definitions.getCount() >= PAGE_ENTRY_COUNT || encoder.isPageFull()) {
-      writeDataPage();
-    }
+  /** Adds the rows of a top-level primitive column, and returns their null count. */
+  int addColumn(Column rows) {
+    Column values = validity.addColumn(rows);
+    addValues(values, rows.rowCount(), rows.rowCount());
+    return rows.rowCount() - values.rowCount();
+  }
+
+  /** Adds the levels and non-null values of {@code addedRowCount} rows of a nested column. */
+  void addEntries(
+      int[] repetitionLevels, int[] definitionLevels, Column values, int addedRowCount) {
+    repetitions.addLevels(repetitionLevels);
+    definitions.addLevels(definitionLevels);
+    addValues(values, definitionLevels.length, addedRowCount);
   }
 
   WrittenChunk finishChunk(FileContent file) {
-    if (definitions.getCount() > 0) {
+    if (pageEntryCount > 0) {
       writeDataPage();
     }
     ColumnMetaData metadata =
@@ -128,32 +122,41 @@ final class ChunkWriter {
         new ColumnChunk(0).setMeta_data(metadata), new OffsetIndex(locations), bounds);
   }
 
+  private void addValues(Column values, int addedEntryCount, int addedRowCount) {
+    if (values.rowCount() > 0) {
+      encoder.addValues(values);
+    }
+    valueCount += values.rowCount();
+    pageEntryCount += addedEntryCount;
+    rowCount += addedRowCount;
+    if (pageEntryCount >= PAGE_ENTRY_COUNT || encoder.isPageFull()) {
+      writeDataPage();
+    }
+  }
+
   private void writeDataPage() {
-    int pageEntryCount = definitions.getCount();
     ByteWriter content = compressor.startPage();
-    repetitions.writePage(content);
-    definitions.writePage(content);
+    if (column.path().size() == 1) {
+      validity.writePage(content);
+    } else {
+      repetitions.writePage(content);
+      definitions.writePage(content);
+    }
     Encoding encoding = encoder.writePage(content);
 
-    boolean isNewEncoding = pageCounts.merge(encoding, 1, Integer::sum) == 1;
-    boolean isCompressed = isNewEncoding || remainingCopiedPages-- <= 0;
-    StoredPage page =
-        countBytes(
-            compressor.finishPage(PageType.DATA_PAGE, encoding, pageEntryCount, isCompressed));
-    if (isCompressed) {
-      // A tiny page, such as a run of nulls, says nothing about the following ones.
-      boolean isIncompressible =
-          page.getCompressionRatio() > INCOMPRESSIBLE_RATIO && page.uncompressedBytes() > 1024;
-      remainingCopiedPages = isIncompressible ? COPIED_PAGE_COUNT : 0;
-    }
+    pageCounts.merge(encoding, 1, Integer::sum);
+    StoredPage page = countBytes(compression.finishPage(encoding, pageEntryCount));
     pages.add(new DataPage(page, pageFirstRow));
     pageFirstRow = rowCount;
     entryCount += pageEntryCount;
+    pageEntryCount = 0;
   }
 
   private StoredPage writeDictionaryPage() {
     int size = encoder.writeDictionary(compressor.startPage());
-    return countBytes(compressor.finishPage(PageType.DICTIONARY_PAGE, Encoding.PLAIN, size, true));
+    return countBytes(
+        compressor.finishPage(
+            PageType.DICTIONARY_PAGE, Encoding.PLAIN, size, PageCompressor.Effort.DEFAULT));
   }
 
   private StoredPage countBytes(StoredPage page) {

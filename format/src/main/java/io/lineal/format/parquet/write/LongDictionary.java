@@ -9,6 +9,8 @@ final class LongDictionary {
   /** The table stays this sparse so that nearly every lookup ends at its first slot. */
   private static final int SLOTS_PER_KEY = 4;
 
+  private static final int BLOCK_LENGTH = 512;
+
   /** Each slot holds an id plus one, or zero if it is free. */
   private int[] slots = new int[64];
 
@@ -28,6 +30,23 @@ final class LongDictionary {
     return 4L * slots.length + 8L * keys.length;
   }
 
+  /**
+   * Stores the ids of {@code values[0 .. count)}. The first two passes over a block have no branch
+   * that depends on the data, so their cache misses overlap; they leave new and displaced keys.
+   */
+  void addKeys(long[] values, int count, int[] ids) {
+    int[] missedRows = new int[Math.min(count, BLOCK_LENGTH)];
+    addKey(values[0]);
+    for (int start = 0; start < count; start += BLOCK_LENGTH) {
+      int end = Math.min(start + BLOCK_LENGTH, count);
+      readFirstSlots(values, start, end, ids);
+      int missCount = findMisses(values, start, end, ids, missedRows);
+      for (int i = 0; i < missCount; i++) {
+        ids[missedRows[i]] = addKey(values[missedRows[i]]);
+      }
+    }
+  }
+
   /** Returns the key's id, which is the previous size if the key is new. */
   int addKey(long key) {
     int[] table = slots;
@@ -44,6 +63,25 @@ final class LongDictionary {
       growTable();
     }
     return size - 1;
+  }
+
+  /** A free slot gives the id 0, whose key then differs. */
+  private void readFirstSlots(long[] values, int start, int end, int[] ids) {
+    int[] table = slots;
+    for (int i = start; i < end; i++) {
+      ids[i] = Math.max(table[getFirstSlot(values[i], table.length)] - 1, 0);
+    }
+  }
+
+  private int findMisses(long[] values, int start, int end, int[] ids, int[] missedRows) {
+    long[] knownKeys = keys;
+    int missCount = 0;
+    for (int i = start; i < end; i++) {
+      missedRows[missCount] = i;
+      long difference = knownKeys[ids[i]] ^ values[i];
+      missCount += (int) ((difference | -difference) >>> 63);
+    }
+    return missCount;
   }
 
   private void growTable() {

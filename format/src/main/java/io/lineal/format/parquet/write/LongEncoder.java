@@ -125,9 +125,7 @@ final class LongEncoder implements ValueEncoder {
   /** Looks up the page's ids, and accepts its new entries if the page is then small enough. */
   private boolean tryDictionary(LongDictionary table) {
     ids = Buffers.ensureCapacity(ids, count + HybridEncoder.PADDING);
-    for (int i = 0; i < count; i++) {
-      ids[i] = table.addKey(values[i]);
-    }
+    table.addKeys(values, count, ids);
     int size = table.getSize();
     double pageBytes =
         (double) (size - dictionarySize) * valueBytes

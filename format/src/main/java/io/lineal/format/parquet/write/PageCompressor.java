@@ -19,10 +19,24 @@ public final class PageCompressor implements AutoCloseable {
     }
   }
 
-  private static final int LEVEL = 1;
+  /** The zstd parameters of a page; 0 selects the level's own value. */
+  enum Effort {
+    /** Skips entropy coding and nearly all searching, and so runs at copying speed. */
+    COPY(-1000, 6, 0),
+    /** The hash table stays in the L1 cache, and finds only recent and long repetitions. */
+    SMALL_TABLE(1, 10, 7),
+    DEFAULT(1, 0, 0);
 
-  /** A level that skips entropy coding and nearly all searching, and so runs at copying speed. */
-  private static final int COPY_LEVEL = -1000;
+    private final int level;
+    private final int hashLog;
+    private final int minMatch;
+
+    Effort(int level, int hashLog, int minMatch) {
+      this.level = level;
+      this.hashLog = hashLog;
+      this.minMatch = minMatch;
+    }
+  }
 
   private final ZstdCompressCtx zstd = new ZstdCompressCtx();
   private final CRC32 crc = new CRC32();
@@ -36,10 +50,10 @@ public final class PageCompressor implements AutoCloseable {
   }
 
   /** Returns the content as a page of {@code valueCount} entries. */
-  StoredPage finishPage(PageType type, Encoding encoding, int valueCount, boolean isCompressible) {
+  StoredPage finishPage(PageType type, Encoding encoding, int valueCount, Effort effort) {
     int size = content.getSize();
     byte[] target = compressed.reserveBytes(Zstd.compressBound(size));
-    zstd.setLevel(isCompressible ? LEVEL : COPY_LEVEL);
+    zstd.setLevel(effort.level).setHashLog(effort.hashLog).setMinMatch(effort.minMatch);
     int compressedSize =
         zstd.compressByteArray(target, 0, target.length, content.getBytes(), 0, size);
     crc.reset();

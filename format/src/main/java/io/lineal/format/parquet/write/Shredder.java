@@ -12,7 +12,6 @@ import io.lineal.core.type.DataType;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Splits a column into the levels and non-null values of its leaves. */
@@ -36,50 +35,12 @@ final class Shredder {
   static int writeColumn(DataType type, Column column, List<ChunkWriter> leaves) {
     int rowCount = column.rowCount();
     if (type.children().isEmpty()) {
-      return writePrimitive(column, leaves.getFirst());
+      return leaves.getFirst().addColumn(column);
     }
     Entries entries =
         new Entries(new int[rowCount], new int[rowCount], IntStream.range(0, rowCount).toArray());
     new Shredder(leaves, rowCount).writeField(type, column, entries, 0);
     return (int) IntStream.range(0, rowCount).filter(column::isNull).count();
-  }
-
-  private static int writePrimitive(Column column, ChunkWriter leaf) {
-    int rowCount = column.rowCount();
-    if (!column.mayHaveNulls()) {
-      leaf.getDefinitions().addMaximumLevels(rowCount);
-      leaf.addValues(column, rowCount);
-      return 0;
-    }
-    int[] levels = computeLevels(column);
-    int[] rows = new int[rowCount];
-    int valueCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      rows[valueCount] = row;
-      valueCount += levels[row];
-    }
-    leaf.getDefinitions().addLevels(levels, rowCount);
-    leaf.addValues(
-        valueCount == rowCount ? column : column.gatherRows(rows, 0, valueCount), rowCount);
-    return rowCount - valueCount;
-  }
-
-  /** Returns the definition levels of a top-level column that may have nulls. */
-  private static int[] computeLevels(Column column) {
-    int[] levels = new int[column.rowCount()];
-    if (column instanceof FlatColumn flat) {
-      boolean[] nulls = Objects.requireNonNull(flat.nulls());
-      for (int row = 0; row < levels.length; row++) {
-        levels[row] = nulls[row] ? 0 : 1;
-      }
-    } else if (column instanceof DictionaryColumn encoded) {
-      boolean[] nulls = Objects.requireNonNull(encoded.dictionary().nulls());
-      int[] ids = encoded.ids();
-      for (int row = 0; row < levels.length; row++) {
-        levels[row] = nulls[ids[row]] ? 0 : 1;
-      }
-    }
-    return levels;
   }
 
   private void writeField(DataType type, Column column, Entries parent, int repetitionLevel) {
@@ -111,7 +72,7 @@ final class Shredder {
               type.children().get(i).type(), struct.fields().get(i), entries, repetitionLevel);
         }
       }
-      default -> writeLeaf(column, entries, repetitionLevel > 0);
+      default -> writeLeaf(column, entries);
     }
   }
 
@@ -137,15 +98,15 @@ final class Shredder {
     writeField(type.getValueType(), fields.getLast(), entries, repetitionLevel);
   }
 
-  private void writeLeaf(Column column, Entries entries, boolean isRepeated) {
-    ChunkWriter leaf = leaves.next();
-    int entryCount = entries.rows().length;
-    if (isRepeated) {
-      leaf.getRepetitions().addLevels(entries.repetitions(), entryCount);
-    }
-    leaf.getDefinitions().addLevels(entries.definitions(), entryCount);
+  private void writeLeaf(Column column, Entries entries) {
     int[] rows = Arrays.stream(entries.rows()).filter(row -> row >= 0).toArray();
-    leaf.addValues(column.gatherRows(rows, 0, rows.length), rowCount);
+    leaves
+        .next()
+        .addEntries(
+            entries.repetitions(),
+            entries.definitions(),
+            column.gatherRows(rows, 0, rows.length),
+            rowCount);
   }
 
   /** Returns the flat column behind {@code column}, and changes {@code rows} to refer to it. */

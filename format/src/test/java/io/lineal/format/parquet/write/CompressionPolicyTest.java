@@ -1,0 +1,56 @@
+package io.lineal.format.parquet.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.apache.parquet.format.Encoding;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CompressionPolicyTest {
+  private static final int PAGE_BYTES = 200_000;
+
+  @AutoClose private final PageCompressor compressor = new PageCompressor();
+  private final CompressionPolicy policy = new CompressionPolicy(compressor);
+  private final Random random = new Random(1);
+
+  @Test
+  void keepsTheLargeHashTableForDistantRepetitions() {
+    byte[] words = generateText(60_000);
+    byte[] page = new byte[PAGE_BYTES];
+    for (int offset = 0; offset < PAGE_BYTES; offset += 20) {
+      System.arraycopy(words, 20 * random.nextInt(words.length / 20), page, offset, 20);
+    }
+
+    double firstRatio = compressPage(page);
+
+    assertThat(compressPage(page)).isEqualTo(firstRatio).isLessThan(0.4);
+  }
+
+  @Test
+  void resumesCompressionAfterIncompressiblePages() {
+    byte[] noise = new byte[PAGE_BYTES];
+    random.nextBytes(noise);
+    byte[] text = generateText(PAGE_BYTES);
+
+    compressPage(noise);
+
+    for (int i = 0; i < 15; i++) {
+      assertThat(compressPage(text)).isGreaterThan(0.99);
+    }
+    assertThat(compressPage(text)).isLessThan(0.7);
+  }
+
+  private byte[] generateText(int length) {
+    byte[] text = new byte[length];
+    for (int i = 0; i < length; i++) {
+      text[i] = (byte) ('a' + random.nextInt(26));
+    }
+    return text;
+  }
+
+  private double compressPage(byte[] content) {
+    compressor.startPage().writeBytes(content, 0, content.length);
+    return policy.finishPage(Encoding.PLAIN, 1).getCompressionRatio();
+  }
+}
