@@ -164,7 +164,7 @@ class DataFileWriterTest {
             "RLE, DELTA_BINARY_PACKED",
             "PLAIN, RLE, RLE_DICTIONARY",
             "PLAIN, RLE, RLE_DICTIONARY",
-            "RLE, DELTA_BYTE_ARRAY");
+            "PLAIN, RLE");
   }
 
   @Test

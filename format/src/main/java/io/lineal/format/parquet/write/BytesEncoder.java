@@ -13,8 +13,7 @@ import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes strings and binaries with a dictionary while most values repeat. After that it writes
- * them plainly, or without their shared prefixes.
+ * Encodes strings and binaries with a dictionary while most values repeat, and plainly after that.
  */
 final class BytesEncoder implements ValueEncoder {
   private static final int MAX_PAGE_BYTES = 256 << 10;
@@ -32,10 +31,6 @@ final class BytesEncoder implements ValueEncoder {
   private final ByteWriter plainValues = new ByteWriter();
   private BytesDictionary dictionary = new BytesDictionary();
   private boolean usesDictionary = true;
-  private @Nullable PrefixEncoder prefixEncoder;
-
-  /** The plain size of the current page, which is what a reader has to hold. */
-  private long directPageBytes;
 
   /** The entries that written pages use. */
   private BytesColumn acceptedEntries = dictionary.getEntries();
@@ -56,7 +51,7 @@ final class BytesEncoder implements ValueEncoder {
   public void addValues(Column column) {
     int count = column.rowCount();
     if (!usesDictionary) {
-      addDirectValues((BytesColumn) column.flatten());
+      writePlain((BytesColumn) column.flatten(), plainValues);
       return;
     }
     ids = Buffers.ensureCapacity(ids, idCount + count + HybridEncoder.PADDING);
@@ -78,13 +73,15 @@ final class BytesEncoder implements ValueEncoder {
     return usesDictionary
         ? dictionary.getByteCount() > MAX_DICTIONARY_BYTES
             || (long) idCount * dictionary.getMaximumLength() > MAX_EXPANDED_PAGE_BYTES
-        : directPageBytes >= MAX_PAGE_BYTES;
+        : plainValues.getSize() >= MAX_PAGE_BYTES;
   }
 
   @Override
   public Encoding writePage(ByteWriter output) {
     if (!usesDictionary) {
-      return writeDirectPage(output);
+      output.writeBytes(plainValues.getBytes(), 0, plainValues.getSize());
+      plainValues.setSize(0);
+      return Encoding.PLAIN;
     }
     int count = idCount;
     idCount = 0;
@@ -94,20 +91,17 @@ final class BytesEncoder implements ValueEncoder {
       acceptedEntries = dictionary.getEntries();
       return ValueEncoder.writeIds(ids, count, size, output);
     }
-    BytesColumn values = dictionary.getEntries().gatherRows(ids, 0, count);
-    prefixEncoder = PrefixEncoder.createForSample(values);
-    addDirectValues(values);
+    writePlain(dictionary.getEntries().gatherRows(ids, 0, count), output);
     usesDictionary = false;
     dictionary = new BytesDictionary();
     ids = new int[0];
     translatedEntries = null;
     translatedIds = new int[0];
-    return writeDirectPage(output);
+    return Encoding.PLAIN;
   }
 
   @Override
   public int writeDictionary(ByteWriter output) {
-    bounds.addValues(acceptedEntries);
     writePlain(acceptedEntries, output);
     return acceptedEntries.rowCount();
   }
@@ -121,7 +115,6 @@ final class BytesEncoder implements ValueEncoder {
   @Override
   public long getRetainedBytes() {
     return plainValues.getBytes().length
-        + (prefixEncoder == null ? 0 : prefixEncoder.getRetainedBytes())
         + Math.max(dictionary.getRetainedBytes(), acceptedEntries.getRetainedBytes())
         + 4L * (ids.length + translatedIds.length);
   }
@@ -159,30 +152,8 @@ final class BytesEncoder implements ValueEncoder {
     return dictionary.addValue(values.bytes(), values.offsets()[row], values.offsets()[row + 1]);
   }
 
-  private void addDirectValues(BytesColumn values) {
-    int count = values.rowCount();
-    directPageBytes += values.offsets()[count] - values.offsets()[0] + (long) count * Integer.BYTES;
+  private void writePlain(BytesColumn values, ByteWriter output) {
     bounds.addValues(values);
-    if (prefixEncoder == null) {
-      writePlain(values, plainValues);
-    } else {
-      prefixEncoder.addValues(values);
-    }
-  }
-
-  private Encoding writeDirectPage(ByteWriter output) {
-    boolean hasValues = directPageBytes > 0;
-    directPageBytes = 0;
-    if (prefixEncoder != null && hasValues) {
-      prefixEncoder.writePage(output);
-      return Encoding.DELTA_BYTE_ARRAY;
-    }
-    output.writeBytes(plainValues.getBytes(), 0, plainValues.getSize());
-    plainValues.setSize(0);
-    return Encoding.PLAIN;
-  }
-
-  private static void writePlain(BytesColumn values, ByteWriter output) {
     int count = values.rowCount();
     byte[] source = values.bytes();
     int[] offsets = values.offsets();
