@@ -15,6 +15,7 @@ import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.parquet.write.FileSchema;
 import io.lineal.format.parquet.write.PageCompressor;
 import io.lineal.format.parquet.write.ParquetWriter;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;
@@ -39,6 +40,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   /** A smaller budget is exceeded, because it would give only tiny files. */
   private static final long MIN_BUFFER_BYTES = 16 << 20;
 
+  private final Store store;
+  private final long executionSequence;
   private final UploadQueue uploads;
   private final FileSchema schema;
   private final PartitionSplitter splitter;
@@ -59,6 +62,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget) {
+    this.store = store;
+    this.executionSequence = execution.sequence();
     this.uploads = new UploadQueue(store, budget);
     this.schema = schema;
     this.splitter = splitter;
@@ -67,7 +72,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.bufferLimitBytes = Math.max(budget.getLimitBytes(), MIN_BUFFER_BYTES);
   }
 
-  /** Creates a writer of files named {@code directoryUri/EXECUTION-SEQUENCE.parquet}. */
+  /** Creates a writer of files whose URIs start with {@code directoryUri/EXECUTION-}. */
   public static DataFileWriter createForTable(
       Store store,
       TableTarget target,
@@ -168,7 +173,13 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     ParquetWriter writer = Objects.requireNonNull(openFiles.remove(partition));
     adjustReservation(-writer.getRetainedBytes());
     FileContent content = writer.finishFile();
-    String uri = uriPrefix + "-" + storedFiles.size() + ".parquet";
+    // Concurrent batches have consecutive sequences, so their files load all servers evenly.
+    String uri =
+        ObjectPlacement.selectUri(
+            store,
+            executionSequence + storedFiles.size(),
+            uriPrefix + "-" + storedFiles.size(),
+            ".parquet");
     uploads.startUpload(uri, content);
     storedFiles.add(
         new DataFile(

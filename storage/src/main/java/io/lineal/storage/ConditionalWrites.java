@@ -31,21 +31,36 @@ public final class ConditionalWrites {
   }
 
   /**
-   * Checks that the store enforces put-if-absent in a directory. Some S3 implementations ignore the
-   * condition, which would allow two leaders. Any number of processes may run the check at once.
+   * Checks that each server of a directory enforces put-if-absent. Some S3 implementations ignore
+   * the condition, which would allow two leaders. Any number of processes may run the check at
+   * once.
    *
-   * @throws LinealException STORE_UNSUPPORTED if the store replaces an existing object
+   * @throws LinealException STORE_UNSUPPORTED if a server replaces an existing object
    */
   public static void verifyPutIfAbsent(Store store, String directoryUri) {
-    // The probe is permanent, so a check that is killed strands nothing.
-    String probeUri = Uris.resolveUri(directoryUri, "put-if-absent-probe");
+    // The probes are permanent, so a check that is killed strands nothing.
+    String prefix = Uris.resolveUri(directoryUri, "put-if-absent-probe");
     byte[] content = {'1'};
-    boolean created = store.putIfAbsent(probeUri, content);
-    if (created && store.putIfAbsent(probeUri, content)) {
+    for (int serverIndex = 0; serverIndex < store.getServerCount(prefix); serverIndex++) {
+      String probeUri = ObjectPlacement.selectUri(store, serverIndex, prefix, "");
+      if (store.putIfAbsent(probeUri, content)) {
+        verifyRefusal(store, probeUri, content);
+      }
+    }
+  }
+
+  /**
+   * Checks that the server of an existing object refuses to create it again.
+   *
+   * @param content the object's own, so that a server that ignores the condition changes nothing
+   * @throws LinealException STORE_UNSUPPORTED if the server replaces the object
+   */
+  public static void verifyRefusal(Store store, String existingUri, byte[] content) {
+    if (store.putIfAbsent(existingUri, content)) {
       throw new LinealException(
           ErrorCode.STORE_UNSUPPORTED,
           "The store of %s ignores put-if-absent; use a store that enforces If-None-Match on PUT"
-              .formatted(directoryUri));
+              .formatted(existingUri));
     }
   }
 }

@@ -49,6 +49,16 @@ public interface Store {
   /** Deletes objects; a missing one is not an error. */
   void deleteObjects(List<String> uris);
 
+  /** Returns the number of servers over which the bucket of {@code uri} is sharded. */
+  default int getServerCount(String uri) {
+    return 1;
+  }
+
+  /** Returns which of those servers stores {@code uri}, whether or not the object exists. */
+  default int getServerIndex(String uri) {
+    return 0;
+  }
+
   /** Lists one level of a directory. */
   default DirectoryListing listDirectory(String directoryUri) {
     int prefixLength = Uris.resolveUri(directoryUri, "").length();

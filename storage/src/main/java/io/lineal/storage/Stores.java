@@ -83,6 +83,16 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
+  public int getServerCount(String uri) {
+    return selectStore(uri).getServerCount(uri);
+  }
+
+  @Override
+  public int getServerIndex(String uri) {
+    return selectStore(uri).getServerIndex(uri);
+  }
+
+  @Override
   public void close() {
     if (s3Store != null) {
       s3Store.close();

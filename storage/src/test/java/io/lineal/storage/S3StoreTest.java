@@ -171,6 +171,28 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
+  void placementSelectsTheServerAndTheStartUpCheckCoversAll() {
+    String directory = "s3://sharded/placement";
+    List<String> uris =
+        IntStream.range(0, 6)
+            .mapToObj(index -> ObjectPlacement.selectUri(store, index, directory + "/" + index, ""))
+            .toList();
+    uris.forEach(uri -> store.putObject(uri, wrapText("x")));
+    ConditionalWrites.verifyPutIfAbsent(store, directory + "/state");
+
+    try (Stores secondStore = Stores.create(secondServer.getEnvironment())) {
+      assertThat(secondStore.listDirectory(directory).objects())
+          .extracting(Store.ObjectInfo::uri)
+          .containsExactly(uris.get(1), uris.get(3), uris.get(5));
+      assertThat(secondStore.listObjects(directory + "/state")).hasSize(1);
+      assertThat(store.listObjects(directory + "/state")).hasSize(2);
+    } finally {
+      store.deleteObjects(
+          store.listObjects(directory).stream().map(Store.ObjectInfo::uri).toList());
+    }
+  }
+
+  @Test
   void listsKeysThatXmlCannotRepresent() {
     String uri = root + "/a\u0001b.csv";
     store.putObject(uri, wrapText("x"));

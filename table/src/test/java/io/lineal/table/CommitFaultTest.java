@@ -3,6 +3,7 @@ package io.lineal.table;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -12,9 +13,13 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -25,6 +30,8 @@ class CommitFaultTest {
     FAIL_AFTER_REQUEST,
     CONCURRENT_APPEND
   }
+
+  private static final int SERVER_COUNT = 101;
 
   private int remainingRequestCount;
 
@@ -57,6 +64,66 @@ class CommitFaultTest {
     assertThat(faultIndex).isGreaterThan(20);
   }
 
+  /** A request that timed out and was repeated can still reach the store, after the cleanup. */
+  @Test
+  void delayedDuplicatesOfACommitsWritesLeaveNoOtherFile() throws Exception {
+    Store store = new MemoryStore();
+    List<Callable<Object>> duplicates = new ArrayList<>();
+    Store recordingStore =
+        createProxy(
+            (_, method, arguments) -> {
+              if (method.getName().startsWith("put")) {
+                duplicates.add(() -> method.invoke(store, arguments));
+              }
+              return method.invoke(store, arguments);
+            });
+    TestWarehouse warehouse = new TestWarehouse(recordingStore, "s3://bucket");
+    TableTarget target = warehouse.planWrite(CREATE);
+    runJob(warehouse, target, warehouse.stageFile(target, "job", 1));
+    List<String> cleanedUris = listUris(store);
+
+    for (Callable<Object> duplicate : duplicates) {
+      duplicate.call();
+    }
+
+    assertThat(duplicates).isNotEmpty();
+    assertThat(listUris(store)).isEqualTo(cleanedUris);
+  }
+
+  @Test
+  void commitIsRefusedIfItsOwnServerIgnoresPutIfAbsent() {
+    Store store = new MemoryStore();
+    int faultyServerIndex = computeServerIndex("s3://bucket/t/metadata/v1.metadata.json");
+    Store shardedStore =
+        createProxy(
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getServerCount" -> SERVER_COUNT;
+                  case "getServerIndex" -> computeServerIndex(arguments[0]);
+                  case "putIfAbsent" ->
+                      (boolean) method.invoke(store, arguments)
+                          || computeServerIndex(arguments[0]) == faultyServerIndex;
+                  default -> method.invoke(store, arguments);
+                });
+    TestWarehouse warehouse = new TestWarehouse(shardedStore, "s3://bucket");
+
+    assertThatThrownBy(() -> warehouse.commitRow(CREATE, "job", 1))
+        .hasMessageContaining("ignores put-if-absent");
+  }
+
+  private static int computeServerIndex(Object uri) {
+    return Math.floorMod(uri.hashCode(), SERVER_COUNT);
+  }
+
+  private static Store createProxy(InvocationHandler handler) {
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+  }
+
+  private static List<String> listUris(Store store) {
+    return store.listObjects("s3://bucket").stream().map(Store.ObjectInfo::uri).toList();
+  }
+
   private static void runJob(TestWarehouse warehouse, TableTarget target, DataFile file) {
     while (true) {
       CommitIntent intent = retryUnavailable(() -> warehouse.prepareCommit(target, "job", file));
@@ -80,24 +147,21 @@ class CommitFaultTest {
   }
 
   private Store createFaultyStore(TestWarehouse reliable, Fault fault) {
-    return (Store)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {Store.class},
-            (_, method, arguments) -> {
-              if (countRequest()) {
-                if (fault == Fault.CONCURRENT_APPEND) {
-                  reliable.commitRow(APPEND, "other", 3);
-                } else {
-                  if (fault == Fault.FAIL_AFTER_REQUEST) {
-                    method.invoke(reliable.store, arguments);
-                  }
-                  throw new LinealException(
-                      ErrorCode.STORE_UNAVAILABLE, "Injected failure of " + method.getName());
-                }
+    return createProxy(
+        (_, method, arguments) -> {
+          if (countRequest()) {
+            if (fault == Fault.CONCURRENT_APPEND) {
+              reliable.commitRow(APPEND, "other", 3);
+            } else {
+              if (fault == Fault.FAIL_AFTER_REQUEST) {
+                method.invoke(reliable.store, arguments);
               }
-              return method.invoke(reliable.store, arguments);
-            });
+              throw new LinealException(
+                  ErrorCode.STORE_UNAVAILABLE, "Injected failure of " + method.getName());
+            }
+          }
+          return method.invoke(reliable.store, arguments);
+        });
   }
 
   private synchronized boolean countRequest() {

@@ -175,6 +175,9 @@ final class Commits {
               + " with "
               + commit.rowCount()
               + " rows.");
+    } else {
+      // A delayed duplicate of a request can recreate the unused metadata after its deletion.
+      job.lateWritesPossible = true;
     }
   }
 

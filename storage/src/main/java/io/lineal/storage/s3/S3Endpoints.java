@@ -39,14 +39,17 @@ final class S3Endpoints {
     return endpointsByBucket.getOrDefault(bucket, defaultEndpoints);
   }
 
-  /** The hash is part of the stored format. */
   URI selectEndpoint(S3Location location) {
-    List<URI> endpoints = getEndpoints(location.bucket());
+    return getEndpoints(location.bucket()).get(computeEndpointIndex(location));
+  }
+
+  /** The hash is part of the stored format. */
+  int computeEndpointIndex(S3Location location) {
     CRC32C checksum = new CRC32C();
     checksum.update(location.key().getBytes(StandardCharsets.UTF_8));
     // A CRC is linear, so the multiplication keeps numbered keys from following a pattern.
     long hash = (checksum.getValue() * 0x9e3779b97f4a7c15L) >>> 32;
-    return endpoints.get((int) ((hash * endpoints.size()) >>> 32));
+    return (int) ((hash * getEndpoints(location.bucket()).size()) >>> 32);
   }
 
   private void addBucket(String entry) {

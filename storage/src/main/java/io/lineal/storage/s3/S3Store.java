@@ -193,6 +193,16 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   @Override
+  public int getServerCount(String uri) {
+    return endpoints.getEndpoints(S3Location.parseUri(uri).bucket()).size();
+  }
+
+  @Override
+  public int getServerIndex(String uri) {
+    return endpoints.computeEndpointIndex(S3Location.parseUri(uri));
+  }
+
+  @Override
   public void close() {
     clients.close();
   }

@@ -6,11 +6,9 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableScan;
-import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergErrors;
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -102,11 +100,12 @@ public record ConsistencyRecord(
     return Stream.concat(metadataUris.stream(), files.stream().map(OutputFile::uri)).toList();
   }
 
-  /** Stores the record and returns its properties for the snapshot summary. */
-  Map<String, String> writeRecord(Store store, String uri) {
-    byte[] content =
-        IcebergErrors.translateErrors(uri, () -> Serialization.JSON.writeValueAsBytes(this));
-    store.putObject(uri, List.of(ByteBuffer.wrap(content)));
+  byte[] encodeRecord(String uri) {
+    return IcebergErrors.translateErrors(uri, () -> Serialization.JSON.writeValueAsBytes(this));
+  }
+
+  /** Returns the properties of the stored record for the snapshot summary. */
+  Map<String, String> createSummary(String uri, byte[] content) {
     return Map.of(
         JOB_ID_PROPERTY,
         jobId,

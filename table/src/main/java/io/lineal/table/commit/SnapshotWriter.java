@@ -8,12 +8,15 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
+import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergValues;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +46,6 @@ public final class SnapshotWriter {
   private final CommitRequest request;
   private final TableTarget target;
   private final String metadataDirectory;
-  private final long snapshotId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
 
   public SnapshotWriter(Store store, CommitRequest request) {
     this.store = store;
@@ -56,17 +58,21 @@ public final class SnapshotWriter {
   public CommitIntent writeSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
     ConflictChecker.checkConflicts(base, request);
     checkFilesExist();
-    if (target.catalogUrl() == null) {
-      ConditionalWrites.verifyPutIfAbsent(store, metadataDirectory);
-    }
+    long snapshotId = chooseSnapshotId(catalog, base);
     TableMetadata table = TableChanges.applyDefinition(base, target);
-    Snapshot snapshot = applyUpdate(table);
+    Snapshot snapshot = applyUpdate(table, snapshotId);
 
     ConsistencyRecord record =
         ConsistencyRecord.create(request, snapshotId, listOwnMetadataUris(table, snapshot));
     String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
+    byte[] recordContent = record.encodeRecord(recordUri);
+    store.putObject(recordUri, List.of(ByteBuffer.wrap(recordContent)));
+    if (catalog instanceof DirectoryCatalog) {
+      // The commit keeps this object. A delayed duplicate would recreate a deleted probe.
+      ConditionalWrites.verifyRefusal(store, recordUri, recordContent);
+    }
     TableMetadata updated =
-        TableChanges.addSnapshot(table, snapshot, record.writeRecord(store, recordUri));
+        TableChanges.addSnapshot(table, snapshot, record.createSummary(recordUri, recordContent));
     MetadataCatalog.Proposal proposal = catalog.proposeChange(base, updated);
     return new CommitIntent(
         new TableCommit(target.name(), snapshotId, record.rowCount(), recordUri),
@@ -74,8 +80,20 @@ public final class SnapshotWriter {
         proposal.content());
   }
 
-  private Snapshot applyUpdate(TableMetadata table) {
-    SnapshotUpdate<?> update = createUpdate(table);
+  /** The id names the record, which tests put-if-absent and so must be on the commit's server. */
+  private long chooseSnapshotId(MetadataCatalog catalog, @Nullable TableMetadata base) {
+    long firstId = UUID.randomUUID().getLeastSignificantBits() & (Long.MAX_VALUE >> 1);
+    return catalog instanceof DirectoryCatalog directory
+        ? firstId
+            + ObjectPlacement.selectIndex(
+                store,
+                store.getServerIndex(directory.getCommitUri(base)),
+                index -> ConsistencyRecord.formatUri(metadataDirectory, firstId + index))
+        : firstId;
+  }
+
+  private Snapshot applyUpdate(TableMetadata table, long snapshotId) {
+    SnapshotUpdate<?> update = createUpdate(table, snapshotId);
     int manifestCount =
         new Manifests(store, table).listLiveManifests(table.currentSnapshot()).size();
     // Iceberg polls its thread pool every 10 ms, which would dominate a small commit.
@@ -87,7 +105,7 @@ public final class SnapshotWriter {
     return update.apply();
   }
 
-  private SnapshotUpdate<?> createUpdate(TableMetadata metadata) {
+  private SnapshotUpdate<?> createUpdate(TableMetadata metadata, long snapshotId) {
     Table table =
         StagingOperations.createTable(
             store, addWriterDefaults(metadata), metadataDirectory, snapshotId);

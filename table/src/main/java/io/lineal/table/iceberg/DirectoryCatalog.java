@@ -87,8 +87,12 @@ public final class DirectoryCatalog implements MetadataCatalog {
   @Override
   public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
     return new Proposal(
-        formatVersionUri(base == null ? 1 : parseVersion(base) + 1),
-        TableMetadataParser.toJson(updated).getBytes(StandardCharsets.UTF_8));
+        getCommitUri(base), TableMetadataParser.toJson(updated).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the object whose creation commits the version after {@code base}. */
+  public String getCommitUri(@Nullable TableMetadata base) {
+    return formatVersionUri(base == null ? 1 : parseVersion(base) + 1);
   }
 
   @Override
