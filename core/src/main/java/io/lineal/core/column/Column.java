@@ -20,4 +20,19 @@ public sealed interface Column permits FlatColumn, DictionaryColumn, ConstantCol
 
   /** Returns the size of all arrays that the column keeps alive. */
   long getRetainedBytes();
+
+  /** Returns the flat column that stores the values; {@link #getBaseRow} indexes it. */
+  static FlatColumn getBase(Column column) {
+    if (column instanceof DictionaryColumn encoded) {
+      return encoded.dictionary();
+    }
+    return column instanceof ConstantColumn constant ? constant.value() : (FlatColumn) column;
+  }
+
+  static int getBaseRow(Column column, int row) {
+    if (column instanceof DictionaryColumn encoded) {
+      return encoded.ids()[row];
+    }
+    return column instanceof ConstantColumn ? 0 : row;
+  }
 }

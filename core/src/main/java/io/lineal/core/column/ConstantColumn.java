@@ -1,7 +1,15 @@
 package io.lineal.core.column;
 
+import io.lineal.core.type.DataType;
+
 /** Every row is row 0 of {@code value}. */
 public record ConstantColumn(int rowCount, FlatColumn value) implements Column {
+  public static ConstantColumn createNulls(DataType type, int rowCount) {
+    ColumnBuilder builder = ColumnBuilder.create(type);
+    builder.appendNull();
+    return new ConstantColumn(rowCount, builder.build());
+  }
+
   @Override
   public boolean isNull(int row) {
     return value.isNull(0);

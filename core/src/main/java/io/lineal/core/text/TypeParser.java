@@ -7,6 +7,7 @@ import io.lineal.core.type.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Parses types and schemas in Spark's DDL syntax. Malformed text raises SQL_INVALID. */
 public final class TypeParser {
@@ -35,6 +36,24 @@ public final class TypeParser {
     return fields;
   }
 
+  /** Returns the SQL type with this name that takes no parameter, or null. */
+  public static @Nullable DataType findSimpleType(String name) {
+    return switch (name.toUpperCase(Locale.ROOT)) {
+      case "BOOLEAN" -> DataType.BOOLEAN;
+      case "TINYINT", "BYTE" -> DataType.TINYINT;
+      case "SMALLINT", "SHORT" -> DataType.SMALLINT;
+      case "INT", "INTEGER" -> DataType.INT;
+      case "BIGINT", "LONG" -> DataType.BIGINT;
+      case "FLOAT", "REAL" -> DataType.FLOAT;
+      case "DOUBLE" -> DataType.DOUBLE;
+      case "DATE" -> DataType.DATE;
+      case "TIMESTAMP", "TIMESTAMP_LTZ" -> DataType.TIMESTAMP;
+      case "TIMESTAMP_NTZ" -> DataType.TIMESTAMP_NTZ;
+      case "BINARY" -> DataType.BINARY;
+      default -> null;
+    };
+  }
+
   private List<Field> readFields(int depth) {
     List<Field> fields = new ArrayList<>();
     do {
@@ -50,20 +69,13 @@ public final class TypeParser {
       throw createError("at most " + MAX_NESTING_DEPTH + " levels of nesting");
     }
     String name = readName().toUpperCase(Locale.ROOT);
+    DataType simpleType = findSimpleType(name);
+    if (simpleType != null) {
+      return simpleType;
+    }
     return switch (name) {
-      case "BOOLEAN" -> DataType.BOOLEAN;
-      case "TINYINT", "BYTE" -> DataType.TINYINT;
-      case "SMALLINT", "SHORT" -> DataType.SMALLINT;
-      case "INT", "INTEGER" -> DataType.INT;
-      case "BIGINT", "LONG" -> DataType.BIGINT;
-      case "FLOAT", "REAL" -> DataType.FLOAT;
-      case "DOUBLE" -> DataType.DOUBLE;
-      case "DATE" -> DataType.DATE;
-      case "TIMESTAMP", "TIMESTAMP_LTZ" -> DataType.TIMESTAMP;
-      case "TIMESTAMP_NTZ" -> DataType.TIMESTAMP_NTZ;
       case "INTERVAL_DAY_TIME" -> DataType.INTERVAL_DAY_TIME;
       case "INTERVAL_YEAR_MONTH" -> DataType.INTERVAL_YEAR_MONTH;
-      case "BINARY" -> DataType.BINARY;
       case "STRING", "VARCHAR", "CHAR" -> {
         if (skipSymbol('(')) {
           readInteger();

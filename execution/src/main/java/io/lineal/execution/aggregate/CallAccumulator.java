@@ -3,10 +3,10 @@ package io.lineal.execution.aggregate;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.AggregateCall;
-import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.functions.Accumulator;
+import io.lineal.functions.expression.Selections;
 
 /** The accumulator of one aggregate call, with the call's arguments and FILTER clause. */
 final class CallAccumulator {
@@ -46,7 +46,7 @@ final class CallAccumulator {
     if (call.filterColumn() == null) {
       return converter.convertToStates(page.selectColumns(call.arguments()));
     }
-    addInput(converter, page.rowCount(), RowSelections.createSequence(page.rowCount()), page);
+    addInput(converter, page.rowCount(), Selections.selectAll(page.rowCount()), page);
     Page states = converter.getStates(0, page.rowCount());
     converter.clear();
     return states;

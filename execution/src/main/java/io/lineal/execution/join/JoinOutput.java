@@ -1,6 +1,7 @@
 package io.lineal.execution.join;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.Columns;
@@ -64,7 +65,7 @@ final class JoinOutput {
 
   private static Page createNulls(List<DataType> types, int rowCount) {
     Column[] columns = new Column[types.size()];
-    Arrays.setAll(columns, i -> Columns.createNulls(types.get(i), rowCount));
+    Arrays.setAll(columns, i -> ConstantColumn.createNulls(types.get(i), rowCount));
     return new Page(rowCount, columns);
   }
 }

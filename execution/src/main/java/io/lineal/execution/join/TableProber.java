@@ -1,6 +1,7 @@
 package io.lineal.execution.join;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -209,7 +210,7 @@ final class TableProber {
     markProbeRows(table, table.getIndex(), page, MatchMarks.MATCHED);
     Page otherKeys = keys.selectColumns(Columns.createIndexes(0, layout.partitionKeyCount));
     if (table.getRows().getColumn(layout.buildKeyColumns.getLast()).mayHaveNulls()) {
-      Column nulls = Columns.createNulls(layout.keyTypes.getLast(), page.rowCount());
+      Column nulls = ConstantColumn.createNulls(layout.keyTypes.getLast(), page.rowCount());
       findGroups(lookup, table.getIndex(), otherKeys.appendColumns(nulls));
       markProbeRows(table, table.getIndex(), page, MatchMarks.UNKNOWN);
     }

@@ -34,7 +34,7 @@ final class KeyDomain {
     if (column instanceof LongColumn longs) {
       return fitRange(longs.values(), longs.rowCount());
     }
-    FlatColumn storage = ValueOrder.getStorage(column);
+    FlatColumn storage = Column.getBase(column);
     if (column instanceof FlatColumn || storage.rowCount() > MAX_CODE_COUNT) {
       return Fit.NO_CODES;
     }

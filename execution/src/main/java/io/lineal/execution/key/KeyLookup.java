@@ -2,6 +2,7 @@ package io.lineal.execution.key;
 
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
 
@@ -103,7 +104,7 @@ public final class KeyLookup {
   /** Returns the table hash of each row. */
   private int[] probeFirstSlots(KeyTable table, Page keys, int[] groupIds) {
     if (allRows.length < keys.rowCount()) {
-      allRows = RowSelections.createSequence(keys.rowCount());
+      allRows = Selections.selectAll(keys.rowCount());
       candidateRows = new int[keys.rowCount()];
       pendingRows = new int[keys.rowCount()];
     }

@@ -7,6 +7,7 @@ import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
 import java.util.Arrays;
 import java.util.List;
@@ -78,7 +79,7 @@ final class KeyMatcher {
 
   private void matchStrings(
       Column column, BytesColumn stored, int[] rows, int count, int[] groupIds) {
-    BytesColumn strings = (BytesColumn) ValueOrder.getStorage(column);
+    BytesColumn strings = (BytesColumn) Column.getBase(column);
     int[] indexes = getStorageIndexes(column, rows, count);
     int longCount = matchStringHeads(strings, indexes, stored, rows, count, groupIds);
     int[] offsets = strings.offsets();

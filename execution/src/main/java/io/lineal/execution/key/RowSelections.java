@@ -7,15 +7,6 @@ package io.lineal.execution.key;
 public final class RowSelections {
   private RowSelections() {}
 
-  /** Returns the rows {@code 0 .. count)}. */
-  public static int[] createSequence(int count) {
-    int[] rows = new int[count];
-    for (int i = 0; i < count; i++) {
-      rows[i] = i;
-    }
-    return rows;
-  }
-
   public static boolean hasNegative(int[] values, int count) {
     for (int i = 0; i < count; i++) {
       if (values[i] < 0) {

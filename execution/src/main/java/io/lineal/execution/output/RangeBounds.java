@@ -7,12 +7,12 @@ import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.key.Hashes;
 import io.lineal.execution.key.RowHasher;
-import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.sort.ExternalSorter;
 import io.lineal.execution.sort.SortKeys;
 import io.lineal.execution.sort.SortPrefixes;
+import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
 
@@ -42,7 +42,7 @@ public record RangeBounds(Page keys, long[] prefixes, long hash) {
         sortKeys.getFirst(),
         types.getFirst(),
         keys.getColumn(0).flatten(),
-        RowSelections.createSequence(keys.rowCount()),
+        Selections.selectAll(keys.rowCount()),
         prefixes);
     long hash = Arrays.stream(new RowHasher(types).hashRows(keys)).reduce(0, Hashes::combine);
     return new RangeBounds(keys, prefixes, hash);

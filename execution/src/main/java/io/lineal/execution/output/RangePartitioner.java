@@ -5,10 +5,10 @@ import io.lineal.core.column.Page;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.sort.RowComparator;
 import io.lineal.execution.sort.SortKeys;
 import io.lineal.execution.sort.SortPrefixes;
+import io.lineal.functions.expression.Selections;
 import java.util.List;
 
 /** Partitions rows by key range: a row's partition is the number of bounds at or below its key. */
@@ -33,7 +33,7 @@ public final class RangePartitioner implements Partitioner {
   @Override
   public void assignPartitions(int taskIndex, Page page, int[] partitions) {
     if (sequence.length < page.rowCount()) {
-      sequence = RowSelections.createSequence(page.rowCount());
+      sequence = Selections.selectAll(page.rowCount());
       prefixes = new long[page.rowCount()];
     }
     Page keys = page.selectColumns(keyColumns).flatten();

@@ -1,8 +1,6 @@
 package io.lineal.execution.runtime;
 
 import io.lineal.core.column.Column;
-import io.lineal.core.column.ColumnBuilder;
-import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
@@ -35,12 +33,6 @@ public final class Columns {
     return buffer.length >= length
         ? buffer
         : Arrays.copyOf(buffer, Math.max(length, 2 * buffer.length));
-  }
-
-  public static Column createNulls(DataType type, int rowCount) {
-    ColumnBuilder builder = ColumnBuilder.create(type);
-    builder.appendNull();
-    return new ConstantColumn(rowCount, builder.build());
   }
 
   /**

@@ -3,8 +3,8 @@ package io.lineal.execution.sort;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.key.ValueOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,9 +2,9 @@ package io.lineal.execution.sort;
 
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.key.ValueOrder;
 import java.util.List;
 
 /** Compares single rows by sort keys. The key columns must be flat. */

@@ -6,7 +6,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.key.RowSelections;
+import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
 
@@ -36,7 +36,7 @@ public final class RowSorter {
 
   /** Returns the page's row indexes in sorted order. */
   public int[] sortRows(Page page) {
-    int[] rows = RowSelections.createSequence(page.rowCount());
+    int[] rows = Selections.selectAll(page.rowCount());
     sortGroups(page, rows, new int[] {0, rows.length}, 1);
     return rows;
   }

@@ -4,10 +4,10 @@ import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.key.Hashes;
-import io.lineal.execution.key.ValueOrder;
 import java.util.Arrays;
 
 /**
@@ -85,7 +85,7 @@ public final class SortPrefixes {
       long[] prefixes) {
     for (int i = start; i < end; i++) {
       long value = values[rows[i]];
-      prefixes[i] = (isFloatingPoint ? ValueOrder.getOrderedBits(value) : value) ^ inversion;
+      prefixes[i] = (isFloatingPoint ? ValueOrder.toSortKey(value) : value) ^ inversion;
     }
   }
 

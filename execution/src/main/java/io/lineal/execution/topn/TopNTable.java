@@ -17,6 +17,7 @@ import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.sort.RowComparator;
 import io.lineal.execution.sort.RowSorter;
 import io.lineal.execution.sort.SortPrefixes;
+import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -169,7 +170,7 @@ public final class TopNTable implements Reducer {
   private void reserveRows(int rowCount) {
     if (groupIds.length < rowCount) {
       groupIds = new int[rowCount];
-      sequence = RowSelections.createSequence(rowCount);
+      sequence = Selections.selectAll(rowCount);
       selectedRows = new int[rowCount];
       prefixes = new long[rowCount];
     }

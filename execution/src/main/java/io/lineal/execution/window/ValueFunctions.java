@@ -2,6 +2,7 @@ package io.lineal.execution.window;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.execution.runtime.Columns;
 
@@ -48,7 +49,7 @@ final class ValueFunctions {
       sourceRows[i] =
           findRowInRange(numbering.countRowsBefore(frames.starts()[i]) + skippedCount, frames, i);
     }
-    return gatherValues(sourceRows, Columns.createNulls(call.type(), sourceRows.length));
+    return gatherValues(sourceRows, ConstantColumn.createNulls(call.type(), sourceRows.length));
   }
 
   Column computeLastValues(RowRanges frames) {
@@ -56,7 +57,7 @@ final class ValueFunctions {
     for (int i = 0; i < sourceRows.length; i++) {
       sourceRows[i] = findRowInRange(numbering.countRowsBefore(frames.ends()[i]) - 1L, frames, i);
     }
-    return gatherValues(sourceRows, Columns.createNulls(call.type(), sourceRows.length));
+    return gatherValues(sourceRows, ConstantColumn.createNulls(call.type(), sourceRows.length));
   }
 
   /** Returns the counted row with {@code number}, or -1 if it is outside range {@code index}. */

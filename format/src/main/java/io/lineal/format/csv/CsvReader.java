@@ -1,6 +1,7 @@
 package io.lineal.format.csv;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -8,7 +9,6 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
-import io.lineal.format.scan.NullColumns;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.TextInput;
@@ -118,7 +118,7 @@ public final class CsvReader {
       CsvColumn column = columns[i];
       result[i] =
           column == null
-              ? NullColumns.createNulls(fields.get(i).type(), rowCount)
+              ? ConstantColumn.createNulls(fields.get(i).type(), rowCount)
               : column.convertRows(input, records, rowCount);
     }
     return new Page(rowCount, result);

@@ -5,12 +5,11 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
-import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ final class ConstantArgument {
       }
       if (value == null) {
         value = column.gatherRows(new int[] {i}, 0, 1).flatten();
-      } else if (Ordering.compareValues(type, value, 0, column, i) != 0) {
+      } else if (ValueOrder.compareValues(type, value, 0, column, i) != 0) {
         throw new LinealException(
             ErrorCode.INVALID_FUNCTION_ARGUMENT,
             "The second argument of an aggregate must be a constant, but it is both %s and %s"
@@ -67,7 +66,9 @@ final class ConstantArgument {
     }
     return createPage(
         otherStates,
-        value == null ? Columns.createNulls(type, rowCount) : new ConstantColumn(rowCount, value));
+        value == null
+            ? ConstantColumn.createNulls(type, rowCount)
+            : new ConstantColumn(rowCount, value));
   }
 
   private static Page createPage(List<Column> otherStates, @Nullable Column last) {

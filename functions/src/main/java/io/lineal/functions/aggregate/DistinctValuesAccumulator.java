@@ -5,11 +5,12 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import io.lineal.functions.value.ValueSet;
+import io.lineal.functions.value.ValueSorter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -109,7 +110,7 @@ final class DistinctValuesAccumulator extends GroupedAccumulator {
     int[] offsets = entries.offsets();
     if (!isMode) {
       for (int i = 0; i < count; i++) {
-        Ordering.sortRows(
+        ValueSorter.sortRows(
             getInputType(), values.getValues(), entries.entries(), offsets[i], offsets[i + 1]);
       }
       return entries.gatherArrays(values.getValues());
@@ -146,7 +147,7 @@ final class DistinctValuesAccumulator extends GroupedAccumulator {
     if (frequencies[left] != frequencies[right]) {
       return frequencies[left] > frequencies[right] ? left : right;
     }
-    return Ordering.compareValues(
+    return ValueOrder.compareValues(
                 getInputType(), values.getValues(), left, values.getValues(), right)
             < 0
         ? left

@@ -3,8 +3,8 @@ package io.lineal.functions.aggregate;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.value.Ordering;
 import java.util.Arrays;
 
 /**
@@ -46,7 +46,7 @@ final class GroupValues {
   }
 
   int compareWithGroup(Column column, int row, int group) {
-    return Ordering.compareValues(type, column, row, values, rowsByGroup[group]);
+    return ValueOrder.compareValues(type, column, row, values, rowsByGroup[group]);
   }
 
   void setValue(int group, Column column, int row) {

@@ -7,12 +7,12 @@ import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,7 @@ final class PercentileAccumulator extends GroupedAccumulator {
     int valueCount = values.elements().rowCount();
     long[] keys = Columns.getLongs(values.elements());
     if (getInputType().isFloatingPoint()) {
-      keys = Arrays.stream(keys, 0, valueCount).map(Ordering::toSortKey).toArray();
+      keys = Arrays.stream(keys, 0, valueCount).map(ValueOrder::toSortKey).toArray();
     }
     List<Column> columns =
         List.of(
@@ -194,12 +194,12 @@ final class PercentileAccumulator extends GroupedAccumulator {
     if (method != Method.CONTINUOUS) {
       long key = run.findKey((long) Math.ceil(rowCount * fraction) - 1);
       return getInputType().isFloatingPoint()
-          ? Double.doubleToLongBits(Ordering.toDouble(key))
+          ? Double.doubleToLongBits(ValueOrder.toDouble(key))
           : key;
     }
     double position = (rowCount - 1) * fraction;
-    double lower = Ordering.toDouble(run.findKey((long) position));
-    double upper = Ordering.toDouble(run.findKey((long) Math.ceil(position)));
+    double lower = ValueOrder.toDouble(run.findKey((long) position));
+    double upper = ValueOrder.toDouble(run.findKey((long) Math.ceil(position)));
     boolean isExact = lower == upper || position == Math.ceil(position);
     return Double.doubleToLongBits(
         isExact

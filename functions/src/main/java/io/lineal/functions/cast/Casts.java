@@ -1,5 +1,6 @@
 package io.lineal.functions.cast;
 
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -18,7 +19,6 @@ import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.type.TypeCoercion;
-import io.lineal.functions.value.Columns;
 import java.util.List;
 
 /** CAST and TRY_CAST between any types that {@link TypeCoercion#canCast} permits. */
@@ -32,7 +32,7 @@ public final class Casts {
       throw new LinealException(ErrorCode.SQL_INVALID, "Cannot cast " + source + " to " + target);
     }
     if (source.kind() == TypeKind.NULL) {
-      return new ConstantNode(_ -> Columns.createNulls(target, 1));
+      return new ConstantNode(_ -> ConstantColumn.createNulls(target, 1));
     }
     return hasSameRepresentation(source, target)
         ? site.getNode(0)

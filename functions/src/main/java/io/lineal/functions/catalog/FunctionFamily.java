@@ -1,10 +1,16 @@
 package io.lineal.functions.catalog;
 
 import io.lineal.core.plan.Determinism;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.Kernel;
+import io.lineal.functions.kernel.Kernels;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Related functions, which are loaded together. All overloads of a name are in one family. */
 public final class FunctionFamily {
@@ -24,6 +30,26 @@ public final class FunctionFamily {
     Overload overload = new Overload(signature, determinism);
     overloads.add(overload);
     return overload;
+  }
+
+  /** Adds a deterministic overload whose result is stored as a long. */
+  public void defineLong(String signature, ToLongFunction<Arguments> function, String... aliases) {
+    defineKernel(signature, Kernels.computeLong(function), aliases);
+  }
+
+  /** Adds a deterministic overload that writes a string or binary result. */
+  public void defineBytes(String signature, Kernels.BytesFunction function, String... aliases) {
+    defineKernel(signature, Kernels.computeBytes(function), aliases);
+  }
+
+  /** Adds a deterministic overload with a boxed result. */
+  public void defineObject(
+      String signature, Function<Arguments, @Nullable Object> function, String... aliases) {
+    defineKernel(signature, Kernels.computeObject(function), aliases);
+  }
+
+  private void defineKernel(String signature, Kernel kernel, String... aliases) {
+    define(signature, Determinism.DETERMINISTIC).addAliases(aliases).implementKernel(kernel);
   }
 
   public String getTitle() {

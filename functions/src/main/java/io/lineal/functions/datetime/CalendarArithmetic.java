@@ -1,7 +1,6 @@
 package io.lineal.functions.datetime;
 
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
-import static io.lineal.functions.datetime.DateTimeFunctions.defineLong;
 import static io.lineal.functions.datetime.DateTimeFunctions.getLocalTime;
 
 import io.lineal.core.time.Dates;
@@ -29,26 +28,19 @@ final class CalendarArithmetic {
   private CalendarArithmetic() {}
 
   static void defineFunctions(FunctionFamily family) {
-    defineLong(
-        family,
+    family.defineLong(
         "date_add(DATE, INT) -> DATE",
         row -> Math.toIntExact(row.getLong(0) + row.getLong(1)),
         "dateadd");
-    defineLong(
-        family,
-        "date_sub(DATE, INT) -> DATE",
-        row -> Math.toIntExact(row.getLong(0) - row.getLong(1)));
-    defineLong(
-        family,
+    family.defineLong(
+        "date_sub(DATE, INT) -> DATE", row -> Math.toIntExact(row.getLong(0) - row.getLong(1)));
+    family.defineLong(
         "datediff(DATE, DATE) -> INT",
         row -> Math.toIntExact(row.getLong(0) - row.getLong(1)),
         "date_diff");
-    defineLong(
-        family,
-        "add_months(DATE, INT) -> DATE",
-        row -> Dates.addMonths(row.getLong(0), row.getLong(1)));
-    defineLong(
-        family,
+    family.defineLong(
+        "add_months(DATE, INT) -> DATE", row -> Dates.addMonths(row.getLong(0), row.getLong(1)));
+    family.defineLong(
         "last_day(DATE) -> DATE",
         row -> Dates.addMonths(CalendarUnit.MONTH.truncateDate(row.getLong(0)), 1) - 1);
     family

@@ -14,7 +14,6 @@ import io.lineal.functions.kernel.RowErrors;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** Date, timestamp and time zone functions. A TIMESTAMP is read in the job's time zone. */
 public final class DateTimeFunctions {
@@ -34,17 +33,6 @@ public final class DateTimeFunctions {
     return family;
   }
 
-  static void defineLong(
-      FunctionFamily family,
-      String signature,
-      ToLongFunction<Arguments> function,
-      String... aliases) {
-    family
-        .define(signature, DETERMINISTIC)
-        .addAliases(aliases)
-        .implementKernel(Kernels.computeLong(function));
-  }
-
   /** Returns a TIMESTAMP or TIMESTAMP_NTZ argument as a local time. */
   static long getLocalTime(Arguments row, int argument) {
     return row.getSite().getType(argument).kind() == TypeKind.TIMESTAMP
@@ -53,13 +41,10 @@ public final class DateTimeFunctions {
   }
 
   private static void defineSubmitTime(FunctionFamily family) {
-    defineLong(family, "current_timestamp() -> TIMESTAMP", DateTimeFunctions::getSubmitTime, "now");
-    defineLong(
-        family,
-        "localtimestamp() -> TIMESTAMP_NTZ",
-        row -> row.getZone().toLocal(getSubmitTime(row)));
-    defineLong(
-        family,
+    family.defineLong("current_timestamp() -> TIMESTAMP", DateTimeFunctions::getSubmitTime, "now");
+    family.defineLong(
+        "localtimestamp() -> TIMESTAMP_NTZ", row -> row.getZone().toLocal(getSubmitTime(row)));
+    family.defineLong(
         "current_date() -> DATE",
         row -> Dates.toEpochDay(row.getZone().toLocal(getSubmitTime(row))),
         "curdate");
@@ -73,31 +58,25 @@ public final class DateTimeFunctions {
   }
 
   private static void defineEpochConversions(FunctionFamily family) {
-    defineLong(
-        family,
+    family.defineLong(
         "timestamp_seconds(BIGINT) -> TIMESTAMP",
         row -> Math.multiplyExact(row.getLong(0), Dates.MICROS_PER_SECOND));
-    defineLong(
-        family,
+    family.defineLong(
         "timestamp_seconds(DECIMAL) -> TIMESTAMP",
         row -> row.getDecimal(0).movePointRight(6).longValueExact());
-    defineLong(
-        family,
+    family.defineLong(
         "timestamp_seconds(DOUBLE) -> TIMESTAMP",
         row ->
             Double.isFinite(row.getDouble(0))
                 ? (long) (row.getDouble(0) * Dates.MICROS_PER_SECOND)
                 : row.setNullResult());
-    defineLong(
-        family,
-        "timestamp_millis(BIGINT) -> TIMESTAMP",
-        row -> Math.multiplyExact(row.getLong(0), 1000));
-    defineLong(
-        family,
+    family.defineLong(
+        "timestamp_millis(BIGINT) -> TIMESTAMP", row -> Math.multiplyExact(row.getLong(0), 1000));
+    family.defineLong(
         "unix_seconds(TIMESTAMP) -> BIGINT",
         row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
-    defineLong(
-        family, "unix_millis(TIMESTAMP) -> BIGINT", row -> Math.floorDiv(row.getLong(0), 1000));
+    family.defineLong(
+        "unix_millis(TIMESTAMP) -> BIGINT", row -> Math.floorDiv(row.getLong(0), 1000));
     for (String signature :
         List.of(
             "timestamp_micros(BIGINT) -> TIMESTAMP",
@@ -109,10 +88,8 @@ public final class DateTimeFunctions {
   }
 
   private static void defineConstructors(FunctionFamily family) {
-    defineLong(
-        family,
-        "make_date(INT, INT, INT) -> DATE",
-        row -> Math.toIntExact(createDate(row).toEpochDay()));
+    family.defineLong(
+        "make_date(INT, INT, INT) -> DATE", row -> Math.toIntExact(createDate(row).toEpochDay()));
     family
         .define(
             "make_timestamp(INT, INT, INT, INT, INT, DECIMAL(16,6), STRING?) -> TIMESTAMP",
@@ -126,16 +103,13 @@ public final class DateTimeFunctions {
                       (row.getArgumentCount() > 6 ? zone.getValue(row) : row.getZone())
                           .toInstant(createLocalTime(row)));
             });
-    defineLong(
-        family,
+    family.defineLong(
         "make_timestamp_ntz(INT, INT, INT, INT, INT, DECIMAL(16,6)) -> TIMESTAMP_NTZ",
         DateTimeFunctions::createLocalTime);
-    defineLong(
-        family,
+    family.defineLong(
         "make_ym_interval(INT?, INT?) -> INTERVAL_YEAR_MONTH",
         row -> Math.toIntExact(row.getInt(0, 0) * 12L + row.getInt(1, 0)));
-    defineLong(
-        family,
+    family.defineLong(
         "make_dt_interval(INT?, INT?, INT?, DECIMAL(18,6)?) -> INTERVAL_DAY_TIME",
         row ->
             Math.addExact(

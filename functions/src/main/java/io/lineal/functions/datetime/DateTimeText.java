@@ -40,14 +40,12 @@ final class DateTimeText {
     defineConversion(family, "to_timestamp", DataType.TIMESTAMP);
     defineConversion(family, "to_timestamp_ntz", DataType.TIMESTAMP_NTZ);
     defineConversion(family, "to_date", DataType.DATE);
-    DateTimeFunctions.defineLong(
-        family,
+    family.defineLong(
         "unix_timestamp() -> BIGINT",
         row -> Math.floorDiv(DateTimeFunctions.getSubmitTime(row), Dates.MICROS_PER_SECOND),
         "to_unix_timestamp");
     for (String type : DateTimeFunctions.TIMESTAMP_TYPES) {
-      DateTimeFunctions.defineLong(
-          family,
+      family.defineLong(
           "unix_timestamp(" + type + ", STRING?) -> BIGINT",
           row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
     }

@@ -5,9 +5,9 @@ import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.StructColumn;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import org.jspecify.annotations.Nullable;
 
 /** A comparison operator; greater-than swaps the operands of less-than. */
@@ -35,7 +35,7 @@ public enum Comparison {
     int count = 0;
     for (int i = 0; i < rowCount; i++) {
       rows[count] = i;
-      count += isSatisfiedBy(Ordering.compareValues(type, left, i, right, i)) ? 1 : 0;
+      count += isSatisfiedBy(ValueOrder.compareValues(type, left, i, right, i)) ? 1 : 0;
     }
     return count;
   }
@@ -59,7 +59,7 @@ public enum Comparison {
     long[] values = ((LongColumn) column).values();
     long[] keys = new long[column.rowCount()];
     for (int i = 0; i < keys.length; i++) {
-      keys[i] = Ordering.toSortKey(values[i]);
+      keys[i] = ValueOrder.toSortKey(values[i]);
     }
     return keys;
   }
@@ -95,7 +95,7 @@ public enum Comparison {
       int order =
           isEquality && left.getLength(i) != right.getLength(i)
               ? 1
-              : Ordering.compareBytes(left, i, right, i);
+              : ValueOrder.compareStrings(left, i, right, i);
       rows[count] = i;
       count += isSatisfiedBy(order) ? 1 : 0;
     }

@@ -5,7 +5,6 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.error.LinealException;
-import io.lineal.functions.value.Columns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,7 @@ public final class DictionaryNode implements Node {
     if (input instanceof FlatColumn) {
       return null;
     }
-    FlatColumn results = findEntryResults(frame, Columns.getBase(input));
+    FlatColumn results = findEntryResults(frame, Column.getBase(input));
     if (results == null) {
       return null;
     }

@@ -13,7 +13,6 @@ import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.kernel.Slice;
-import io.lineal.functions.value.Columns;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -49,8 +48,8 @@ final class JsonValueWriter {
   }
 
   void writeValue(Column column, int row, TextBuffer output) {
-    FlatColumn base = Columns.getBase(column);
-    int index = Columns.getBaseRow(column, row);
+    FlatColumn base = Column.getBase(column);
+    int index = Column.getBaseRow(column, row);
     if (base.isNull(index)) {
       output.appendString("null");
       return;
@@ -98,13 +97,13 @@ final class JsonValueWriter {
 
   private void writeMap(ArrayColumn map, int row, TextBuffer output) {
     List<JsonValueWriter> writers = children.getFirst().children;
-    List<Column> fields = ((StructColumn) Columns.getBase(map.elements())).fields();
+    List<Column> fields = ((StructColumn) Column.getBase(map.elements())).fields();
     output.appendByte('{');
     for (int i = map.offsets()[row]; i < map.offsets()[row + 1]; i++) {
       if (i > map.offsets()[row]) {
         output.appendByte(',');
       }
-      int entry = Columns.getBaseRow(map.elements(), i);
+      int entry = Column.getBaseRow(map.elements(), i);
       String key = writers.getFirst().formatter.formatValue(fields.getFirst(), entry);
       JsonStrings.writeQuoted(Slice.wrapBytes(key.getBytes(StandardCharsets.UTF_8)), output);
       output.appendByte(':');

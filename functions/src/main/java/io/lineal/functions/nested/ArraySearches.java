@@ -4,10 +4,10 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
-import io.lineal.functions.value.Ordering;
 import java.util.stream.IntStream;
 
 /** Functions that find an element of an array. */
@@ -40,7 +40,7 @@ final class ArraySearches {
 
   /** Compares an element of the first argument with a value. */
   static int compareElement(Arguments row, int element, Column values, int valueRow) {
-    return Ordering.compareValues(
+    return ValueOrder.compareValues(
         row.getSite().getType(0).getElementType(), row.getElements(0), element, values, valueRow);
   }
 

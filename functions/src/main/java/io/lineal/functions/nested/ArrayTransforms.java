@@ -15,9 +15,8 @@ import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
-import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import io.lineal.functions.value.ValueSet;
+import io.lineal.functions.value.ValueSorter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -191,7 +190,8 @@ final class ArrayTransforms {
     Column values = row.getElements(0);
     int[] order = new int[row.getElementCount(0)];
     Arrays.setAll(order, i -> row.getElementStart(0) + i);
-    Ordering.sortRows(row.getSite().resultType().getElementType(), values, order, 0, order.length);
+    ValueSorter.sortRows(
+        row.getSite().resultType().getElementType(), values, order, 0, order.length);
     int rotation = hasNullsLast ? (int) Arrays.stream(order).filter(values::isNull).count() : 0;
     for (int i = 0; i < order.length; i++) {
       elements.appendRow(
@@ -226,9 +226,9 @@ final class ArrayTransforms {
       row.setNullResult();
       return;
     }
-    ArrayColumn inner = (ArrayColumn) Columns.getBase(row.getElements(0));
+    ArrayColumn inner = (ArrayColumn) Column.getBase(row.getElements(0));
     for (int i = row.getElementStart(0); i < row.getElementEnd(0); i++) {
-      int index = Columns.getBaseRow(row.getElements(0), i);
+      int index = Column.getBaseRow(row.getElements(0), i);
       elements.appendRange(
           inner.elements(),
           inner.offsets()[index],

@@ -27,11 +27,11 @@ record ElementAccess(CallSite site, boolean isOneBased, boolean requiresElement)
     Column arrays = site.getNode(0).evaluate(frame);
     FlatColumn indexColumn = site.getNode(1).evaluate(frame).flatten();
     long[] indexes = Columns.getLongs(indexColumn);
-    ArrayColumn base = (ArrayColumn) Columns.getBase(arrays);
+    ArrayColumn base = (ArrayColumn) Column.getBase(arrays);
     int[] elementRows = new int[rowCount];
     boolean hasNull = false;
     for (int i = 0; i < rowCount; i++) {
-      int row = Columns.getBaseRow(arrays, i);
+      int row = Column.getBaseRow(arrays, i);
       elementRows[i] =
           base.isNull(row) || indexColumn.isNull(i)
               ? -1

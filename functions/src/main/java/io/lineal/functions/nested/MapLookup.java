@@ -6,6 +6,7 @@ import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.LongColumnBuilder;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
@@ -16,8 +17,6 @@ import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.type.TypeCoercion;
-import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,16 +62,16 @@ record MapLookup(CallSite site, boolean returnsValue) implements Node {
   public Column evaluate(Frame frame) {
     Column maps = site.getNode(0).evaluate(frame);
     Column searchKeys = site.getNode(1).evaluate(frame);
-    ArrayColumn base = (ArrayColumn) Columns.getBase(maps);
+    ArrayColumn base = (ArrayColumn) Column.getBase(maps);
     Column keys = NestedFunctions.selectField(base.elements(), 0);
     Column values = NestedFunctions.selectField(base.elements(), 1);
     ColumnBuilder output = ColumnBuilder.create(site.resultType());
     for (int i = 0; i < frame.getRowCount(); i++) {
-      int row = Columns.getBaseRow(maps, i);
+      int row = Column.getBaseRow(maps, i);
       int entry = base.offsets()[row];
       int end = base.offsets()[row + 1];
       while (entry < end
-          && Ordering.compareValues(site.getType(1), keys, entry, searchKeys, i) != 0) {
+          && ValueOrder.compareValues(site.getType(1), keys, entry, searchKeys, i) != 0) {
         entry++;
       }
       if (base.isNull(row) || searchKeys.isNull(i) || (returnsValue && entry == end)) {

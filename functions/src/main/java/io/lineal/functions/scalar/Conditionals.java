@@ -2,8 +2,10 @@ package io.lineal.functions.scalar;
 
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
@@ -23,8 +25,6 @@ import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.type.TypeCoercion;
-import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -150,7 +150,7 @@ final class Conditionals {
 
   private static Node createNullIf(CallSite site, Node other, DataType commonType) {
     DataType type = site.resultType();
-    Node nullValue = new ConstantNode(_ -> Columns.createNulls(type, 1));
+    Node nullValue = new ConstantNode(_ -> ConstantColumn.createNulls(type, 1));
     return site.shareArgument(
         0,
         value ->
@@ -179,7 +179,7 @@ final class Conditionals {
             if (!row.isNull(i)
                 && (best.isNull(index)
                     || sign
-                            * Ordering.compareValues(
+                            * ValueOrder.compareValues(
                                 row.getSite().resultType(), row.getColumn(i), index, best, index)
                         > 0)) {
               best = row.getColumn(i);

@@ -15,7 +15,6 @@ import io.lineal.functions.type.TypeCoercion;
 import java.math.BigDecimal;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -142,43 +141,26 @@ public final class MathFunctions {
   }
 
   private static void defineBitFunctions(FunctionFamily family) {
-    defineLong(family, "&(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) & row.getLong(1));
-    defineLong(family, "|(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) | row.getLong(1));
-    defineLong(family, "^(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) ^ row.getLong(1));
-    defineLong(family, "~(INTEGRAL) -> INTEGRAL", row -> ~row.getLong(0));
-    defineLong(
-        family, "shiftleft(INT, INT) -> INT", row -> (long) (row.getInt(0) << row.getInt(1)), "<<");
-    defineLong(family, "shiftleft(BIGINT, INT) -> BIGINT", row -> row.getLong(0) << row.getInt(1));
-    defineLong(family, "shiftright(INT, INT) -> INT", row -> row.getInt(0) >> row.getInt(1), ">>");
-    defineLong(family, "shiftright(BIGINT, INT) -> BIGINT", row -> row.getLong(0) >> row.getInt(1));
-    defineLong(
-        family,
-        "shiftrightunsigned(INT, INT) -> INT",
-        row -> row.getInt(0) >>> row.getInt(1),
-        ">>>");
-    defineLong(
-        family,
-        "shiftrightunsigned(BIGINT, INT) -> BIGINT",
-        row -> row.getLong(0) >>> row.getInt(1));
-    defineLong(
-        family,
+    family.defineLong("&(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) & row.getLong(1));
+    family.defineLong("|(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) | row.getLong(1));
+    family.defineLong("^(INTEGRAL, INTEGRAL) -> INTEGRAL", row -> row.getLong(0) ^ row.getLong(1));
+    family.defineLong("~(INTEGRAL) -> INTEGRAL", row -> ~row.getLong(0));
+    family.defineLong(
+        "shiftleft(INT, INT) -> INT", row -> (long) (row.getInt(0) << row.getInt(1)), "<<");
+    family.defineLong("shiftleft(BIGINT, INT) -> BIGINT", row -> row.getLong(0) << row.getInt(1));
+    family.defineLong("shiftright(INT, INT) -> INT", row -> row.getInt(0) >> row.getInt(1), ">>");
+    family.defineLong("shiftright(BIGINT, INT) -> BIGINT", row -> row.getLong(0) >> row.getInt(1));
+    family.defineLong(
+        "shiftrightunsigned(INT, INT) -> INT", row -> row.getInt(0) >>> row.getInt(1), ">>>");
+    family.defineLong(
+        "shiftrightunsigned(BIGINT, INT) -> BIGINT", row -> row.getLong(0) >>> row.getInt(1));
+    family.defineLong(
         "bit_count(INTEGRAL) -> INT",
         row ->
             Long.bitCount(
                 row.getLong(0)
                     << (Long.SIZE - TypeCoercion.getBitCount(row.getSite().getType(0)))));
-    defineLong(family, "bit_get(INTEGRAL, INT) -> TINYINT", MathFunctions::getBit, "getbit");
-  }
-
-  private static void defineLong(
-      FunctionFamily family,
-      String signature,
-      ToLongFunction<Arguments> function,
-      String... aliases) {
-    family
-        .define(signature, DETERMINISTIC)
-        .addAliases(aliases)
-        .implementKernel(Kernels.computeLong(function));
+    family.defineLong("bit_get(INTEGRAL, INT) -> TINYINT", MathFunctions::getBit, "getbit");
   }
 
   private static void defineUnary(

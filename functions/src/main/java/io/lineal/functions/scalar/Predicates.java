@@ -3,6 +3,7 @@ package io.lineal.functions.scalar;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.expression.Comparison;
 import io.lineal.functions.expression.ComparisonNode;
@@ -13,7 +14,6 @@ import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.value.Columns;
-import io.lineal.functions.value.Ordering;
 import java.util.List;
 
 /** Comparisons, three-valued logic and null tests. */
@@ -48,7 +48,7 @@ final class Predicates {
         .implementKernel(
             Kernels.computeBoolean(
                 row ->
-                    Ordering.compareValues(
+                    ValueOrder.compareValues(
                             row.getSite().getType(0),
                             row.getColumn(0),
                             row.getRowIndex(),

@@ -1,7 +1,6 @@
 package io.lineal.functions.string;
 
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
-import static io.lineal.functions.string.StringFunctions.defineBytes;
 
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.ArrayColumnBuilder;
@@ -18,7 +17,6 @@ import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
-import io.lineal.functions.value.Columns;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +46,7 @@ final class Concatenation {
         .resolveWith(Concatenation::bindSeparated)
         .acceptNulls()
         .implementKernel(Kernels.computeBytes(Concatenation::writeSeparated));
-    defineBytes(
-        family,
+    family.defineBytes(
         "array_join(ARRAY<STRING>, STRING, STRING?) -> STRING",
         (row, output) ->
             writeElements(
@@ -59,23 +56,18 @@ final class Concatenation {
                 row.getArgumentCount() > 2 ? row.getSlice(2) : null,
                 true,
                 output));
-    defineBytes(
-        family,
+    family.defineBytes(
         "repeat(STRING, INT) -> STRING",
         (row, output) -> writeRepeated(row.getSlice(0), row.getLong(1), output));
-    defineBytes(
-        family,
-        "space(INT) -> STRING",
-        (row, output) -> writeRepeated(SPACE, row.getLong(0), output));
-    defineBytes(
-        family,
+    family.defineBytes(
+        "space(INT) -> STRING", (row, output) -> writeRepeated(SPACE, row.getLong(0), output));
+    family.defineBytes(
         "lpad(STRING, INT, STRING?) -> STRING",
         (row, output) -> {
           writePadding(row, output);
           Substrings.writeSubstring(row.getSlice(0), 1, row.getLong(1), output);
         });
-    defineBytes(
-        family,
+    family.defineBytes(
         "rpad(STRING, INT, STRING?) -> STRING",
         (row, output) -> {
           Substrings.writeSubstring(row.getSlice(0), 1, row.getLong(1), output);
@@ -168,13 +160,11 @@ final class Concatenation {
       boolean isFirst,
       TextBuffer output) {
     Column elements = row.getElements(argument);
-    BytesColumn strings = (BytesColumn) Columns.getBase(elements);
+    BytesColumn strings = (BytesColumn) Column.getBase(elements);
     Slice element = new Slice();
     for (int i = row.getElementStart(argument); i < row.getElementEnd(argument); i++) {
       Slice value =
-          elements.isNull(i)
-              ? nullText
-              : element.setValue(strings, Columns.getBaseRow(elements, i));
+          elements.isNull(i) ? nullText : element.setValue(strings, Column.getBaseRow(elements, i));
       if (value != null) {
         output.appendBytes(
             separator.bytes, separator.start, isFirst ? separator.start : separator.end);

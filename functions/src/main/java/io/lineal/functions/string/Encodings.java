@@ -1,7 +1,5 @@
 package io.lineal.functions.string;
 
-import static io.lineal.functions.string.StringFunctions.defineObject;
-
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.RowErrors;
@@ -20,30 +18,24 @@ final class Encodings {
   private Encodings() {}
 
   static void defineFunctions(FunctionFamily family) {
-    defineObject(
-        family,
-        "hex(BIGINT) -> STRING",
-        row -> Long.toHexString(row.getLong(0)).toUpperCase(Locale.ROOT));
-    defineObject(
-        family,
+    family.defineObject(
+        "hex(BIGINT) -> STRING", row -> Long.toHexString(row.getLong(0)).toUpperCase(Locale.ROOT));
+    family.defineObject(
         "hex(STRING) -> STRING",
         row -> HexFormat.of().withUpperCase().formatHex(row.getSlice(0).copyBytes()));
-    defineObject(family, "unhex(STRING) -> BINARY", row -> parseHex(row.getString(0)));
-    defineObject(family, "bin(BIGINT) -> STRING", row -> Long.toBinaryString(row.getLong(0)));
-    defineObject(
-        family,
+    family.defineObject("unhex(STRING) -> BINARY", row -> parseHex(row.getString(0)));
+    family.defineObject("bin(BIGINT) -> STRING", row -> Long.toBinaryString(row.getLong(0)));
+    family.defineObject(
         "conv(STRING, INT, INT) -> STRING",
         row -> convertBase(row.getString(0).strip(), row.getInt(1), row.getInt(2)));
-    defineObject(
-        family,
+    family.defineObject(
         "base64(BINARY) -> STRING",
         row -> Base64.getMimeEncoder().encodeToString(row.getSlice(0).copyBytes()));
-    defineObject(
-        family,
+    family.defineObject(
         "unbase64(STRING) -> BINARY",
         row -> Base64.getMimeDecoder().decode(row.getSlice(0).copyBytes()));
-    defineObject(family, "encode(STRING, STRING) -> BINARY", Encodings::encodeText);
-    defineObject(family, "decode(BINARY, STRING) -> STRING", Encodings::decodeText);
+    family.defineObject("encode(STRING, STRING) -> BINARY", Encodings::encodeText);
+    family.defineObject("decode(BINARY, STRING) -> STRING", Encodings::decodeText);
   }
 
   private static byte @Nullable [] parseHex(String digits) {

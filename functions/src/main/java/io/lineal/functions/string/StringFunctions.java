@@ -15,10 +15,7 @@ import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.Slice;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** String functions. Positions count characters from 1. */
 public final class StringFunctions {
@@ -43,83 +40,44 @@ public final class StringFunctions {
         .define("upper(STRING) -> STRING", DETERMINISTIC)
         .addAliases("ucase")
         .implementKernel(createCaseConversion('a', text -> text.toUpperCase(Locale.ROOT)));
-    defineLong(
-        family,
+    family.defineLong(
         "length(STRING) -> INT",
         row -> Utf8.countCharacters(row.getSlice(0)),
         "len",
         "char_length",
         "character_length");
-    defineLong(family, "length(BINARY) -> INT", row -> row.getSlice(0).getLength());
-    defineLong(family, "octet_length(STRING) -> INT", row -> row.getSlice(0).getLength());
-    defineLong(
-        family,
+    family.defineLong("length(BINARY) -> INT", row -> row.getSlice(0).getLength());
+    family.defineLong("octet_length(STRING) -> INT", row -> row.getSlice(0).getLength());
+    family.defineLong(
         "bit_length(STRING) -> INT",
         row -> Math.multiplyExact(row.getSlice(0).getLength(), Byte.SIZE));
-    defineBytes(
-        family, "replace(STRING, STRING, STRING?) -> STRING", StringFunctions::writeReplaced);
+    family.defineBytes(
+        "replace(STRING, STRING, STRING?) -> STRING", StringFunctions::writeReplaced);
     StringTransforms.defineFunctions(family);
     Encodings.defineFunctions(family);
     return family;
   }
 
-  static void defineBytes(
-      FunctionFamily family, String signature, Kernels.BytesFunction function, String... aliases) {
-    family
-        .define(signature, DETERMINISTIC)
-        .addAliases(aliases)
-        .implementKernel(Kernels.computeBytes(function));
-  }
-
-  static void defineLong(
-      FunctionFamily family,
-      String signature,
-      ToLongFunction<Arguments> function,
-      String... aliases) {
-    family
-        .define(signature, DETERMINISTIC)
-        .addAliases(aliases)
-        .implementKernel(Kernels.computeLong(function));
-  }
-
-  static void defineObject(
-      FunctionFamily family,
-      String signature,
-      Function<Arguments, @Nullable Object> function,
-      String... aliases) {
-    family
-        .define(signature, DETERMINISTIC)
-        .addAliases(aliases)
-        .implementKernel(Kernels.computeObject(function));
-  }
-
   private static void defineSearches(FunctionFamily family) {
-    defineLong(
-        family,
+    family.defineLong(
         "startswith(STRING, STRING) -> BOOLEAN",
         row -> Utf8.startsWith(row.getSlice(0), row.getSlice(1)) ? 1 : 0);
-    defineLong(
-        family,
+    family.defineLong(
         "endswith(STRING, STRING) -> BOOLEAN",
         row -> Utf8.endsWith(row.getSlice(0), row.getSlice(1)) ? 1 : 0);
-    defineLong(
-        family,
+    family.defineLong(
         "contains(STRING, STRING) -> BOOLEAN",
         row -> {
           Slice text = row.getSlice(0);
           return Utf8.findBytes(text.bytes, text.start, text.end, row.getSlice(1)) >= 0 ? 1 : 0;
         });
-    defineLong(
-        family,
-        "instr(STRING, STRING) -> INT",
-        row -> findPosition(row.getSlice(0), row.getSlice(1), 1));
-    defineLong(
-        family,
+    family.defineLong(
+        "instr(STRING, STRING) -> INT", row -> findPosition(row.getSlice(0), row.getSlice(1), 1));
+    family.defineLong(
         "locate(STRING, STRING, INT?) -> INT",
         row -> findPosition(row.getSlice(1), row.getSlice(0), row.getInt(2, 1)),
         "position");
-    defineLong(
-        family,
+    family.defineLong(
         "find_in_set(STRING, STRING) -> INT",
         row -> Arrays.asList(row.getString(1).split(",", -1)).indexOf(row.getString(0)) + 1L);
   }

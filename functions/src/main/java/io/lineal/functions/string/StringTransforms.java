@@ -1,8 +1,5 @@
 package io.lineal.functions.string;
 
-import static io.lineal.functions.string.StringFunctions.defineLong;
-import static io.lineal.functions.string.StringFunctions.defineObject;
-
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.plan.Determinism;
@@ -21,32 +18,27 @@ final class StringTransforms {
   private StringTransforms() {}
 
   static void defineFunctions(FunctionFamily family) {
-    defineObject(family, "initcap(STRING) -> STRING", row -> capitalizeWords(row.getString(0)));
-    defineObject(
-        family,
+    family.defineObject("initcap(STRING) -> STRING", row -> capitalizeWords(row.getString(0)));
+    family.defineObject(
         "reverse(STRING) -> STRING",
         row -> new StringBuilder(row.getString(0)).reverse().toString());
     family
         .define("reverse(ARRAY<T>) -> ARRAY<T>", Determinism.DETERMINISTIC)
         .implementKernel(Kernels.buildColumn(StringTransforms::appendReversed));
-    defineObject(
-        family,
-        "translate(STRING, STRING, STRING) -> STRING",
-        StringTransforms::translateCharacters);
-    defineLong(
-        family, "ascii(STRING) -> INT", row -> row.getString(0).codePoints().findFirst().orElse(0));
-    defineObject(
-        family,
+    family.defineObject(
+        "translate(STRING, STRING, STRING) -> STRING", StringTransforms::translateCharacters);
+    family.defineLong(
+        "ascii(STRING) -> INT", row -> row.getString(0).codePoints().findFirst().orElse(0));
+    family.defineObject(
         "char(BIGINT) -> STRING",
         row -> row.getLong(0) < 0 ? "" : Character.toString(row.getInt(0) & 0xff),
         "chr");
-    defineLong(
-        family,
+    family.defineLong(
         "levenshtein(STRING, STRING) -> INT",
         row ->
             computeEditDistance(
                 row.getString(0).codePoints().toArray(), row.getString(1).codePoints().toArray()));
-    defineObject(family, "format_number(NUMERIC, INT) -> STRING", StringTransforms::formatNumber);
+    family.defineObject("format_number(NUMERIC, INT) -> STRING", StringTransforms::formatNumber);
     family
         .define("format_string(STRING, ANY...) -> STRING", Determinism.DETERMINISTIC)
         .addAliases("printf")

@@ -1,7 +1,5 @@
 package io.lineal.functions.string;
 
-import static io.lineal.functions.string.StringFunctions.defineBytes;
-
 import io.lineal.core.text.TextBuffer;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
@@ -14,45 +12,36 @@ final class Substrings {
   private Substrings() {}
 
   static void defineFunctions(FunctionFamily family) {
-    defineBytes(
-        family,
+    family.defineBytes(
         "substring(STRING, INT, INT?) -> STRING",
         (row, output) ->
             writeSubstring(
                 row.getSlice(0), row.getInt(1), row.getInt(2, Integer.MAX_VALUE), output),
         "substr");
-    defineBytes(family, "substring(BINARY, INT, INT?) -> BINARY", Substrings::writeByteRange);
-    defineBytes(
-        family,
+    family.defineBytes("substring(BINARY, INT, INT?) -> BINARY", Substrings::writeByteRange);
+    family.defineBytes(
         "left(STRING, INT) -> STRING",
         (row, output) -> writeSubstring(row.getSlice(0), 1, row.getInt(1), output));
-    defineBytes(
-        family,
+    family.defineBytes(
         "right(STRING, INT) -> STRING",
         (row, output) ->
             writeSubstring(row.getSlice(0), -Math.max(row.getInt(1), 0), row.getInt(1), output));
-    defineBytes(family, "split_part(STRING, STRING, INT) -> STRING", Substrings::writePart);
-    defineBytes(
-        family, "substring_index(STRING, STRING, INT) -> STRING", Substrings::writeUpToDelimiter);
-    defineBytes(family, "overlay(STRING, STRING, INT, INT?) -> STRING", Substrings::writeOverlay);
-    defineBytes(
-        family,
-        "trim(STRING) -> STRING",
-        (row, output) -> writeTrimmed(row, 0, true, true, output));
-    defineBytes(
-        family,
+    family.defineBytes("split_part(STRING, STRING, INT) -> STRING", Substrings::writePart);
+    family.defineBytes(
+        "substring_index(STRING, STRING, INT) -> STRING", Substrings::writeUpToDelimiter);
+    family.defineBytes("overlay(STRING, STRING, INT, INT?) -> STRING", Substrings::writeOverlay);
+    family.defineBytes(
+        "trim(STRING) -> STRING", (row, output) -> writeTrimmed(row, 0, true, true, output));
+    family.defineBytes(
         "trim(STRING, STRING) -> STRING",
         (row, output) -> writeTrimmed(row, 1, true, true, output));
-    defineBytes(
-        family,
+    family.defineBytes(
         "btrim(STRING, STRING?) -> STRING",
         (row, output) -> writeTrimmed(row, 0, true, true, output));
-    defineBytes(
-        family,
+    family.defineBytes(
         "ltrim(STRING, STRING?) -> STRING",
         (row, output) -> writeTrimmed(row, row.getArgumentCount() - 1, true, false, output));
-    defineBytes(
-        family,
+    family.defineBytes(
         "rtrim(STRING, STRING?) -> STRING",
         (row, output) -> writeTrimmed(row, row.getArgumentCount() - 1, false, true, output));
   }

@@ -1,25 +1,16 @@
 package io.lineal.functions.value;
 
 import io.lineal.core.column.Column;
-import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
-import io.lineal.core.type.DataType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Column operations that expressions and aggregates share. */
 public final class Columns {
   private Columns() {}
-
-  public static ConstantColumn createNulls(DataType type, int rowCount) {
-    ColumnBuilder builder = ColumnBuilder.create(type);
-    builder.appendNull();
-    return new ConstantColumn(rowCount, builder.build());
-  }
 
   public static ConstantColumn createConstant(long value, int rowCount) {
     return new ConstantColumn(rowCount, new LongColumn(1, new long[] {value}, null));
@@ -65,22 +56,6 @@ public final class Columns {
       merged[i] |= right[i];
     }
     return merged;
-  }
-
-  /** Returns the flat column that stores the values; {@link #getBaseRow} indexes it. */
-  public static FlatColumn getBase(Column column) {
-    return switch (column) {
-      case FlatColumn flat -> flat;
-      case DictionaryColumn encoded -> encoded.dictionary();
-      case ConstantColumn constant -> constant.value();
-    };
-  }
-
-  public static int getBaseRow(Column column, int row) {
-    if (column instanceof DictionaryColumn encoded) {
-      return encoded.ids()[row];
-    }
-    return column instanceof ConstantColumn ? 0 : row;
   }
 
   /** Returns the unscaled values of a decimal column if all fit in 64 bits, otherwise null. */

@@ -50,8 +50,8 @@ public abstract sealed class ValueHashes permits XxHash64, Murmur3 {
 
   /** Returns the seed for a null. */
   public final long hashValue(DataType type, Column column, int row, long seed) {
-    FlatColumn base = Columns.getBase(column);
-    int index = Columns.getBaseRow(column, row);
+    FlatColumn base = Column.getBase(column);
+    int index = Column.getBaseRow(column, row);
     if (base.isNull(index)) {
       return seed;
     }

@@ -4,12 +4,13 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
 import java.util.Arrays;
 
 /**
  * A hash set of (group, value) pairs, which numbers them in insertion order. Values are equal as in
- * {@link Ordering}, so null is a value too.
+ * {@link ValueOrder}, so null is a value too.
  */
 public final class ValueSet {
   private final DataType type;
@@ -78,7 +79,7 @@ public final class ValueSet {
     for (int entry = buckets[bucket] - 1; entry >= 0; entry = buckets[bucket] - 1) {
       if (hashes[entry] == hash
           && groups[entry] == group
-          && Ordering.compareValues(type, values, entry, column, row) == 0) {
+          && ValueOrder.compareValues(type, values, entry, column, row) == 0) {
         break;
       }
       bucket = (bucket + 1) & mask;

@@ -4,6 +4,7 @@ import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.text.TypeParser;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
 import java.math.BigDecimal;
@@ -124,20 +125,13 @@ final class Literals {
   }
 
   static DataType parseType(Token name, List<Integer> parameters) {
+    DataType simpleType = TypeParser.findSimpleType(name.image);
+    if (simpleType != null) {
+      return simpleType;
+    }
     return switch (name.image.toLowerCase(Locale.ROOT)) {
-      case "boolean" -> DataType.BOOLEAN;
-      case "tinyint", "byte" -> DataType.TINYINT;
-      case "smallint", "short" -> DataType.SMALLINT;
-      case "int", "integer" -> DataType.INT;
-      case "bigint", "long" -> DataType.BIGINT;
-      case "float", "real" -> DataType.FLOAT;
-      case "double" -> DataType.DOUBLE;
       case "decimal", "dec", "numeric" -> parseDecimalType(name, parameters);
       case "string", "varchar", "char", "character" -> DataType.STRING;
-      case "binary" -> DataType.BINARY;
-      case "date" -> DataType.DATE;
-      case "timestamp", "timestamp_ltz" -> DataType.TIMESTAMP;
-      case "timestamp_ntz" -> DataType.TIMESTAMP_NTZ;
       default ->
           throw ScriptParser.createError(
               ErrorCode.SQL_UNSUPPORTED, name, "Type " + name.image + " is not supported");

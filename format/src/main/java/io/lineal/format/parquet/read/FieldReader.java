@@ -2,10 +2,10 @@ package io.lineal.format.parquet.read;
 
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.type.DataType;
 import io.lineal.format.parquet.encoding.MalformedDataException;
-import io.lineal.format.scan.NullColumns;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +57,7 @@ interface FieldReader {
       for (int i = 0; i < storedIndexes.length; i++) {
         columns.add(
             storedIndexes[i] < 0
-                ? NullColumns.createNulls(type.children().get(i).type(), rowCount)
+                ? ConstantColumn.createNulls(type.children().get(i).type(), rowCount)
                 : storedColumns.get(storedIndexes[i]));
       }
       return new StructColumn(rowCount, columns, getLevels().findNulls(field, rowCount));
@@ -75,7 +75,7 @@ interface FieldReader {
   record NullReader(FieldReader source, DataType type) implements FieldReader {
     @Override
     public Column readColumn(int recordCount) throws IOException {
-      return NullColumns.createNulls(type, source.readColumn(recordCount).rowCount());
+      return ConstantColumn.createNulls(type, source.readColumn(recordCount).rowCount());
     }
 
     @Override

@@ -2,13 +2,13 @@ package io.lineal.format.parquet.read;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.format.parquet.encoding.HybridDecoder;
 import io.lineal.format.parquet.encoding.MalformedDataException;
-import io.lineal.format.scan.NullColumns;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,7 +177,7 @@ final class LeafReader implements FieldReader {
 
   private Column readValues(int valueCount, boolean @Nullable [] nulls, int rowCount) {
     if (valueCount == 0) {
-      return NullColumns.createNulls(type, rowCount);
+      return ConstantColumn.createNulls(type, rowCount);
     }
     DataPage current = Objects.requireNonNull(page);
     if (current.isDictionaryEncoded()) {

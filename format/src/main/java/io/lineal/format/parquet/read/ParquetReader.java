@@ -1,6 +1,7 @@
 package io.lineal.format.parquet.read;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
@@ -8,7 +9,6 @@ import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.pruning.ColumnBounds;
 import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
-import io.lineal.format.scan.NullColumns;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
@@ -144,7 +144,7 @@ public final class ParquetReader implements FileReader {
       FieldReader reader = readers[i];
       columns[i] =
           reader == null
-              ? NullColumns.createNulls(getColumn(i).type(), rowCount)
+              ? ConstantColumn.createNulls(getColumn(i).type(), rowCount)
               : reader.readColumn(rowCount);
     }
     nextRow += rowCount;

@@ -1,25 +1,21 @@
-package io.lineal.execution.key;
+package io.lineal.core.column;
 
-import io.lineal.core.column.ArrayColumn;
-import io.lineal.core.column.BytesColumn;
-import io.lineal.core.column.Column;
-import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.column.DictionaryColumn;
-import io.lineal.core.column.FlatColumn;
-import io.lineal.core.column.Int128Column;
-import io.lineal.core.column.LongColumn;
-import io.lineal.core.column.StructColumn;
 import io.lineal.core.type.DataType;
 import java.util.Arrays;
 
-/** The ascending order of single values. NULL comes first, also inside arrays and structs. */
+/** Spark's total order: NULL is smallest, also inside a value, NaN is largest, and -0.0 is 0.0. */
 public final class ValueOrder {
   private ValueOrder() {}
 
-  /** Maps the bits of a double to a long with the same order: NaN last, -0.0 equal to 0.0. */
-  public static long getOrderedBits(long bits) {
-    long normalized = FloatNormalizer.normalizeBits(bits);
-    return normalized ^ ((normalized >> 63) >>> 1);
+  /** Maps the bits of a double to a long with the same order. */
+  public static long toSortKey(long bits) {
+    long magnitude = Math.min(bits & Long.MAX_VALUE, 0x7ff0000000000001L);
+    return bits < 0 && magnitude <= 0x7ff0000000000000L ? -magnitude : magnitude;
+  }
+
+  /** The inverse of {@link #toSortKey}, except that -0.0 comes back as 0.0. */
+  public static double toDouble(long sortKey) {
+    return Math.copySign(Double.longBitsToDouble(Math.abs(sortKey)), (double) sortKey);
   }
 
   /** Compares values in any encoding. */
@@ -32,10 +28,10 @@ public final class ValueOrder {
     }
     return compareNonNull(
         type,
-        getStorage(left),
-        getIndex(left, leftRow),
-        getStorage(right),
-        getIndex(right, rightRow));
+        Column.getBase(left),
+        Column.getBaseRow(left, leftRow),
+        Column.getBase(right),
+        Column.getBaseRow(right, rightRow));
   }
 
   public static int compareNonNull(
@@ -44,7 +40,7 @@ public final class ValueOrder {
       long first = longs.values()[leftRow];
       long second = ((LongColumn) right).values()[rightRow];
       return type.isFloatingPoint()
-          ? Long.compare(getOrderedBits(first), getOrderedBits(second))
+          ? Long.compare(toSortKey(first), toSortKey(second))
           : Long.compare(first, second);
     }
     if (left instanceof BytesColumn strings) {
@@ -62,23 +58,7 @@ public final class ValueOrder {
         : compareStructs(type, (StructColumn) left, leftRow, (StructColumn) right, rightRow);
   }
 
-  /** Returns the flat column that stores the values of {@code column}. */
-  static FlatColumn getStorage(Column column) {
-    if (column instanceof DictionaryColumn encoded) {
-      return encoded.dictionary();
-    }
-    return column instanceof ConstantColumn constant ? constant.value() : (FlatColumn) column;
-  }
-
-  private static int getIndex(Column column, int row) {
-    if (column instanceof DictionaryColumn encoded) {
-      return encoded.ids()[row];
-    }
-    return column instanceof ConstantColumn ? 0 : row;
-  }
-
-  private static int compareStrings(
-      BytesColumn left, int leftRow, BytesColumn right, int rightRow) {
+  public static int compareStrings(BytesColumn left, int leftRow, BytesColumn right, int rightRow) {
     return Arrays.compareUnsigned(
         left.bytes(),
         left.offsets()[leftRow],
