@@ -39,6 +39,11 @@ public final class PackedLongReader {
     bitPosition += (long) count * width;
   }
 
+  public void prefetchValues(int count, Prefetcher prefetcher) {
+    prefetcher.prefetchBytes(
+        bytes, (int) (bitPosition >>> 3), (int) ((bitPosition + (long) count * width) >>> 3));
+  }
+
   public long readLong() {
     long word = LittleEndian.getLong(bytes, (int) (bitPosition >>> 3)) >>> (bitPosition & 7);
     bitPosition += width;

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.column.Column;
 import io.lineal.core.type.DataType;
@@ -25,6 +26,9 @@ public sealed interface ColumnDecoder permits NumberDecoder, StringDecoder, Nest
   long openPage(int run, ByteReader chunk, int rowCount);
 
   void skipRows(int run, int rowCount);
+
+  /** Loads the bytes that {@link #readRows} will decode. */
+  void prefetchRows(RowSelection selection, Prefetcher prefetcher);
 
   Column readRows(RowSelection selection);
 }

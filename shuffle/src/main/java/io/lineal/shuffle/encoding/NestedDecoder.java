@@ -1,5 +1,6 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.column.Column;
@@ -29,6 +30,10 @@ final class NestedDecoder implements ColumnDecoder {
   public void skipRows(int run, int rowCount) {
     nextRows[run] += rowCount;
   }
+
+  /** Pages are decoded when they are opened. */
+  @Override
+  public void prefetchRows(RowSelection selection, Prefetcher prefetcher) {}
 
   @Override
   public Column readRows(RowSelection selection) {

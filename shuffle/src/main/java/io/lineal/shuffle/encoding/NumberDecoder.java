@@ -1,5 +1,6 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.column.Column;
@@ -55,6 +56,13 @@ final class NumberDecoder implements ColumnDecoder {
     nextRows[run] += rowCount;
     if (nextNullRows[run] < nextRows[run]) {
       findNextNull(run, nextRows[run]);
+    }
+  }
+
+  @Override
+  public void prefetchRows(RowSelection selection, Prefetcher prefetcher) {
+    for (PackedLongReader[] wordReaders : readers) {
+      selection.prefetchValues(wordReaders, prefetcher);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.PackedLongReader;
+import io.lineal.core.codec.Prefetcher;
+
 /**
  * The rows of one output page: the next {@code getRowCount(i)} rows of run {@code getRun(i)}, for
  * each i.
@@ -24,6 +27,13 @@ public final class RowSelection {
     runs[size] = run;
     rowCounts[size++] = rowCount;
     totalRowCount += rowCount;
+  }
+
+  /** Loads the selected values of {@code runReaders}, which has one reader per run. */
+  void prefetchValues(PackedLongReader[] runReaders, Prefetcher prefetcher) {
+    for (int i = 0; i < size; i++) {
+      runReaders[runs[i]].prefetchValues(rowCounts[i], prefetcher);
+    }
   }
 
   public int getSize() {

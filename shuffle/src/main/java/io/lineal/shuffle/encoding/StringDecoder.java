@@ -1,5 +1,6 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.ColumnCodec;
@@ -78,6 +79,11 @@ final class StringDecoder implements ColumnDecoder {
       numberReaders[run].readLongs(numbers, 0, rowCount);
       byteReaders[run].skipBytes(sumLengths(0, rowCount));
     }
+  }
+
+  @Override
+  public void prefetchRows(RowSelection selection, Prefetcher prefetcher) {
+    selection.prefetchValues(numberReaders, prefetcher);
   }
 
   @Override

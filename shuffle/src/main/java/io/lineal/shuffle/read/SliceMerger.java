@@ -1,5 +1,6 @@
 package io.lineal.shuffle.read;
 
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
@@ -21,6 +22,7 @@ final class SliceMerger {
   private final int[] nextPartitions;
 
   private final RowSelection selection;
+  private final Prefetcher prefetcher = new Prefetcher();
   private int nextRun;
 
   SliceMerger(List<Slice> slices, List<DataType> types) {
@@ -46,6 +48,9 @@ final class SliceMerger {
     selectRows(start, end);
     if (selection.getSize() == 0) {
       return null;
+    }
+    for (ColumnDecoder decoder : decoders) {
+      decoder.prefetchRows(selection, prefetcher);
     }
     Column[] columns = new Column[decoders.length];
     for (int column = 0; column < columns.length; column++) {
