@@ -6,7 +6,7 @@ import io.lineal.shuffle.memory.ByteRange;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The encoded bytes of one column of a run: one chunk for the run's header, then one per page. */
+/** The encoded bytes of one column of a bucket, in one chunk per page. */
 public final class ChunkList {
   private final BlockArena arena;
   private final ByteWriter output;
@@ -27,7 +27,7 @@ public final class ChunkList {
     output.setSize(0);
   }
 
-  public ByteRange getChunk(int index) {
-    return chunks.get(index);
+  public List<ByteRange> getChunks() {
+    return chunks;
   }
 }

@@ -1,7 +1,7 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.memory.ByteRange;

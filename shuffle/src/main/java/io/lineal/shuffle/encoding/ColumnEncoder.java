@@ -1,29 +1,37 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Column;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.memory.BlockArena;
 
-/** Buffers one column of one run in arrival order, then encodes it in partition order. */
+/** Buffers one column of one run by bucket, then encodes each bucket in partition order. */
 public sealed interface ColumnEncoder permits NumberEncoder, StringEncoder, NestedEncoder {
-  static ColumnEncoder createEncoder(DataType type, BlockArena arena, SymbolEncoderCache symbols) {
+  static ColumnEncoder createEncoder(
+      DataType type, BlockArena arena, int bucketCount, SymbolEncoderCache symbols) {
     return switch (type.getLayout()) {
-      case LONG -> new NumberEncoder(1, arena);
-      case INT128 -> new NumberEncoder(2, arena);
-      case BYTES -> new StringEncoder(arena, symbols);
-      case ARRAY, STRUCT -> new NestedEncoder(type);
+      case LONG -> new NumberEncoder(1, arena, bucketCount);
+      case INT128 -> new NumberEncoder(2, arena, bucketCount);
+      case BYTES -> new StringEncoder(arena, bucketCount, symbols);
+      case ARRAY, STRUCT -> new NestedEncoder(type, bucketCount);
     };
   }
 
-  void appendColumn(Column column);
+  void appendColumn(Column column, PageBuckets buckets);
 
   /** Returns the memory that the encoder holds outside its arena. */
   long getRetainedBytes();
 
+  /** Returns the number of longs per row that {@link #encodeBucket} sorts. */
+  int getWordCount();
+
   /**
-   * Writes the header chunk and all page chunks.
+   * Writes the run's header chunk. No rows may be appended afterwards.
    *
    * @param maxHeaderBytes the size up to which a dictionary pays for being sent to every reader
    */
-  void encodeRun(RunOrder order, int maxHeaderBytes, ChunkList chunks);
+  default void encodeHeader(int maxHeaderBytes, ByteWriter output) {}
+
+  /** Writes one chunk per page. */
+  void encodeBucket(BucketOrder order, ChunkList chunks);
 }

@@ -1,8 +1,8 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ColumnCodec;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.type.DataType;

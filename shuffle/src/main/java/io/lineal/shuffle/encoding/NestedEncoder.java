@@ -5,29 +5,45 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.type.DataType;
+import java.util.Arrays;
 
 /** Encodes arrays and structs with the general {@link ColumnCodec}. */
 final class NestedEncoder implements ColumnEncoder {
-  private final ColumnBuilder builder;
+  private final ColumnBuilder[] builders;
 
-  NestedEncoder(DataType type) {
-    builder = ColumnBuilder.create(type);
+  NestedEncoder(DataType type, int bucketCount) {
+    builders = new ColumnBuilder[bucketCount];
+    Arrays.setAll(builders, _ -> ColumnBuilder.create(type));
   }
 
   @Override
-  public void appendColumn(Column column) {
-    builder.appendRange(column, 0, column.rowCount());
+  public void appendColumn(Column column, PageBuckets buckets) {
+    int[] starts = buckets.getStarts();
+    for (int bucket = 0; bucket < builders.length; bucket++) {
+      int count = starts[bucket + 1] - starts[bucket];
+      if (count > 0) {
+        builders[bucket].appendRows(column, buckets.getRows(), starts[bucket], count);
+      }
+    }
   }
 
   @Override
   public long getRetainedBytes() {
-    return builder.getRetainedBytes();
+    long byteCount = 0;
+    for (ColumnBuilder builder : builders) {
+      byteCount += builder.getRetainedBytes();
+    }
+    return byteCount;
   }
 
   @Override
-  public void encodeRun(RunOrder order, int maxHeaderBytes, ChunkList chunks) {
-    chunks.endChunk();
-    FlatColumn column = builder.build();
+  public int getWordCount() {
+    return 0;
+  }
+
+  @Override
+  public void encodeBucket(BucketOrder order, ChunkList chunks) {
+    FlatColumn column = builders[order.getBucket()].build();
     int[] sortedRows = new int[column.rowCount()];
     for (int row = 0; row < sortedRows.length; row++) {
       sortedRows[order.getPositions()[row]] = row;

@@ -1,8 +1,8 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.PackedLongReader;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;

@@ -16,62 +16,60 @@ import java.util.BitSet;
  * bitmap.
  */
 final class NumberEncoder implements ColumnEncoder {
-  private final LongSequence[] words;
-  private final BitSet nullRows = new BitSet();
-  private int rowCount;
+  private final BucketedLongs[] words;
 
-  /**
-   * The first rows, while they all come from equal constant columns, are neither buffered nor
-   * sorted.
-   */
-  private int constantRowCount;
+  /** The null rows of each bucket, by arrival order. */
+  private final BitSet[] nullRows;
 
-  private long constantValue;
+  private long nullableRowCount;
 
-  NumberEncoder(int wordCount, BlockArena arena) {
-    words = new LongSequence[wordCount];
-    Arrays.setAll(words, _ -> new LongSequence(arena));
+  NumberEncoder(int wordCount, BlockArena arena, int bucketCount) {
+    words = new BucketedLongs[wordCount];
+    Arrays.setAll(words, _ -> new BucketedLongs(arena, bucketCount));
+    nullRows = new BitSet[bucketCount];
+    Arrays.setAll(nullRows, _ -> new BitSet(0));
   }
 
   @Override
-  public void appendColumn(Column column) {
-    if (column instanceof ConstantColumn(int count, LongColumn value) && continuesConstant(value)) {
-      constantValue = value.values()[0];
-      constantRowCount += count;
-      rowCount += count;
+  public void appendColumn(Column column, PageBuckets buckets) {
+    if (column instanceof ConstantColumn(int count, LongColumn value) && !value.isNull(0)) {
+      long[] values = buckets.getScratchArray(0);
+      Arrays.fill(values, 0, count, value.values()[0]);
+      words[0].appendLongs(values, buckets);
       return;
     }
     FlatColumn flat = column.flatten();
-    if (flat instanceof Int128Column decimals) {
-      words[0].appendLongs(decimals.high(), flat.rowCount());
-      words[1].appendLongs(decimals.low(), flat.rowCount());
-    } else {
-      words[0].appendLongs(((LongColumn) flat).values(), flat.rowCount());
-    }
     boolean[] nulls = flat.nulls();
     if (nulls != null) {
-      appendNulls(nulls, flat.rowCount());
+      appendNulls(nulls, buckets);
     }
-    rowCount += flat.rowCount();
+    if (flat instanceof Int128Column decimals) {
+      words[0].appendLongs(decimals.high(), buckets);
+      words[1].appendLongs(decimals.low(), buckets);
+    } else {
+      words[0].appendLongs(((LongColumn) flat).values(), buckets);
+    }
   }
 
   @Override
   public long getRetainedBytes() {
-    return words.length * words[0].getRetainedBytes() + nullRows.size() / Byte.SIZE;
+    return words.length * words[0].getRetainedBytes() + 2 * nullableRowCount / Byte.SIZE;
   }
 
   @Override
-  public void encodeRun(RunOrder order, int maxHeaderBytes, ChunkList chunks) {
-    chunks.endChunk();
+  public int getWordCount() {
+    return words.length;
+  }
+
+  @Override
+  public void encodeBucket(BucketOrder order, ChunkList chunks) {
+    BitSet nulls = nullRows[order.getBucket()];
     BitSet nullPositions = new BitSet();
-    for (int row = nullRows.nextSetBit(0); row >= 0; row = nullRows.nextSetBit(row + 1)) {
+    for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
       nullPositions.set(order.getPositions()[row]);
     }
     long[][] sortedWords = new long[words.length][];
-    if (constantRowCount > 0) {
-      Arrays.fill(order.getScratchArray(0), 0, rowCount, constantValue);
-    }
-    Arrays.setAll(sortedWords, word -> words[word].sortLongs(order, word, constantRowCount));
+    Arrays.setAll(sortedWords, word -> words[word].sortLongs(order, word));
     for (int page = 0; page < order.getPageCount(); page++) {
       int start = order.getPageStart(page);
       int end = order.getPageStart(page + 1);
@@ -80,18 +78,18 @@ final class NumberEncoder implements ColumnEncoder {
     }
   }
 
-  private boolean continuesConstant(LongColumn value) {
-    return constantRowCount == rowCount
-        && !value.isNull(0)
-        && (rowCount == 0 || value.values()[0] == constantValue);
-  }
-
-  private void appendNulls(boolean[] nulls, int count) {
-    for (int i = 0; i < count; i++) {
-      if (nulls[i]) {
-        nullRows.set(rowCount + i);
+  private void appendNulls(boolean[] nulls, PageBuckets buckets) {
+    int[] rows = buckets.getRows();
+    int[] starts = buckets.getStarts();
+    for (int bucket = 0; bucket < nullRows.length; bucket++) {
+      int offset = words[0].getCount(bucket) - starts[bucket];
+      for (int i = starts[bucket]; i < starts[bucket + 1]; i++) {
+        if (nulls[rows[i]]) {
+          nullRows[bucket].set(offset + i);
+        }
       }
     }
+    nullableRowCount += buckets.getRowCount();
   }
 
   private static void writeChunk(

@@ -1,10 +1,10 @@
 package io.lineal.shuffle.encoding;
 
-import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.codec.PackedLongReader;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
@@ -192,7 +192,7 @@ final class StringDecoder implements ColumnDecoder {
   }
 
   private int getLength(int row) {
-    return Math.max(0, (int) numbers[row] - 1);
+    return StringEncoding.getLength(numbers[row]);
   }
 
   private int sumLengths(int start, int end) {

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.core.column.BytesColumn;
@@ -8,7 +9,6 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.shuffle.memory.BlockArena;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +24,9 @@ final class StringEncoder implements ColumnEncoder {
   private final BlockArena arena;
   private final SymbolEncoderCache symbols;
   private final StringDictionary dictionary = new StringDictionary();
-  private final LongSequence ids;
+  private final int bucketCount;
+  private final BucketedLongs ids;
   private @Nullable StringSequence strings;
-  private long[] pageIds = new long[0];
-  private int[] allRows = new int[0];
 
   /**
    * The dictionary of the latest input pages, their row count, and its entries once they are
@@ -37,23 +36,23 @@ final class StringEncoder implements ColumnEncoder {
 
   private long inputRowCount;
   private int @Nullable [] entryIds;
-  private StringSequence.@Nullable Words entryWords;
+  private long @Nullable [][] entryWords;
 
-  StringEncoder(BlockArena arena, SymbolEncoderCache symbols) {
+  StringEncoder(BlockArena arena, int bucketCount, SymbolEncoderCache symbols) {
     this.arena = arena;
+    this.bucketCount = bucketCount;
     this.symbols = symbols;
-    ids = new LongSequence(arena);
+    ids = new BucketedLongs(arena, bucketCount);
   }
 
   @Override
-  public void appendColumn(Column column) {
-    int rowCount = column.rowCount();
+  public void appendColumn(Column column, PageBuckets buckets) {
     switch (column) {
-      case FlatColumn flat -> appendRows((BytesColumn) flat, listAllRows(rowCount), rowCount);
+      case FlatColumn flat -> appendRows((BytesColumn) flat, buckets.listAllRows(), buckets);
       case DictionaryColumn encoded ->
-          appendEntries((BytesColumn) encoded.dictionary(), encoded.ids(), rowCount);
+          appendEntries((BytesColumn) encoded.dictionary(), encoded.ids(), buckets);
       case ConstantColumn constant ->
-          appendEntries((BytesColumn) constant.value(), new int[rowCount], rowCount);
+          appendEntries((BytesColumn) constant.value(), new int[column.rowCount()], buckets);
     }
     if (strings == null && dictionary.getByteCount() > MAX_DICTIONARY_BYTES) {
       abandonDictionary();
@@ -68,18 +67,30 @@ final class StringEncoder implements ColumnEncoder {
   }
 
   @Override
-  public void encodeRun(RunOrder order, int maxHeaderBytes, ChunkList chunks) {
+  public int getWordCount() {
+    return strings == null ? 1 : strings.getWordCount();
+  }
+
+  @Override
+  public void encodeHeader(int maxHeaderBytes, ByteWriter output) {
     if (strings == null && dictionary.getByteCount() > maxHeaderBytes) {
       abandonDictionary();
     }
     if (strings != null) {
-      strings.encodeRun(order, chunks);
+      strings.encodeHeader(output);
+    } else {
+      output.writeByte(StringEncoding.DICTIONARY);
+      ColumnCodec.writeColumn(dictionary.getEntries(), output);
+    }
+  }
+
+  @Override
+  public void encodeBucket(BucketOrder order, ChunkList chunks) {
+    if (strings != null) {
+      strings.encodeBucket(order, chunks);
       return;
     }
-    chunks.getOutput().writeByte(StringEncoding.DICTIONARY);
-    ColumnCodec.writeColumn(dictionary.getEntries(), chunks.getOutput());
-    chunks.endChunk();
-    long[] sorted = ids.sortLongs(order, 0, 0);
+    long[] sorted = ids.sortLongs(order, 0);
     for (int page = 0; page < order.getPageCount(); page++) {
       PackedLongWriter.writeLongs(
           sorted, order.getPageStart(page), order.getPageStart(page + 1), chunks.getOutput());
@@ -87,16 +98,16 @@ final class StringEncoder implements ColumnEncoder {
     }
   }
 
-  private void appendRows(BytesColumn source, int[] rows, int count) {
+  private void appendRows(BytesColumn source, int[] rows, PageBuckets buckets) {
     if (strings != null) {
-      strings.appendRows(source, rows, count);
+      strings.appendRows(source, rows, buckets);
       return;
     }
-    long[] target = reservePageIds(count);
-    for (int i = 0; i < count; i++) {
+    long[] target = buckets.getScratchArray(0);
+    for (int i = 0; i < buckets.getRowCount(); i++) {
       target[i] = dictionary.findOrAddId(source, rows[i]);
     }
-    ids.appendLongs(target, count);
+    ids.appendLongs(target, buckets);
   }
 
   /**
@@ -104,35 +115,36 @@ final class StringEncoder implements ColumnEncoder {
    * only after more rows than entries have referred to it, which at worst doubles the work.
    */
   @SuppressWarnings("ReferenceEquality") // Comparing content would cost more than the cache saves.
-  private void appendEntries(BytesColumn entries, int[] entryIndexes, int count) {
+  private void appendEntries(BytesColumn entries, int[] entryIndexes, PageBuckets buckets) {
     if (entries != inputEntries) {
       inputEntries = entries;
       inputRowCount = 0;
       entryIds = null;
       entryWords = null;
     }
-    inputRowCount += count;
+    inputRowCount += buckets.getRowCount();
     if (inputRowCount < 2L * entries.rowCount()) {
-      appendRows(entries, entryIndexes, count);
+      appendRows(entries, entryIndexes, buckets);
     } else if (strings == null) {
-      appendEntryIds(entries, entryIndexes, count);
+      appendEntryIds(entries, entryIndexes, buckets);
     } else {
       if (entryWords == null) {
         entryWords = strings.storeEntries(entries);
       }
-      strings.appendEntries(entryWords, entryIndexes, count);
+      strings.appendEntries(entryWords, entryIndexes, buckets);
     }
   }
 
   /**
    * Caches each id plus one, and only for entries that occur, to keep the run's dictionary small.
    */
-  private void appendEntryIds(BytesColumn entries, int[] entryIndexes, int count) {
+  private void appendEntryIds(BytesColumn entries, int[] entryIndexes, PageBuckets buckets) {
     if (entryIds == null) {
       entryIds = new int[entries.rowCount()];
     }
     int[] cache = entryIds;
-    long[] target = reservePageIds(count);
+    int count = buckets.getRowCount();
+    long[] target = buckets.getScratchArray(0);
     for (int i = 0; i < count; i++) {
       int entry = entryIndexes[i];
       if (cache[entry] == 0) {
@@ -140,30 +152,18 @@ final class StringEncoder implements ColumnEncoder {
       }
       target[i] = cache[entry] - 1L;
     }
-    ids.appendLongs(target, count);
+    ids.appendLongs(target, buckets);
   }
 
   private void abandonDictionary() {
     BytesColumn entries = dictionary.getEntries();
     boolean hasSample = dictionary.getByteCount() >= MIN_SAMPLE_BYTES;
     StringSequence sequence =
-        new StringSequence(arena, hasSample ? symbols.findEncoder(entries) : null);
-    StringSequence.Words words = sequence.storeEntries(entries);
-    ids.forEachRange(rangeIds -> sequence.appendEntries(words, rangeIds, rangeIds.length));
+        new StringSequence(arena, bucketCount, hasSample ? symbols.findEncoder(entries) : null);
+    long[][] words = sequence.storeEntries(entries);
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      sequence.appendEntries(words, ids.readInts(bucket), bucket);
+    }
     strings = sequence;
-  }
-
-  private long[] reservePageIds(int count) {
-    if (pageIds.length < count) {
-      pageIds = new long[Math.max(count, 2 * pageIds.length)];
-    }
-    return pageIds;
-  }
-
-  private int[] listAllRows(int count) {
-    if (allRows.length < count) {
-      allRows = IntStream.range(0, Math.max(count, 2 * allRows.length)).toArray();
-    }
-    return allRows;
   }
 }

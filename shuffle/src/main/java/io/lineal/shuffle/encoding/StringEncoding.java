@@ -5,7 +5,7 @@ final class StringEncoding {
   /** The header holds the entries, and a page the packed ids. */
   static final int DICTIONARY = 0;
 
-  /** A page holds the packed lengths plus one, or 0 for NULL, and then the bytes. */
+  /** A page holds the packed length codes, and then the bytes. */
   static final int PLAIN = 1;
 
   /** The header holds a symbol table, and a page is like PLAIN with the bytes compressed. */
@@ -14,5 +14,16 @@ final class StringEncoding {
   /** A page is a PLAIN page, compressed by {@link ChunkCompressor}. */
   static final int ZSTD = 3;
 
+  /** The length code of NULL, which equals its dictionary id. */
+  static final int NULL_CODE = StringDictionary.NULL_ID;
+
+  /** The length code of a string is this plus the number of its stored bytes. */
+  static final int EMPTY_CODE = 1;
+
   private StringEncoding() {}
+
+  /** Returns the number of stored bytes. */
+  static int getLength(long lengthCode) {
+    return Math.max(0, (int) lengthCode - EMPTY_CODE);
+  }
 }

@@ -1,29 +1,43 @@
 package io.lineal.shuffle.memory;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * The arrays with which one writer sorts its runs, reused so that they stay in the CPU cache. Not
- * thread-safe.
+ * The scratch arrays of one writer, reused so that they stay in the CPU cache. Each has at least
+ * the requested number of elements, and arbitrary content unless stated. Not thread-safe.
  */
 public final class SortArrays {
+  private final List<long[]> words = new ArrayList<>();
   private int[] positions = new int[0];
-  private final long[][] words = new long[2][0];
+  private int[] indexes = new int[0];
 
-  /** Returns an array of at least {@code count} elements that keeps its content. */
   public int[] reservePositions(int count) {
     if (positions.length < count) {
-      positions = Arrays.copyOf(positions, getCapacity(positions.length, count));
+      positions = new int[getCapacity(positions.length, count)];
     }
     return positions;
   }
 
-  /** Returns one of two arrays of at least {@code count} elements, with arbitrary content. */
-  public long[] reserveWords(int index, int count) {
-    if (words[index].length < count) {
-      words[index] = new long[getCapacity(words[index].length, count)];
+  /** Returns a read-only array in which each element equals its index. */
+  public int[] reserveIndexes(int count) {
+    if (indexes.length < count) {
+      indexes = new int[getCapacity(indexes.length, count)];
+      Arrays.setAll(indexes, index -> index);
     }
-    return words[index];
+    return indexes;
+  }
+
+  /** Returns a separate array for each {@code index}. */
+  public long[] reserveWords(int index, int count) {
+    while (words.size() <= index) {
+      words.add(new long[0]);
+    }
+    if (words.get(index).length < count) {
+      words.set(index, new long[getCapacity(words.get(index).length, count)]);
+    }
+    return words.get(index);
   }
 
   private static int getCapacity(int current, int required) {

@@ -2,6 +2,7 @@ package io.lineal.shuffle.read;
 
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.PackedLongReader;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.shuffle.encoding.ColumnDecoder;
 import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.PageFrames;
@@ -18,6 +19,7 @@ final class RunCursor {
   private final ColumnDecoder[] decoders;
   private final PackedLongReader partitions = new PackedLongReader();
   private final PackedLongReader rowCounts = new PackedLongReader();
+  private final Prefetcher prefetcher = new Prefetcher();
   private int extentIndex;
   private int extentPosition;
   private int remainingEntryCount;
@@ -94,6 +96,9 @@ final class RunCursor {
 
   private void openPage(ByteRange frame) {
     ByteRange[] chunks = PageFrames.readChunks(frame.bytes(), frame.offset());
+    for (ByteRange chunk : chunks) {
+      prefetcher.prefetchBytes(frame.bytes(), chunk.offset(), chunk.offset());
+    }
     ByteReader directory = new ByteReader(frame.bytes(), chunks[0].offset());
     int rowCount = directory.readVarInt();
     remainingEntryCount = directory.readVarInt();

@@ -9,8 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The frames of a run: one header, then pages. Each is a list of length-prefixed chunks: the
- * partition directory (empty in the header), then one chunk per column.
+ * The frames of a run: one header, then pages. Each is a list of chunks: the partition directory
+ * (empty in the header), then one chunk per column. All lengths come first, so that finding the
+ * chunks takes one cache miss.
  */
 public final class PageFrames {
   private PageFrames() {}
@@ -20,6 +21,8 @@ public final class PageFrames {
     output.writeVarLong(chunks.size());
     for (ByteRange chunk : chunks) {
       output.writeVarLong(chunk.length());
+    }
+    for (ByteRange chunk : chunks) {
       output.writeBytes(chunk.bytes(), chunk.offset(), chunk.length());
     }
     Frames.endFrame(output, frameOffset);
@@ -28,10 +31,10 @@ public final class PageFrames {
   /** Returns the chunks of the verified frame at {@code offset}. */
   public static ByteRange[] readChunks(byte[] bytes, int offset) {
     ByteReader input = new ByteReader(bytes, offset + Frames.HEADER_BYTES);
-    ByteRange[] chunks = new ByteRange[input.readVarInt()];
+    int[] lengths = readLengths(input);
+    ByteRange[] chunks = new ByteRange[lengths.length];
     for (int i = 0; i < chunks.length; i++) {
-      int length = input.readVarInt();
-      chunks[i] = new ByteRange(bytes, input.skipBytes(length), length);
+      chunks[i] = new ByteRange(bytes, input.skipBytes(lengths[i]), lengths[i]);
     }
     return chunks;
   }
@@ -44,8 +47,7 @@ public final class PageFrames {
         offset < end;
         offset += LittleEndian.getInt(frames.bytes(), offset)) {
       ByteReader input = Frames.verifyFrame(frames.bytes(), offset, end - offset);
-      input.readVarInt();
-      boolean hasDirectory = input.readVarInt() > 0;
+      boolean hasDirectory = readLengths(input)[0] > 0;
       rowCount += hasDirectory ? input.readVarInt() : 0;
     }
     return rowCount;
@@ -71,5 +73,13 @@ public final class PageFrames {
       writeFrame(selected, output);
     }
     return new ByteRange(output.getBytes(), 0, output.getSize());
+  }
+
+  private static int[] readLengths(ByteReader input) {
+    int[] lengths = new int[input.readVarInt()];
+    for (int i = 0; i < lengths.length; i++) {
+      lengths[i] = input.readVarInt();
+    }
+    return lengths;
   }
 }

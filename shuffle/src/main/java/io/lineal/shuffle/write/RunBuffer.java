@@ -2,8 +2,10 @@ package io.lineal.shuffle.write;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Page;
+import io.lineal.shuffle.encoding.BucketedLongs;
 import io.lineal.shuffle.encoding.ChunkList;
 import io.lineal.shuffle.encoding.ColumnEncoder;
+import io.lineal.shuffle.encoding.PageBuckets;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.memory.SortArrays;
@@ -13,32 +15,47 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The rows of one run in arrival order, and their conversion to sorted pages. */
+/**
+ * The rows of one run, and their conversion to sorted pages. Rows are divided into buckets when
+ * they arrive, and each bucket is then sorted, encoded and written while it is in the CPU cache.
+ */
 final class RunBuffer {
-  /** Sorting needs a position and two scratch words per row, and its arrays have spare capacity. */
+  /** Sorting needs two indexes and a partition per row, and its arrays have spare capacity. */
   private static final int SORT_BYTES_PER_ROW = 24;
 
-  private final ShuffleOutput shuffle;
+  /** Where a page of the run is, and which partitions it has. */
+  private record PageEntry(long endOffset, int rowCount, long firstPartition, long lastPartition) {}
+
   private final BlockArena arena;
-  private final ColumnEncoder[] encoders;
+  private final BlockArena chunkArena;
   private final SortArrays sortArrays;
+  private final PageBuckets buckets;
+  private final BucketedLongs partitions;
+  private final ColumnEncoder[] encoders;
+  private final ByteWriter scratch = new ByteWriter();
+  private final List<PageEntry> pages = new ArrayList<>();
   private int rowCount;
 
-  RunBuffer(ShuffleOutput shuffle, BlockArena arena, SortArrays sortArrays) {
-    this.sortArrays = sortArrays;
-    this.shuffle = shuffle;
+  /**
+   * @param arena holds the buffered rows
+   * @param chunkArena holds the encoded rows of one bucket
+   */
+  RunBuffer(ShuffleOutput shuffle, BlockArena arena, BlockArena chunkArena, SortArrays sortArrays) {
     this.arena = arena;
-    encoders = shuffle.createEncoders(arena);
+    this.chunkArena = chunkArena;
+    this.sortArrays = sortArrays;
+    buckets = new PageBuckets(shuffle.getPartitionCount(), sortArrays);
+    partitions = new BucketedLongs(arena, buckets.getBucketCount());
+    encoders = shuffle.createEncoders(arena, buckets.getBucketCount());
   }
 
   void appendPage(Page page, int[] pagePartitions) {
-    int required = rowCount + page.rowCount();
-    int[] partitions = sortArrays.reservePositions(required);
-    System.arraycopy(pagePartitions, 0, partitions, rowCount, page.rowCount());
-    rowCount = required;
+    buckets.groupRows(pagePartitions, page.rowCount());
+    partitions.appendLongs(widenInts(pagePartitions, page.rowCount()), buckets);
     for (int column = 0; column < encoders.length; column++) {
-      encoders[column].appendColumn(page.getColumn(column));
+      encoders[column].appendColumn(page.getColumn(column), buckets);
     }
+    rowCount += page.rowCount();
   }
 
   int getRowCount() {
@@ -46,44 +63,44 @@ final class RunBuffer {
   }
 
   /**
-   * Returns a bound of the memory that {@link #writeRun} needs: it holds the run both plain and
-   * encoded.
+   * Returns a bound of the memory that {@link #writeRun} needs. Beside the run it holds one bucket
+   * sorted and encoded, whose long strings may be those of the whole run.
    */
   long estimatePeakBytes() {
-    return 2 * getBufferedBytes() + (long) SORT_BYTES_PER_ROW * rowCount;
+    long bytesPerRow = SORT_BYTES_PER_ROW;
+    for (ColumnEncoder encoder : encoders) {
+      bytesPerRow += (long) Long.BYTES * encoder.getWordCount();
+    }
+    int maxBucketRowCount = 0;
+    for (int bucket = 0; bucket < buckets.getBucketCount(); bucket++) {
+      maxBucketRowCount = Math.max(maxBucketRowCount, partitions.getCount(bucket));
+    }
+    return 2 * getBufferedBytes() + bytesPerRow * maxBucketRowCount;
   }
 
   /** Appends the pages to {@code output}, and adds their sizes to {@code partitionBytes}. */
   RunIndex writeRun(RunGeometry geometry, FrameOutput output, long[] partitionBytes)
       throws IOException {
-    RunLayout layout =
-        new RunLayout(
-            sortArrays,
-            rowCount,
-            shuffle.getPartitionCount(),
-            geometry.getTargetPageRows(rowCount, getBufferedBytes()));
-    List<ChunkList> columns = encodeColumns(layout, geometry.getMaxHeaderBytes(rowCount));
-    ByteWriter header = new ByteWriter();
-    PageFrames.writeFrame(getChunks(columns, 0), header);
-    int pageCount = layout.getOrder().getPageCount();
-    RunIndex index =
-        new RunIndex(
-            header.toByteArray(),
-            new long[pageCount],
-            new long[pageCount],
-            new long[pageCount + 1],
-            new long[pageCount + 1]);
-    index.offsets()[0] = output.getOffset();
-    for (int page = 0; page < pageCount; page++) {
-      RunLayout.Directory directory = layout.getDirectory(page);
-      output.writePage(getChunks(columns, page + 1));
-      index.firstPartitions()[page] = directory.partitions()[0];
-      index.lastPartitions()[page] = directory.partitions()[directory.partitions().length - 1];
-      index.offsets()[page + 1] = output.getOffset();
-      index.rowStarts()[page + 1] = index.rowStarts()[page] + directory.rowCount();
-      addPartitionBytes(directory, output.getOffset() - index.offsets()[page], partitionBytes);
+    int targetPageRows = geometry.getTargetPageRows(rowCount, getBufferedBytes());
+    byte[] header = encodeHeader(geometry.getMaxHeaderBytes(rowCount));
+    long firstOffset = output.getOffset();
+    for (int bucket = 0; bucket < buckets.getBucketCount(); bucket++) {
+      if (partitions.getCount(bucket) > 0) {
+        BucketLayout layout =
+            new BucketLayout(partitions, buckets, bucket, sortArrays, targetPageRows);
+        writePages(layout, encodeColumns(layout), output, partitionBytes);
+        chunkArena.releaseBlocks();
+      }
     }
-    return index;
+    return createIndex(header, firstOffset);
+  }
+
+  private long[] widenInts(int[] values, int count) {
+    long[] result = buckets.getScratchArray(0);
+    for (int i = 0; i < count; i++) {
+      result[i] = values[i];
+    }
+    return result;
   }
 
   private long getBufferedBytes() {
@@ -94,34 +111,77 @@ final class RunBuffer {
     return byteCount;
   }
 
+  /** The first chunk is an empty partition directory. */
+  private byte[] encodeHeader(int maxHeaderBytes) {
+    ChunkList chunks = new ChunkList(chunkArena, scratch);
+    chunks.endChunk();
+    for (ColumnEncoder encoder : encoders) {
+      encoder.encodeHeader(maxHeaderBytes, scratch);
+      chunks.endChunk();
+    }
+    ByteWriter header = new ByteWriter();
+    PageFrames.writeFrame(chunks.getChunks(), header);
+    return header.toByteArray();
+  }
+
   /** Returns the chunks of the partition directories, then of each column. */
-  private List<ChunkList> encodeColumns(RunLayout layout, int maxHeaderBytes) {
-    ByteWriter scratch = new ByteWriter();
-    ChunkList directories = new ChunkList(arena, scratch);
-    directories.endChunk();
+  private List<ChunkList> encodeColumns(BucketLayout layout) {
+    ChunkList directories = new ChunkList(chunkArena, scratch);
     for (int page = 0; page < layout.getOrder().getPageCount(); page++) {
       layout.getDirectory(page).writeDirectory(scratch);
       directories.endChunk();
     }
     List<ChunkList> columns = new ArrayList<>(List.of(directories));
     for (ColumnEncoder encoder : encoders) {
-      ChunkList chunks = new ChunkList(arena, scratch);
-      encoder.encodeRun(layout.getOrder(), maxHeaderBytes, chunks);
+      ChunkList chunks = new ChunkList(chunkArena, scratch);
+      encoder.encodeBucket(layout.getOrder(), chunks);
       columns.add(chunks);
     }
     return columns;
   }
 
-  private static List<ByteRange> getChunks(List<ChunkList> columns, int frame) {
-    List<ByteRange> chunks = new ArrayList<>(columns.size());
-    for (ChunkList column : columns) {
-      chunks.add(column.getChunk(frame));
+  private void writePages(
+      BucketLayout layout, List<ChunkList> columns, FrameOutput output, long[] partitionBytes)
+      throws IOException {
+    List<ByteRange> chunks = new ArrayList<>();
+    for (int page = 0; page < layout.getOrder().getPageCount(); page++) {
+      chunks.clear();
+      for (ChunkList column : columns) {
+        chunks.add(column.getChunks().get(page));
+      }
+      long offset = output.getOffset();
+      output.writePage(chunks);
+      BucketLayout.Directory directory = layout.getDirectory(page);
+      long[] listed = directory.partitions();
+      pages.add(
+          new PageEntry(
+              output.getOffset(), directory.rowCount(), listed[0], listed[listed.length - 1]));
+      addPartitionBytes(directory, output.getOffset() - offset, partitionBytes);
     }
-    return chunks;
+  }
+
+  private RunIndex createIndex(byte[] header, long firstOffset) {
+    int pageCount = pages.size();
+    RunIndex index =
+        new RunIndex(
+            header,
+            new long[pageCount],
+            new long[pageCount],
+            new long[pageCount + 1],
+            new long[pageCount + 1]);
+    index.offsets()[0] = firstOffset;
+    for (int page = 0; page < pageCount; page++) {
+      PageEntry entry = pages.get(page);
+      index.firstPartitions()[page] = entry.firstPartition();
+      index.lastPartitions()[page] = entry.lastPartition();
+      index.offsets()[page + 1] = entry.endOffset();
+      index.rowStarts()[page + 1] = index.rowStarts()[page] + entry.rowCount();
+    }
+    return index;
   }
 
   private static void addPartitionBytes(
-      RunLayout.Directory directory, long pageBytes, long[] partitionBytes) {
+      BucketLayout.Directory directory, long pageBytes, long[] partitionBytes) {
     double bytesPerRow = (double) pageBytes / directory.rowCount();
     for (int i = 0; i < directory.partitions().length; i++) {
       partitionBytes[(int) directory.partitions()[i]] +=

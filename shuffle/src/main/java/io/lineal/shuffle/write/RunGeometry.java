@@ -11,8 +11,8 @@ record RunGeometry(int readerCount, int partitionCount) {
   static final int MIN_READER_COUNT = 64;
 
   private static final int PAGES_PER_READER = 16;
-  private static final int MIN_PAGE_BYTES = 4 << 10;
-  private static final int MAX_PAGE_BYTES = 128 << 10;
+  private static final int MIN_PAGE_BYTES = 3 << 10;
+  private static final int MAX_PAGE_BYTES = 96 << 10;
   private static final int MIN_HEADER_BYTES = 256;
   private static final int RUN_ROWS_PER_READER = 2048;
   private static final int RUN_ROWS_PER_PARTITION = 16;
@@ -31,7 +31,7 @@ record RunGeometry(int readerCount, int partitionCount) {
   }
 
   /**
-   * The byte bounds of a page apply to its size in the buffer, which is about twice its stored
+   * The byte bounds of a page apply to its size in the buffer, which is about 1.5 times its stored
    * size.
    */
   int getTargetPageRows(int runRowCount, long runByteCount) {

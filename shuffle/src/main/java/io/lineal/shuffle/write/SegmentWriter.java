@@ -32,6 +32,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   private final long memoryLimitBytes;
   private final BlockPool pool;
   private final BlockArena arena;
+  private final BlockArena chunkArena;
   private final SortArrays sortArrays;
   private final Path path;
   private final FrameOutput output;
@@ -54,8 +55,9 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
         new RunGeometry(shuffle.estimateReaderCount(id.tasks()), shuffle.getPartitionCount());
     this.pool = pool;
     arena = new BlockArena(pool);
+    chunkArena = new BlockArena(pool);
     sortArrays = pool.takeSortArrays();
-    buffer = new RunBuffer(shuffle, arena, sortArrays);
+    buffer = new RunBuffer(shuffle, arena, chunkArena, sortArrays);
     partitionBytes = new long[shuffle.getPartitionCount()];
     try {
       path = segments.allocatePath(".segment");
@@ -98,6 +100,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     }
     closed = true;
     arena.releaseBlocks();
+    chunkArena.releaseBlocks();
     pool.returnSortArrays(sortArrays);
     if (!finished) {
       LocalSegments.deleteFile(path);
@@ -119,6 +122,6 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
       throw SegmentFile.createWriteFailure(path, e);
     }
     arena.releaseBlocks();
-    buffer = new RunBuffer(shuffle, arena, sortArrays);
+    buffer = new RunBuffer(shuffle, arena, chunkArena, sortArrays);
   }
 }

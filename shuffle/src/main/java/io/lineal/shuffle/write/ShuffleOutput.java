@@ -41,11 +41,13 @@ public final class ShuffleOutput {
         Math.max(taskCount / batchTasks.getTaskCount(), RunGeometry.MIN_READER_COUNT));
   }
 
-  ColumnEncoder[] createEncoders(BlockArena arena) {
+  ColumnEncoder[] createEncoders(BlockArena arena, int bucketCount) {
     ColumnEncoder[] encoders = new ColumnEncoder[types.size()];
     Arrays.setAll(
         encoders,
-        column -> ColumnEncoder.createEncoder(types.get(column), arena, symbols.get(column)));
+        column ->
+            ColumnEncoder.createEncoder(
+                types.get(column), arena, bucketCount, symbols.get(column)));
     return encoders;
   }
 }

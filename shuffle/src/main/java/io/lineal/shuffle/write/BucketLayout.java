@@ -2,14 +2,16 @@ package io.lineal.shuffle.write;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.PackedLongWriter;
-import io.lineal.shuffle.encoding.RunOrder;
+import io.lineal.shuffle.encoding.BucketOrder;
+import io.lineal.shuffle.encoding.BucketedLongs;
+import io.lineal.shuffle.encoding.PageBuckets;
 import io.lineal.shuffle.memory.SortArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Counting sort of one run's rows by partition, and the division of the result into pages. */
-final class RunLayout {
+/** Counting sort of one bucket's rows by partition, and the division of the result into pages. */
+final class BucketLayout {
   /**
    * The partition directory of a page.
    *
@@ -30,35 +32,42 @@ final class RunLayout {
   private final long[] pageRowCounts;
   private int pageEntryCount;
   private int pageRowCount;
-  private final RunOrder order;
+  private final BucketOrder order;
 
-  /**
-   * Replaces the partition of each row, which {@code arrays} holds as its position, by the row's
-   * sorted position.
-   */
-  RunLayout(SortArrays arrays, int rowCount, int partitionCount, int targetPageRows) {
-    int[] partitions = arrays.reservePositions(rowCount);
+  BucketLayout(
+      BucketedLongs runPartitions,
+      PageBuckets buckets,
+      int bucket,
+      SortArrays arrays,
+      int targetPageRows) {
+    int rowCount = runPartitions.getCount(bucket);
     this.targetPageRows = targetPageRows;
-    pagePartitions = new long[targetPageRows];
-    pageRowCounts = new long[targetPageRows];
-    int[] cursors = countRows(partitions, rowCount, partitionCount);
+    int firstPartition = buckets.getFirstPartition(bucket);
+    int[] cursors = new int[buckets.getFirstPartition(bucket + 1) - firstPartition];
+    pagePartitions = new long[Math.min(targetPageRows, cursors.length)];
+    pageRowCounts = new long[pagePartitions.length];
+    long[] partitions =
+        runPartitions.scatterLongs(
+            bucket, arrays.reserveIndexes(rowCount), arrays.reserveWords(0, rowCount));
+    countRows(partitions, rowCount, firstPartition, cursors);
     int position = 0;
-    for (int partition = 0; partition < partitionCount; partition++) {
-      int count = cursors[partition];
-      cursors[partition] = position;
+    for (int i = 0; i < cursors.length; i++) {
+      int count = cursors[i];
+      cursors[i] = position;
       position += count;
-      addPartition(partition, count);
+      addPartition(firstPartition + i, count);
     }
     endPage();
-    assignPositions(partitions, rowCount, cursors);
+    int[] positions = arrays.reservePositions(rowCount);
+    assignPositions(partitions, rowCount, firstPartition, cursors, positions);
     int[] pageStarts = new int[pages.size() + 1];
     for (int page = 0; page < pages.size(); page++) {
       pageStarts[page + 1] = pageStarts[page] + pages.get(page).rowCount();
     }
-    order = new RunOrder(partitions, pageStarts, arrays);
+    order = new BucketOrder(bucket, positions, pageStarts, arrays);
   }
 
-  RunOrder getOrder() {
+  BucketOrder getOrder() {
     return order;
   }
 
@@ -66,17 +75,16 @@ final class RunLayout {
     return pages.get(page);
   }
 
-  private static int[] countRows(int[] partitions, int rowCount, int partitionCount) {
-    int[] counts = new int[partitionCount];
+  private static void countRows(long[] partitions, int rowCount, int firstPartition, int[] counts) {
     for (int row = 0; row < rowCount; row++) {
-      counts[partitions[row]]++;
+      counts[(int) partitions[row] - firstPartition]++;
     }
-    return counts;
   }
 
-  private static void assignPositions(int[] partitions, int rowCount, int[] cursors) {
+  private static void assignPositions(
+      long[] partitions, int rowCount, int firstPartition, int[] cursors, int[] positions) {
     for (int row = 0; row < rowCount; row++) {
-      partitions[row] = cursors[partitions[row]]++;
+      positions[row] = cursors[(int) partitions[row] - firstPartition]++;
     }
   }
 

@@ -2,8 +2,9 @@ package io.lineal.shuffle.encoding;
 
 import io.lineal.shuffle.memory.SortArrays;
 
-/** The sorted order of the rows of one run, and its division into pages. */
-public final class RunOrder {
+/** The sorted order of the rows of one bucket of a run, and its division into pages. */
+public final class BucketOrder {
+  private final int bucket;
   private final int[] positions;
   private final int[] pageStarts;
   private final SortArrays arrays;
@@ -12,7 +13,8 @@ public final class RunOrder {
    * @param positions the sorted position of each row, by arrival order
    * @param pageStarts the position of each page's first row, followed by the row count
    */
-  public RunOrder(int[] positions, int[] pageStarts, SortArrays arrays) {
+  public BucketOrder(int bucket, int[] positions, int[] pageStarts, SortArrays arrays) {
+    this.bucket = bucket;
     this.arrays = arrays;
     this.positions = positions;
     this.pageStarts = pageStarts;
@@ -20,6 +22,10 @@ public final class RunOrder {
 
   public int getPageCount() {
     return pageStarts.length - 1;
+  }
+
+  int getBucket() {
+    return bucket;
   }
 
   int getPageStart(int page) {
