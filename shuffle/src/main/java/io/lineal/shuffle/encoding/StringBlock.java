@@ -13,6 +13,10 @@ final class StringBlock {
 
   final int[] starts = new int[CAPACITY];
   final int[] ends = new int[CAPACITY];
+
+  /** The cursor in each string while a {@link StringPattern} parses it. */
+  final int[] positions = new int[CAPACITY];
+
   byte[] bytes = new byte[0];
   int count;
 

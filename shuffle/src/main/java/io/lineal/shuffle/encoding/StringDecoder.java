@@ -22,9 +22,16 @@ import org.jspecify.annotations.Nullable;
  * run has one, all output pages are dictionary columns that share one dictionary.
  */
 final class StringDecoder implements ColumnDecoder {
-  /** A run's header: the merged id of each dictionary entry, or a symbol table, or neither. */
+  /** A run's header: the merged id of each dictionary entry, a symbol table, a pattern, or none. */
   private record Header(
-      int @Nullable [] mergedIds, @Nullable SymbolTable symbols, boolean usesZstd) {}
+      int @Nullable [] mergedIds,
+      @Nullable SymbolTable symbols,
+      @Nullable StringPattern pattern,
+      boolean usesZstd) {
+    int getFieldCount() {
+      return pattern == null ? 0 : pattern.getFieldCount();
+    }
+  }
 
   private final StringDictionary dictionary = new StringDictionary();
   private final Header[] headers;
@@ -34,10 +41,15 @@ final class StringDecoder implements ColumnDecoder {
   private final PackedLongReader[] numberReaders;
 
   private final ByteReader[] byteReaders;
+
+  /** Indexed by run, then by the field of its pattern. */
+  private final PackedLongReader[][] fieldReaders;
+
   private final ByteWriter[] decompressedPages;
 
   private final ByteWriter output = new ByteWriter();
   private long[] numbers = new long[0];
+  private final long[][] fields;
   private int[] decodedOffsets = new int[0];
 
   StringDecoder(List<ByteRange> headerChunks) {
@@ -54,6 +66,14 @@ final class StringDecoder implements ColumnDecoder {
         distinctHeaders.values().stream().allMatch(header -> header.mergedIds() != null);
     numberReaders = new PackedLongReader[headers.length];
     Arrays.setAll(numberReaders, _ -> new PackedLongReader());
+    fieldReaders = new PackedLongReader[headers.length][];
+    int maxFieldCount = 0;
+    for (int run = 0; run < headers.length; run++) {
+      fieldReaders[run] = new PackedLongReader[headers[run].getFieldCount()];
+      Arrays.setAll(fieldReaders[run], _ -> new PackedLongReader());
+      maxFieldCount = Math.max(maxFieldCount, fieldReaders[run].length);
+    }
+    fields = new long[maxFieldCount][0];
     byteReaders = new ByteReader[headers.length];
     decompressedPages = new ByteWriter[headers.length];
     Arrays.setAll(decompressedPages, _ -> new ByteWriter());
@@ -64,6 +84,9 @@ final class StringDecoder implements ColumnDecoder {
     ByteReader input = chunk;
     if (headers[run].usesZstd()) {
       input = ChunkCompressor.decompressChunk(chunk, decompressedPages[run]);
+    }
+    for (PackedLongReader reader : fieldReaders[run]) {
+      reader.openValues(input, rowCount);
     }
     numberReaders[run].openValues(input, rowCount);
     byteReaders[run] = input;
@@ -78,12 +101,20 @@ final class StringDecoder implements ColumnDecoder {
       reserveNumbers(rowCount);
       numberReaders[run].readLongs(numbers, 0, rowCount);
       byteReaders[run].skipBytes(sumLengths(0, rowCount));
+      for (PackedLongReader reader : fieldReaders[run]) {
+        reader.skipValues(rowCount);
+      }
     }
   }
 
   @Override
   public void prefetchRows(RowSelection selection, Prefetcher prefetcher) {
     selection.prefetchValues(numberReaders, prefetcher);
+    for (int i = 0; i < selection.getSize(); i++) {
+      for (PackedLongReader reader : fieldReaders[selection.getRun(i)]) {
+        reader.prefetchValues(selection.getRowCount(i), prefetcher);
+      }
+    }
   }
 
   @Override
@@ -94,16 +125,19 @@ final class StringDecoder implements ColumnDecoder {
 
   private Header readHeader(ByteRange chunk) {
     ByteReader input = new ByteReader(chunk.bytes(), chunk.offset());
-    return switch (input.readByte()) {
+    int tag = input.readByte();
+    boolean usesZstd = (tag & StringEncoding.ZSTD_FLAG) != 0;
+    return switch (tag & ~StringEncoding.ZSTD_FLAG) {
       case StringEncoding.DICTIONARY -> {
         BytesColumn entries = (BytesColumn) ColumnCodec.readColumn(input);
         int[] mergedIds = new int[entries.rowCount()];
         Arrays.setAll(mergedIds, id -> dictionary.findOrAddId(entries, id));
-        yield new Header(mergedIds, null, false);
+        yield new Header(mergedIds, null, null, usesZstd);
       }
-      case StringEncoding.SYMBOLS -> new Header(null, SymbolTable.readTable(input), false);
-      case StringEncoding.ZSTD -> new Header(null, null, true);
-      default -> new Header(null, null, false);
+      case StringEncoding.SYMBOLS -> new Header(null, SymbolTable.readTable(input), null, usesZstd);
+      case StringEncoding.PATTERN ->
+          new Header(null, null, StringPattern.readPattern(input), usesZstd);
+      default -> new Header(null, null, null, usesZstd);
     };
   }
 
@@ -135,6 +169,9 @@ final class StringDecoder implements ColumnDecoder {
       Header header = headers[run];
       if (header.symbols() != null) {
         appendCompressed(header.symbols(), byteReaders[run], start, end, offsets);
+      } else if (header.pattern() != null) {
+        readFields(fieldReaders[run], start, end);
+        appendFormatted(header.pattern(), byteReaders[run], start, end, offsets);
       } else if (header.mergedIds() != null) {
         appendEntries(header.mergedIds(), start, end, offsets);
       } else {
@@ -158,6 +195,31 @@ final class StringDecoder implements ColumnDecoder {
       codeOffset += getLength(row);
       offsets[row + 1] = decodedOffsets[codeOffset];
     }
+  }
+
+  private void readFields(PackedLongReader[] readers, int start, int end) {
+    for (int field = 0; field < readers.length; field++) {
+      readers[field].readLongs(fields[field], start, end - start);
+      DigitFields.formatFields(fields[field], start, end);
+    }
+  }
+
+  private void appendFormatted(
+      StringPattern pattern, ByteReader input, int start, int end, int[] offsets) {
+    byte[] target =
+        output.reserveBytes((long) (end - start) * pattern.getMaxLength() + sumLengths(start, end));
+    int position = output.getSize();
+    for (int row = start; row < end; row++) {
+      if (numbers[row] == StringEncoding.MATCH_CODE) {
+        position = pattern.formatString(fields, row, target, position);
+      } else {
+        int length = getLength(row);
+        System.arraycopy(input.getBytes(), input.skipBytes(length), target, position, length);
+        position += length;
+      }
+      offsets[row + 1] = position;
+    }
+    output.setSize(position);
   }
 
   private void appendEntries(int[] mergedIds, int start, int end, int[] offsets) {
@@ -206,6 +268,7 @@ final class StringDecoder implements ColumnDecoder {
   private void reserveNumbers(int count) {
     if (numbers.length < count) {
       numbers = new long[Math.max(count, 2 * numbers.length)];
+      Arrays.setAll(fields, _ -> new long[numbers.length]);
     }
   }
 }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers dictionary ids while a run has few distinct strings, and the strings themselves
- * afterwards. The abandoned dictionary is the sample from which their symbol table is learned.
+ * afterwards. The abandoned dictionary is the sample from which their pattern or symbol table is
+ * learned.
  */
 final class StringEncoder implements ColumnEncoder {
   private static final int MAX_DICTIONARY_BYTES = 64 << 10;
@@ -158,8 +159,10 @@ final class StringEncoder implements ColumnEncoder {
   private void abandonDictionary() {
     BytesColumn entries = dictionary.getEntries();
     boolean hasSample = dictionary.getByteCount() >= MIN_SAMPLE_BYTES;
-    StringSequence sequence =
-        new StringSequence(arena, bucketCount, hasSample ? symbols.findEncoder(entries) : null);
+    StringPattern pattern =
+        hasSample && !Boolean.getBoolean("nopattern") ? PatternFinder.findPattern(entries) : null;
+    SymbolEncoder encoder = hasSample && pattern == null ? symbols.findEncoder(entries) : null;
+    StringSequence sequence = new StringSequence(arena, bucketCount, pattern, encoder);
     long[][] words = sequence.storeEntries(entries);
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       sequence.appendEntries(words, ids.readInts(bucket), bucket);

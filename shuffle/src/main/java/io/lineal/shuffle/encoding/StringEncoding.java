@@ -11,14 +11,23 @@ final class StringEncoding {
   /** The header holds a symbol table, and a page is like PLAIN with the bytes compressed. */
   static final int SYMBOLS = 2;
 
-  /** A page is a PLAIN page, compressed by {@link ChunkCompressor}. */
-  static final int ZSTD = 3;
+  /**
+   * The header holds a {@link StringPattern}, and a page the packed values of each field, followed
+   * by a PLAIN page with the strings that do not match.
+   */
+  static final int PATTERN = 3;
+
+  /** Is set in the tag if each page is compressed by {@link ChunkCompressor}. */
+  static final int ZSTD_FLAG = 4;
 
   /** The length code of NULL, which equals its dictionary id. */
   static final int NULL_CODE = StringDictionary.NULL_ID;
 
-  /** The length code of a string is this plus the number of its stored bytes. */
-  static final int EMPTY_CODE = 1;
+  /** The length code of a string that matches the pattern. */
+  static final int MATCH_CODE = 1;
+
+  /** The length code of any other string is this plus the number of its stored bytes. */
+  static final int EMPTY_CODE = 2;
 
   private StringEncoding() {}
 

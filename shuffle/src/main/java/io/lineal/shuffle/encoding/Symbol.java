@@ -1,5 +1,7 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,18 @@ record Symbol(long low, long high, int length) {
     System.arraycopy(bytes, offset, padded, 0, length);
     return new Symbol(
         LittleEndian.getLong(padded, 0), LittleEndian.getLong(padded, Long.BYTES), length);
+  }
+
+  /** Reads what {@link #writeStored} writes. */
+  static Symbol readStored(ByteReader input) {
+    int length = input.readByte();
+    return readSymbol(input.getBytes(), input.skipBytes(length), length);
+  }
+
+  void writeStored(ByteWriter output) {
+    output.writeByte(length);
+    writeBytes(output.reserveBytes(MAX_LENGTH), output.getSize());
+    output.setSize(output.getSize() + length);
   }
 
   /** Writes {@link #MAX_LENGTH} bytes. */

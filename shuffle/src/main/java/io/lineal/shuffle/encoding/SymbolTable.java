@@ -31,8 +31,7 @@ final class SymbolTable {
   static SymbolTable readTable(ByteReader input) {
     Symbol[] symbols = new Symbol[input.readByte()];
     for (int code = 0; code < symbols.length; code++) {
-      int length = input.readByte();
-      symbols[code] = Symbol.readSymbol(input.getBytes(), input.skipBytes(length), length);
+      symbols[code] = Symbol.readStored(input);
     }
     return new SymbolTable(Arrays.asList(symbols));
   }
@@ -45,9 +44,7 @@ final class SymbolTable {
   void writeTable(ByteWriter output) {
     output.writeByte(symbols.size());
     for (Symbol symbol : symbols) {
-      output.writeByte(symbol.length());
-      symbol.writeBytes(output.reserveBytes(Symbol.MAX_LENGTH), output.getSize());
-      output.setSize(output.getSize() + symbol.length());
+      symbol.writeStored(output);
     }
   }
 
