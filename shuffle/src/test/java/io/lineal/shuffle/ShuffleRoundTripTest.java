@@ -188,9 +188,36 @@ class ShuffleRoundTripTest {
             measureBytesPerRow(
                 random ->
                     "https://example.org/articles/"
-                        + random.nextInt(1_000_000)
+                        + Integer.toHexString(random.nextInt(1_000_000))
                         + "?source=newsletter"))
         .isLessThan(11);
+  }
+
+  @Test
+  void storesStringsOfOnePatternAsNumbers() {
+    assertThat(
+            measureBytesPerRow(
+                random ->
+                    "10.%d.%d.1:%05d"
+                        .formatted(
+                            random.nextInt(100, 228),
+                            random.nextInt(10, 74),
+                            random.nextInt(2048))))
+        .isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void keepsStringsThatStopMatchingThePattern() {
+    List<String> others =
+        List.of("", "order-", "order-123456789", "order-1 was cancelled by its customer");
+    int[] rowCount = {0};
+    assertThat(
+            measureBytesPerRow(
+                random ->
+                    ++rowCount[0] < 20_000 || random.nextBoolean()
+                        ? "order-" + random.nextInt(1_000_000)
+                        : others.get(random.nextInt(others.size()))))
+        .isLessThan(7);
   }
 
   @Test
@@ -208,11 +235,12 @@ class ShuffleRoundTripTest {
     Random random = new Random(1);
     try (ShuffleFixture fixture = new ShuffleFixture(directory, List.of(DataType.STRING), 1, 100)) {
       List<String> strings = Stream.generate(() -> generator.apply(random)).limit(50_000).toList();
-      List<Page> pages =
-          List.of(
-              new Page(
-                  strings.size(),
-                  new Column[] {JavaValues.createColumn(DataType.STRING, strings)}));
+      List<Page> pages = new ArrayList<>();
+      for (int start = 0; start < strings.size(); start += 2500) {
+        Column column =
+            JavaValues.createColumn(DataType.STRING, strings.subList(start, start + 2500));
+        pages.add(new Page(column.rowCount(), new Column[] {column}));
+      }
       ShuffleNode node = fixture.startNode();
       LocalSegment segment =
           fixture.writeSegment(

@@ -25,10 +25,19 @@ final class DigitFields {
         ((text ^ ASCII_ZEROS) << Byte.SIZE | 1) << (LENGTH_SHIFT - Byte.SIZE * length));
   }
 
-  /** Replaces each number by its text, whose highest byte is its {@link #getLength length}. */
+  /**
+   * Replaces each number by its text, whose highest byte is its {@link #getLength length}. The
+   * compiler vectorizes the first three loops only while they are separate.
+   */
   static void formatFields(long[] fields, int start, int end) {
     for (int i = start; i < end; i++) {
-      fields[i] = splitPairs(splitHalves(fields[i]));
+      fields[i] = splitNumber(fields[i]);
+    }
+    for (int i = start; i < end; i++) {
+      fields[i] = splitHalves(fields[i]);
+    }
+    for (int i = start; i < end; i++) {
+      fields[i] = splitPairs(fields[i]);
     }
     for (int i = start; i < end; i++) {
       long digits = fields[i];
@@ -50,10 +59,13 @@ final class DigitFields {
     return (halves * (10_000L << 32 | 1)) >>> 32;
   }
 
-  /** Returns four 16-bit pairs of digits. Each division is a multiplication and a shift. */
-  private static long splitHalves(long number) {
+  /** Returns two 32-bit groups of four digits. Each division is a multiplication and a shift. */
+  private static long splitNumber(long number) {
     long high = (number * 109_951_163) >>> 40;
-    long halves = high | (number - high * 10_000) << 32;
+    return high | (number - high * 10_000) << 32;
+  }
+
+  private static long splitHalves(long halves) {
     long hundreds = (halves * 10_486) >>> 20 & 0x0000007F0000007FL;
     return hundreds | (halves - hundreds * 100) << 16;
   }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * one run can be sorted within the CPU cache. Reused for each page; not thread-safe.
  */
 public final class PageBuckets {
-  private static final int MAX_BUCKET_BITS = Integer.getInteger("bb", 5);
+  private static final int MAX_BUCKET_BITS = 4;
 
   private final int shift;
   private final int[] starts;

@@ -159,8 +159,7 @@ final class StringEncoder implements ColumnEncoder {
   private void abandonDictionary() {
     BytesColumn entries = dictionary.getEntries();
     boolean hasSample = dictionary.getByteCount() >= MIN_SAMPLE_BYTES;
-    StringPattern pattern =
-        hasSample && !Boolean.getBoolean("nopattern") ? PatternFinder.findPattern(entries) : null;
+    StringPattern pattern = hasSample ? PatternFinder.findPattern(entries) : null;
     SymbolEncoder encoder = hasSample && pattern == null ? symbols.findEncoder(entries) : null;
     StringSequence sequence = new StringSequence(arena, bucketCount, pattern, encoder);
     long[][] words = sequence.storeEntries(entries);
