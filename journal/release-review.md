@@ -10,7 +10,7 @@ written none of the code read it against the sources and specifications of its d
 `storage`, `table` and most of the Parquet reader were read line by line, as were the scheduler's acceptance, checkpoint,
 rollback, commit and cleanup code, the analysis of writes and the Parquet writer's statistics. The references were the Iceberg 1.12.0 sources,
 `parquet.thrift`, Calcite's grammar template and the projects' issue trackers. Amazon S3 was not available, so its behavior is
-tested on MinIO or with constructed replies. The operators, functions, shuffle and text formats were only searched by script.
+tested on MinIO or with constructed replies. The operators, functions and shuffle were only searched by script. The text formats were read later; see below.
 
 Each suspicion was first reproduced, by a failing test or on a running cluster. The two exceptions are marked †: they were
 fixed from reading, and their tests came afterwards.
@@ -74,6 +74,37 @@ before it is logged, instead of each thing that contributes to it.
 
 Two hazards cannot be fixed on our side, and are now in `docs/tables.md`: NFS clients that cache a missing file, and another
 engine that deletes old `vN.metadata.json` objects during a commit.
+
+## CSV and JSON Lines
+
+The readers, their samplers and the value parsers were read line by line for values that change or rows that vanish without an error.
+`TextMisreadTest` failed on each of these before its fix, except for the unexpected header, which was added from reading.
+
+| Input | What happened | Now |
+| --- | --- | --- |
+| The sampled dates all have equal day and month, as in a compressed log that starts on `01/01/2024` | Day first was assumed, so a later `01/02/2024` could be a month off | An error at the first date that depends on the order |
+| `01234` outside the sample, in a column inferred as `BIGINT` | 1234 | An error, as for any value that does not fit |
+| `30d`, `5f` or `0x1p3` in a `DOUBLE` column | Java's syntax gave 30, 5 and 8 | An error |
+| `123e4567`, or `1e39` as a `FLOAT` | Infinity | `STRING` if inferred, otherwise an error |
+| `+4915112345678` | The sign was lost, although a comment said otherwise | `STRING` |
+| Integers of over 38 digits, or of over 53 bits beside a fraction | Rounded to a `DOUBLE`, in JSON too | `STRING`, or an error outside the sample |
+| `1.234` in a declared `DOUBLE` column of a file with semicolons | The point was taken as decimal | An error, unless another column shows the separator |
+| `a;1,5` without a header | Split at the comma into `a;1` and `5` | An error that asks for the delimiter |
+| With a declared schema: a file without a header outside the sample; a first row with `NaN` or with a column's name as a value; sparse rows above a blank line | Those rows were dropped as a header or title | Read, or an error |
+| With a declared schema of strings: an unexpected header outside the sample | It became a row | An error |
+| Two files appended with both headers | The second became a row, and every column a `STRING` | An error, within the sample |
+| A title above the header | Its spaces decided whether values are trimmed | The header's do |
+| UTF-16 without a byte order mark | Zero bytes in every value | An error that asks for the encoding |
+| `2024-1-1 5` as a `DATE`, `01234` as a JSON number, an unpaired JSON surrogate | The hour or zero was dropped; `?` | Errors; U+FFFD |
+
+Most have one cause: a rule was applied to the sample, and the scan then used a more lenient parser.
+
+A tool then rewrote one CSV and one JSON Lines sample in 125 ways in which people and spreadsheets save files. None gave a wrong
+value, before or after the fixes. Eight were refused with the cause. Numbers with a Unicode minus, brackets, units or full-width digits
+stay `STRING` columns with their text unchanged, and spreadsheet date serials stay numbers.
+
+Left as they are: `1,234` in a tab-separated file is 1234; a row of totals or a repeated header outside the sample is data if it fits
+the types; and `\\` is two backslashes in a file of Spark's whose first rows have no `\"`.
 
 ## Structure
 

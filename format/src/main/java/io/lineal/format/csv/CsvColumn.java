@@ -32,9 +32,7 @@ final class CsvColumn {
     this.field = field;
     this.fieldIndex = fieldIndex;
     this.options = options;
-    parser =
-        ValueFormats.createParser(
-            field.type(), options.findFormat(field.name(), field.type()), options.getTimeZone());
+    parser = ValueFormats.createColumnParser(field.name(), field.type(), options);
     isText = field.type().getLayout() == Layout.BYTES;
     String nullText = options.values().get("null_value");
     nullValue = nullText == null ? null : nullText.getBytes(StandardCharsets.UTF_8);

@@ -109,24 +109,28 @@ public final class CsvSampler {
     if (!samples.isEmpty()) {
       checkHeaders();
       detected.put("header", Boolean.toString(samples.getFirst().layout().hasHeader()));
+      if (options.findFlag("header") == null) {
+        detected.put(ReadOptions.DETECTED_HEADER, "true");
+      }
     }
     List<Field> declared = options.findSchema();
     if (declared == null) {
       samples.forEach(CsvSampler::checkTotalsRow);
+      samples.forEach(CsvSampler::checkRepeatedHeader);
     }
     List<Field> fields = declared != null ? declared : listColumns();
-    List<Spelling> spellings = detectSpellings(fields, listNumberFormats(false));
-    if (spellings.stream()
-        .anyMatch(spelling -> ValueFormats.DECIMAL_COMMA.equals(spelling.format()))) {
-      // In a file with decimal commas, 1.234 has a thousands separator.
-      spellings = detectSpellings(fields, listNumberFormats(true));
-    }
+    List<@Nullable String> numberFormats = listNumberFormats(fields);
     List<Field> schema = new ArrayList<>();
-    for (int i = 0; i < fields.size(); i++) {
-      schema.add(new Field(fields.get(i).name(), spellings.get(i).type()));
-      String format = spellings.get(i).format();
-      if (format != null) {
-        detected.put(ReadOptions.COLUMN_FORMAT_PREFIX + fields.get(i).name(), format);
+    for (Field field : fields) {
+      TypeDetector detector = createDetector(field);
+      Spelling spelling =
+          detector.detectSpelling(declared == null ? null : field.type(), numberFormats);
+      schema.add(new Field(field.name(), spelling.type()));
+      if (spelling.format() != null) {
+        detected.put(ReadOptions.COLUMN_FORMAT_PREFIX + field.name(), spelling.format());
+      }
+      if (detector.hasUnknownDateOrder(spelling)) {
+        detected.put(ReadOptions.UNKNOWN_DATE_ORDER_PREFIX + field.name(), "true");
       }
     }
     return new TableSample(
@@ -166,32 +170,18 @@ public final class CsvSampler {
     return fields;
   }
 
-  private List<Spelling> detectSpellings(List<Field> fields, List<@Nullable String> numberFormats) {
-    return fields.stream()
-        .map(
-            field ->
-                new TypeDetector(field.name(), collectValues(field.name()), options)
-                    .detectSpelling(
-                        options.hasDeclaredSchema() ? field.type() : null, numberFormats))
-        .toList();
+  private TypeDetector createDetector(Field field) {
+    return new TypeDetector(field.name(), collectValues(field.name()), options);
   }
 
-  /**
-   * Elsewhere than in files with semicolons, a value such as 1,2 is more often a list than a
-   * number.
-   */
-  private List<@Nullable String> listNumberFormats(boolean hasDecimalCommas) {
-    String separator =
-        options.values().getOrDefault("decimal_separator", hasDecimalCommas ? "," : "");
-    boolean hasSemicolons =
-        samples.stream().allMatch(sample -> sample.layout().dialect().delimiter() == ';');
+  private List<@Nullable String> listNumberFormats(List<Field> fields) {
+    String declared = options.values().get("decimal_separator");
+    String separator = declared != null ? declared : detectDecimalSeparator(fields);
     return switch (separator) {
       case "," -> Arrays.asList(ValueFormats.DECIMAL_COMMA, null);
       case "." -> Arrays.asList(null, ValueFormats.GROUPED_DECIMAL_POINT);
       case "" ->
-          hasSemicolons
-              ? Arrays.asList(null, ValueFormats.DECIMAL_COMMA, ValueFormats.GROUPED_DECIMAL_POINT)
-              : Arrays.asList(null, ValueFormats.GROUPED_DECIMAL_POINT);
+          Arrays.asList(null, ValueFormats.DECIMAL_COMMA, ValueFormats.GROUPED_DECIMAL_POINT);
       default ->
           throw new LinealException(
               ErrorCode.INVALID_ARGUMENT,
@@ -199,6 +189,31 @@ public final class CsvSampler {
                   + separator
                   + "' for option decimal_separator; expected '.' or ','");
     };
+  }
+
+  /**
+   * Returns the separator that some column shows, or an empty string. Elsewhere than in files with
+   * semicolons, a value such as 1,2 is more often a list than a number.
+   */
+  private String detectDecimalSeparator(List<Field> fields) {
+    if (samples.stream().anyMatch(sample -> sample.layout().dialect().delimiter() != ';')) {
+      return ".";
+    }
+    String separator = "";
+    for (Field field : fields) {
+      if (field.type().isNumeric() || !options.hasDeclaredSchema()) {
+        TypeDetector detector = createDetector(field);
+        boolean fitsComma = detector.hasNumberFormat(Arrays.asList(ValueFormats.DECIMAL_COMMA));
+        if (fitsComma
+            != detector.hasNumberFormat(Arrays.asList(null, ValueFormats.GROUPED_DECIMAL_POINT))) {
+          if (fitsComma) {
+            return ",";
+          }
+          separator = ".";
+        }
+      }
+    }
+    return separator;
   }
 
   private List<BytesColumn> collectValues(String name) {
@@ -235,5 +250,31 @@ public final class CsvSampler {
           "The last row of %s starts with '%s' and looks like a row of totals. Remove it, or declare the option schema to read it as data"
               .formatted(sample.uri(), labels.getString(lastRow)));
     }
+  }
+
+  /** The header of a second, appended file would count as a row and make every column a STRING. */
+  private static void checkRepeatedHeader(FileRows sample) {
+    List<String> names = sample.names();
+    boolean isCheckable = sample.layout().hasHeader() && names.size() > 1;
+    for (int row = 0; isCheckable && row < sample.columns().getFirst().rowCount(); row++) {
+      int column = 0;
+      while (column < names.size() && hasName(sample, row, column)) {
+        column++;
+      }
+      if (column == names.size()) {
+        throw new LinealException(
+            ErrorCode.CORRUPT_INPUT,
+            "%s repeats its header %s in a later row. Remove that row, or declare the option schema to read it as data"
+                .formatted(sample.uri(), names));
+      }
+    }
+  }
+
+  private static boolean hasName(FileRows sample, int row, int column) {
+    String cell = sample.columns().get(column).getString(row).replace("\uFEFF", "").strip();
+    return sample
+        .names()
+        .get(column)
+        .equals(cell.isEmpty() ? CsvLayout.createDefaultName(column) : cell);
   }
 }

@@ -3,8 +3,10 @@ package io.lineal.format.csv;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +47,12 @@ final class DialectDetector {
     byte[] escapes = escape == null ? new byte[] {quote, '\\'} : new byte[] {escape};
     Fit first = null;
     Fit best = null;
+    List<Fit> fits = new ArrayList<>();
     for (byte candidate : delimiters) {
       boolean trims = options.getFlag("trim", isFollowedBySpaces(input, candidate));
       for (byte escapeCandidate : escapes) {
         Fit fit = measureFit(input, new CsvDialect(candidate, quote, escapeCandidate, trims));
+        fits.add(fit);
         first =
             first == null || (candidate == delimiters[0] && fit.consistency() > first.consistency())
                 ? fit
@@ -60,7 +64,26 @@ final class DialectDetector {
         }
       }
     }
+    if (best != null && best.dialect().delimiter() == ',') {
+      checkRivals(input, best, fits);
+    }
     return Objects.requireNonNullElse(best, Objects.requireNonNull(first));
+  }
+
+  /** Commas are frequent within values, as in {@code a;1,5}, so more of them prove nothing. */
+  private static void checkRivals(TextInput input, Fit commas, List<Fit> fits) {
+    for (Fit fit : fits) {
+      byte delimiter = fit.dialect().delimiter();
+      if ((delimiter == ';' || delimiter == '\t')
+          && fit.fieldCount() > 1
+          && fit.includesFirstRow()
+          && fit.consistency() >= commas.consistency()) {
+        throw input.createError(
+            input.getPosition(),
+            "both commas and %s divide the rows evenly. Set the option delimiter"
+                .formatted(delimiter == ';' ? "semicolons" : "tabs"));
+      }
+    }
   }
 
   /** Returns whether the first line has delimiters, each with a space after it. */

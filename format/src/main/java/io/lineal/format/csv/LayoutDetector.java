@@ -1,5 +1,6 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.error.LinealException;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
@@ -20,6 +21,8 @@ final class LayoutDetector {
   private static final int MAX_ROW_COUNT = 50;
   private static final Pattern TYPED_VALUE =
       Pattern.compile("[+-]?\\.?\\d[\\d.,:/ TZeE+-]*(?<![eE])|(?i:true|false)");
+
+  private static final Pattern SPECIAL_NUMBER = Pattern.compile("(?i)nan|[+-]?inf(?:inity)?");
 
   /** Values that are also common as the column names of a pivoted table. */
   private static final Pattern YEAR_OR_DATE = Pattern.compile("(?:19|20)\\d\\d(?:-\\d\\d){0,2}");
@@ -46,6 +49,7 @@ final class LayoutDetector {
   }
 
   private CsvLayout readLayout() {
+    checkFirstCharacter();
     Integer skippedRowCount = options.findSkippedRowCount();
     for (int i = 0;
         skippedRowCount != null && i < skippedRowCount && input.getPosition() < input.getLimit();
@@ -70,10 +74,33 @@ final class LayoutDetector {
     Row first = rows.get(headerIndex);
     boolean hasHeader =
         header != null ? header : headerIndex > 0 || isHeader(first, rows.subList(1, rows.size()));
+    boolean isGuess = header == null || options.getFlag(ReadOptions.DETECTED_HEADER, false);
+    if (isGuess && declaredSchema != null) {
+      checkHeader(first, hasHeader, declaredSchema);
+    }
+    CsvDialect dialect = fit.dialect();
+    if (hasHeader && first.start() > input.getPosition()) {
+      // Spaces after delimiters are detected in the first line, which must not be a title.
+      input.consumeText(first.start());
+      dialect = DialectDetector.detectDialect(input, options, dialect.delimiter()).dialect();
+      first = readRows(dialect).getFirst();
+    }
     List<String> names = createNames(first, hasHeader);
     input.consumeText(hasHeader ? first.end() : input.getPosition());
     return new CsvLayout(
-        fit.dialect(), hasHeader, names, first.cells().getLast().isEmpty(), input.getOffset());
+        dialect, hasHeader, names, first.cells().getLast().isEmpty(), input.getOffset());
+  }
+
+  /** ASCII text in UTF-16 without a byte order mark is also valid UTF-8. */
+  private void checkFirstCharacter() {
+    int start = input.getPosition();
+    for (int i = start; i < Math.min(start + 2, input.getLimit()); i++) {
+      if (input.getBytes()[i] == 0) {
+        throw input.createError(
+            i,
+            "the text starts with a zero byte. Name its character set with the option encoding, such as UTF-16LE or UTF-16BE");
+      }
+    }
   }
 
   /**
@@ -181,13 +208,7 @@ final class LayoutDetector {
   private boolean isHeader(Row first, List<Row> others) {
     List<String> cells = first.cells();
     if (declaredSchema != null) {
-      return isDeclaredHeader(first)
-          || (!first.hasTypedValue()
-              && IntStream.range(0, Math.min(cells.size(), declaredSchema.size()))
-                  .anyMatch(
-                      i ->
-                          declaredSchema.get(i).type().isNumeric()
-                              && !CsvColumn.isNullMarker(cells.get(i))));
+      return isHeaderOfSchema(first, declaredSchema);
     }
     if (!first.hasTypedValue()
         || (!others.isEmpty()
@@ -198,13 +219,52 @@ final class LayoutDetector {
     List<String> typedCells = cells.stream().filter(TYPED_VALUE.asMatchPredicate()).toList();
     if (typedCells.size() < cells.size()
         && typedCells.stream().allMatch(YEAR_OR_DATE.asMatchPredicate())) {
-      throw input.createError(
-          first.start(),
-          "the first row can be a header or data, because it has the value '"
-              + typedCells.getFirst()
-              + "'. Set the option header=true or header=false");
+      throw createAmbiguousHeaderError(first);
     }
     return false;
+  }
+
+  /** Declared columns match any row by position, so nothing else would notice a wrong guess. */
+  private void checkHeader(Row first, boolean hasHeader, List<Field> schema) {
+    if (hasHeader ? !isHeaderOfSchema(first, schema) : hasAllNames(first, schema)) {
+      throw input.createError(
+          first.start(),
+          "%s is expected here, but the row looks like %s. Give every file a header or none, or set the option header=true or header=false"
+              .formatted(hasHeader ? "a header" : "data", hasHeader ? "data" : "a header"));
+    }
+  }
+
+  private static boolean hasAllNames(Row row, List<Field> schema) {
+    return schema.stream()
+        .allMatch(field -> row.cells().stream().anyMatch(field.name()::equalsIgnoreCase));
+  }
+
+  private boolean isHeaderOfSchema(Row row, List<Field> schema) {
+    List<String> cells = row.cells();
+    if (isDeclaredHeader(row)) {
+      if (row.hasTypedValue() && !hasAllNames(row, schema)) {
+        throw createAmbiguousHeaderError(row);
+      }
+      return true;
+    }
+    return !row.hasTypedValue()
+        && IntStream.range(0, Math.min(cells.size(), schema.size()))
+            .anyMatch(
+                i ->
+                    schema.get(i).type().isNumeric()
+                        && !CsvColumn.isNullMarker(cells.get(i))
+                        && !SPECIAL_NUMBER.matcher(cells.get(i)).matches());
+  }
+
+  private LinealException createAmbiguousHeaderError(Row row) {
+    return input.createError(
+        row.start(),
+        "the first row can be a header or data, because it has the value '%s'. Set the option header=true or header=false"
+            .formatted(
+                row.cells().stream()
+                    .filter(TYPED_VALUE.asMatchPredicate())
+                    .findFirst()
+                    .orElseThrow()));
   }
 
   private static boolean isNameOfTypedColumn(Row first, List<Row> others, int column) {

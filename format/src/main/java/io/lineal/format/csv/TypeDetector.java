@@ -10,6 +10,7 @@ import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.text.NumberText;
 import io.lineal.format.text.ValueFormats;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,11 +139,31 @@ final class TypeDetector {
     return formats;
   }
 
-  /**
-   * The default format needs no check. Another one must not have a rival that reads other values.
-   */
+  /** Returns whether all values are numbers in one of {@code formats}. */
+  boolean hasNumberFormat(List<@Nullable String> formats) {
+    for (String format : formats) {
+      if (acceptsAllValues(new Spelling(DataType.DOUBLE, format), false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a detected date pattern fits all values with its day and month swapped too. */
+  boolean hasUnknownDateOrder(Spelling spelling) {
+    String format = spelling.format();
+    return format != null
+        && options.findFormat(name, spelling.type()) == null
+        && !options.values().containsKey("date_format")
+        && format.matches("d[/-]M[/-].*")
+        && acceptsAllValues(
+            new Spelling(spelling.type(), "M" + format.charAt(1) + "d" + format.substring(3)),
+            false);
+  }
+
+  /** A format must not have a rival that reads other values. ISO dates have none. */
   private void checkAmbiguity(Spelling spelling, List<@Nullable String> formats, String example) {
-    if (spelling.format() == null) {
+    if (spelling.format() == null && !formats.contains(ValueFormats.DECIMAL_COMMA)) {
       return;
     }
     for (String other : formats) {
@@ -157,7 +178,7 @@ final class TypeDetector {
                 .formatted(
                     name,
                     example,
-                    spelling.format(),
+                    Objects.requireNonNullElse(spelling.format(), "1234.5"),
                     other,
                     spelling.type().isNumeric()
                         ? "decimal_separator"
@@ -206,22 +227,14 @@ final class TypeDetector {
     return true;
   }
 
-  /**
-   * Rejects text that parses as the type but usually means something else, such as 007, +4930 or
-   * 5f.
-   */
+  /** Rejects text that parses as the type but usually means something else, such as 007 or y. */
   private static boolean suggestsType(DataType type, byte[] bytes, int start, int end) {
     if (!type.isNumeric()) {
       return type.kind() != TypeKind.BOOLEAN || end - start >= "true".length();
     }
-    boolean isCode = end - start > 1 && bytes[start] == '0' && Character.isDigit(bytes[start + 1]);
-    boolean hasSuffix =
-        end - start > 1
-            && Character.isLetter(bytes[end - 1])
-            && !Character.isLetter(bytes[end - 2]);
     boolean isWholeDouble =
         type.kind() == TypeKind.DECIMAL
             && IntStream.range(start, end).anyMatch(i -> bytes[i] == '.');
-    return !isCode && !hasSuffix && !isWholeDouble;
+    return !isWholeDouble && NumberText.isInferable(bytes, start, end, type.kind());
   }
 }

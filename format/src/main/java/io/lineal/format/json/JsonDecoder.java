@@ -33,9 +33,7 @@ final class JsonDecoder {
     this.options = options;
     TypeKind kind = type.kind();
     parser =
-        type.children().isEmpty()
-            ? ValueFormats.createParser(type, options.findFormat(path, type), options.getTimeZone())
-            : null;
+        type.children().isEmpty() ? ValueFormats.createColumnParser(path, type, options) : null;
     elements =
         kind == TypeKind.ARRAY
             ? new JsonDecoder(path + ".element", type.getElementType(), options, rejectsUnknownKeys)

@@ -215,6 +215,9 @@ final class JsonScanner {
       }
       throw createSyntaxError("a JSON value");
     }
+    if (bytes[firstDigit] == '0' && integerEnd > firstDigit + 1) {
+      throw createSyntaxError("a number without a leading zero");
+    }
     position = integerEnd;
     if (bytes[position] == '.') {
       requireDigits(position + 1);
@@ -283,7 +286,13 @@ final class JsonScanner {
                   new String(bytes, position + 2, 4, StandardCharsets.US_ASCII)));
       position += 6;
     } while (bytes[position] == '\\' && bytes[position + 1] == 'u');
-    byte[] encoded = units.toString().getBytes(StandardCharsets.UTF_8);
+    // The encoder would write an unpaired surrogate as '?', which looks like data.
+    int[] codePoints =
+        units
+            .codePoints()
+            .map(c -> Character.getType(c) == Character.SURROGATE ? 0xFFFD : c)
+            .toArray();
+    byte[] encoded = new String(codePoints, 0, codePoints.length).getBytes(StandardCharsets.UTF_8);
     unescaped.writeBytes(encoded, 0, encoded.length);
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.format.json;
 
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.format.text.NumberText;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -40,6 +41,7 @@ final class ObservedType {
   private final Map<String, ObservedType> fieldsBySpelling = new HashMap<>();
   private @Nullable ObservedType element;
   private long byteCount;
+  private boolean hasRoundedInteger;
 
   ObservedType(String name) {
     this.name = name;
@@ -69,6 +71,7 @@ final class ObservedType {
 
   void mergeType(ObservedType other) {
     kinds.addAll(other.kinds);
+    hasRoundedInteger |= other.hasRoundedInteger;
     other.children.values().forEach(child -> getField(child.name).mergeType(child));
     if (other.element != null) {
       getElement().mergeType(other.element);
@@ -96,7 +99,7 @@ final class ObservedType {
       case BOOLEAN -> DataType.BOOLEAN;
       case LONG -> DataType.BIGINT;
       case WIDE_INTEGER -> DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, 0);
-      case DOUBLE -> DataType.DOUBLE;
+      case DOUBLE -> hasRoundedInteger ? DataType.STRING : DataType.DOUBLE;
       case STRING -> DataType.STRING;
       case ARRAY -> DataType.createArray(getElement().inferType());
       case OBJECT ->
@@ -120,8 +123,12 @@ final class ObservedType {
       case NULL -> {}
       case BOOLEAN -> kinds.add(Kind.BOOLEAN);
       case FRACTION -> kinds.add(Kind.DOUBLE);
-      case INTEGER ->
-          kinds.add(classifyInteger(scanner.getBytes(), start, scanner.getPosition() - start));
+      case INTEGER -> {
+        kinds.add(classifyInteger(scanner.getBytes(), start, scanner.getPosition() - start));
+        hasRoundedInteger =
+            hasRoundedInteger
+                || NumberText.isRoundedInteger(scanner.getBytes(), start, scanner.getPosition());
+      }
     }
   }
 

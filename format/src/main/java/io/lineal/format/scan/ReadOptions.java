@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 public record ReadOptions(Map<String, String> values) {
   public static final String COLUMN_FORMAT_PREFIX = "format.";
 
+  /** Set by the sampler for a column whose sampled dates all have equal day and month. */
+  public static final String UNKNOWN_DATE_ORDER_PREFIX = "sample.unknown_date_order.";
+
+  /** Set by the sampler if it, and not the user, has set the option header. */
+  public static final String DETECTED_HEADER = "sample.detected_header";
+
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
   private static final List<String> COMMON_NAMES = List.of("schema", "sample_files");
@@ -127,6 +133,10 @@ public record ReadOptions(Map<String, String> values) {
       case TIMESTAMP, TIMESTAMP_NTZ -> values.get("timestamp_format");
       default -> null;
     };
+  }
+
+  public boolean hasUnknownDateOrder(String columnName) {
+    return values.containsKey(UNKNOWN_DATE_ORDER_PREFIX + columnName);
   }
 
   public @Nullable Boolean findFlag(String name) {

@@ -28,8 +28,13 @@ final class PatternParser implements ValueParser {
   private final DateTimeFormatter formatter;
   private final TypeKind kind;
   private final ZoneId defaultZone;
+  private final boolean hasUnknownOrder;
 
-  PatternParser(String pattern, TypeKind kind, ZoneId defaultZone) {
+  /**
+   * With {@code hasUnknownOrder}, a date is rejected if swapping its day and month gives another.
+   */
+  PatternParser(String pattern, TypeKind kind, ZoneId defaultZone, boolean hasUnknownOrder) {
+    this.hasUnknownOrder = hasUnknownOrder;
     this.kind = kind;
     this.defaultZone = defaultZone;
     try {
@@ -54,11 +59,14 @@ final class PatternParser implements ValueParser {
     try {
       TemporalAccessor fields =
           formatter.parse(new String(bytes, start, end - start, StandardCharsets.UTF_8).strip());
+      LocalDate date = LocalDate.from(fields);
+      if (hasUnknownOrder
+          && date.getDayOfMonth() <= 12
+          && date.getDayOfMonth() != date.getMonthValue()) {
+        return false;
+      }
       ((LongColumnBuilder) builder)
-          .appendLong(
-              kind == TypeKind.DATE
-                  ? LocalDate.from(fields).toEpochDay()
-                  : convertToMicros(fields));
+          .appendLong(kind == TypeKind.DATE ? date.toEpochDay() : convertToMicros(fields));
       return true;
     } catch (DateTimeException | ArithmeticException e) {
       return false;

@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the parsers of values in text files. Unlike a cast, they never drop part of a value. */
+/** Creates the parsers of values in text files. They reject more than a cast does. */
 public final class ValueFormats {
   /** The number formats, named by an example. The first allows spaces between groups too. */
   public static final String DECIMAL_COMMA = "1.234,5";
@@ -25,6 +25,22 @@ public final class ValueFormats {
       Pattern.compile("[+-]?(?:0|[1-9]\\d*|[1-9]\\d{0,2}(?:,\\d{3})+)(?:\\.\\d+)?");
 
   private ValueFormats() {}
+
+  /** Returns the parser of a scan's column, which also checks what was inferred about it. */
+  public static ValueParser createColumnParser(
+      String columnName, DataType type, ReadOptions options) {
+    String format = options.findFormat(columnName, type);
+    if (format != null && options.hasUnknownDateOrder(columnName)) {
+      return new PatternParser(format, type.kind(), options.getTimeZone(), true);
+    }
+    ValueParser parser = createParser(type, format, options.getTimeZone());
+    TypeKind kind = type.kind();
+    return type.isNumeric() && !options.hasDeclaredSchema()
+        ? (bytes, start, end, builder) ->
+            NumberText.isInferable(bytes, start, end, kind)
+                && parser.appendValue(bytes, start, end, builder)
+        : parser;
+  }
 
   /**
    * Returns the parser for a primitive type; {@code format} is a number format or a date pattern.
@@ -39,7 +55,7 @@ public final class ValueFormats {
     return switch (type.kind()) {
       case DATE, TIMESTAMP, TIMESTAMP_NTZ ->
           format != null
-              ? new PatternParser(format, type.kind(), zone)
+              ? new PatternParser(format, type.kind(), zone, false)
               : (bytes, start, end, builder) ->
                   hasIsoShape(bytes, start, end, type.kind())
                       && cast.appendValue(bytes, start, end, builder);
@@ -50,6 +66,12 @@ public final class ValueFormats {
                   : (bytes, start, end, builder) ->
                       isWholeNumber(bytes, start, end)
                           && cast.appendValue(bytes, start, end, builder),
+              format);
+      case FLOAT, DOUBLE ->
+          applyNumberFormat(
+              (bytes, start, end, builder) ->
+                  NumberText.fitsFloatingPoint(bytes, start, end, type.kind())
+                      && cast.appendValue(bytes, start, end, builder),
               format);
       default -> type.isNumeric() ? applyNumberFormat(cast, format) : cast;
     };
@@ -62,6 +84,10 @@ public final class ValueFormats {
   /** Returns the reason for an error about a value that its parser rejects. */
   public static String describeMismatch(
       String quotedText, String columnName, DataType type, ReadOptions options) {
+    if (options.hasUnknownDateOrder(columnName)) {
+      return "%s in column '%s' is not a valid %s, or its day and month can be in either order, which the sample did not show. Set the option date_format, such as date_format=d/M/yyyy"
+          .formatted(quotedText, columnName, type);
+    }
     String format = options.findFormat(columnName, type);
     String remedy =
         options.hasDeclaredSchema()
@@ -111,7 +137,14 @@ public final class ValueFormats {
     }
     return last - first >= "2024-1-1".length()
         && bytes[first + 4] == '-'
-        && (kind != TypeKind.DATE || last - first <= "2024-01-01".length());
+        && (kind != TypeKind.DATE
+            || (last - first <= "2024-01-01".length()
+                && !isTimeSeparator(bytes[last - 1])
+                && !isTimeSeparator(bytes[last - 2])));
+  }
+
+  private static boolean isTimeSeparator(byte character) {
+    return character == ' ' || character == 'T';
   }
 
   private static boolean isWholeNumber(byte[] bytes, int start, int end) {

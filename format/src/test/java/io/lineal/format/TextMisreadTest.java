@@ -1,0 +1,196 @@
+package io.lineal.format;
+
+import static io.lineal.format.TestFiles.assertFailure;
+import static io.lineal.format.TestFiles.createRow;
+import static io.lineal.format.TestFiles.planScan;
+import static io.lineal.format.TestFiles.readRows;
+import static io.lineal.format.TestFiles.writeBytes;
+import static io.lineal.format.TestFiles.writeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.TableScan;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Text that has a plausible but wrong reading must give the right value or an error. */
+class TextMisreadTest {
+  private static final String LONG_INTEGER = "1234567890".repeat(4);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "+4915112345678,+14155550100",
+    "1.5,9007199254740993",
+    "1,1234567890123456789012345678901234567890",
+    "12e45,123e4567",
+    "1,' 007'"
+  })
+  void infersStringForTextThatANumberWouldChange(String first, String second) {
+    assertThat(readRows(planCsv("a,b\nx,%s\nx,%s\n".formatted(first, second), Map.of())))
+        .containsExactly(createRow("x", first), createRow("x", second));
+  }
+
+  @Test
+  void infersNumbersForSignsAndRoundDoubles() {
+    assertThat(readRows(planCsv("a,b\n+5,0.5\n-3,100000000000000000000000\n", Map.of())))
+        .containsExactly(createRow(5L, 0.5), createRow(-3L, 1e23));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"75001,01234", "1,+4915112345678", "1.5,30d", "1.5,9007199254740993", "1.5,1e999"})
+  void failsOnValueOutsideTheSampleThatTheTypeWouldChange(String usual, String odd) {
+    TableScan scan = planOutsideSample(usual, odd, Map.of());
+
+    assertFailure(() -> readRows(scan), ErrorCode.CORRUPT_INPUT, "line 1002", odd);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DOUBLE,5f", "DOUBLE,0x1p3", "DOUBLE,1e309", "FLOAT,1e39", "DATE,2024-1-1 5"})
+  void failsOnValueThatADeclaredTypeWouldChange(String type, String value) {
+    TableScan scan = planCsv("a,b\n1," + value + "\n", Map.of("schema", "a INT, b " + type));
+
+    assertFailure(() -> readRows(scan), ErrorCode.CORRUPT_INPUT, value, type);
+  }
+
+  @Test
+  void failsOnDateWhoseFieldOrderTheSampleDidNotShow() {
+    TableScan scan = planOutsideSample("01/01/2024", "01/02/2024", Map.of());
+
+    assertFailure(() -> readRows(scan), ErrorCode.CORRUPT_INPUT, "01/02/2024", "date_format");
+    assertThat(readRows(planOutsideSample("01/01/2024", "02/02/2024", Map.of()))).hasSize(4001);
+    assertThat(
+            readRows(
+                planOutsideSample("01/01/2024", "01/02/2024", Map.of("date_format", "M/d/yyyy"))))
+        .contains(createRow("x", LocalDate.of(2024, 1, 2)));
+  }
+
+  @Test
+  void takesTheDecimalSeparatorFromAnyColumnThatShowsIt() {
+    assertFailure(
+        () -> planCsv("a;b\nx;1.234\nx;980\n", Map.of()),
+        ErrorCode.INVALID_ARGUMENT,
+        "'1.234'",
+        "decimal_separator");
+    assertFailure(
+        () -> planCsv("a;b\nx;1.234\n", Map.of("schema", "a STRING, b DOUBLE")),
+        ErrorCode.INVALID_ARGUMENT,
+        "decimal_separator");
+    assertThat(readRows(planCsv("a;b\n1.234;0.5\n", Map.of())))
+        .containsExactly(createRow(1.234, 0.5));
+    assertThat(readRows(planCsv("a;b;c\n1.234;1,234;0,5\n", Map.of())))
+        .containsExactly(createRow(1234L, 1.234, 0.5));
+  }
+
+  @Test
+  void refusesToPreferCommasToAnotherDelimiterThatFitsAsWell() {
+    String text = "a;1,5\nb;2,5\n";
+
+    assertFailure(
+        () -> planCsv(text, Map.of("schema", "name STRING, price DOUBLE")),
+        ErrorCode.CORRUPT_INPUT,
+        "option delimiter");
+    assertThat(readRows(planCsv(text, Map.of("delimiter", ";"))))
+        .containsExactly(createRow("a", 1.5), createRow("b", 2.5));
+  }
+
+  @Test
+  void readsNanInTheFirstRowAsData() {
+    assertThat(readRows(planCsv("a,NaN\nc,1\n", Map.of("schema", "kind STRING, n DOUBLE"))))
+        .containsExactly(createRow("a", Double.NaN), createRow("c", 1.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kind,b,1\nc,d,1\n", "a,,\n\nc,d,\n"})
+  void failsOnFirstRowsThatMayBeData(String text) {
+    String schema = "kind STRING, name STRING, n DOUBLE";
+
+    assertFailure(
+        () -> planCsv(text, Map.of("schema", schema)), ErrorCode.CORRUPT_INPUT, "header=false");
+    assertThat(readRows(planCsv(text, Map.of("schema", schema, "header", "false")))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"id,name|2,b", "2,b|id,name"})
+  void failsOnFileOutsideTheSampleThatDiffersInHavingAHeader(String sampledRow, String otherRow) {
+    TableScan scan =
+        planScan(
+            Map.of("schema", "id STRING, name STRING", "sample_files", "1"),
+            writeText(directory.resolve("a.csv"), sampledRow + "\n1,a\n"),
+            writeText(directory.resolve("b.csv"), otherRow + "\n3,c\n"));
+
+    assertFailure(() -> readRows(scan), ErrorCode.CORRUPT_INPUT, "b.csv", "header");
+  }
+
+  @Test
+  void failsOnHeaderWithinConcatenatedFiles() {
+    assertFailure(
+        () -> planCsv("id,name\n1,a\nid,name\n2,b\n", Map.of()),
+        ErrorCode.CORRUPT_INPUT,
+        "repeats its header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Sales, January\n\na,b,c\n1,x ,2\n",
+        "Sales,January\n\na, b, c\n1, \"x \", 2\n",
+        "\na, b, c\n1, \"x \", 2\n"
+      })
+  void detectsSpacesAfterDelimitersInTheHeader(String text) {
+    assertThat(readRows(planCsv(text, Map.of()))).containsExactly(createRow(1L, "x ", 2L));
+  }
+
+  @Test
+  void failsOnUtf16WithoutByteOrderMark() {
+    Path file =
+        writeBytes(directory.resolve("t.csv"), "a,b\nx,y".getBytes(StandardCharsets.UTF_16BE));
+
+    assertFailure(() -> planScan(file), ErrorCode.CORRUPT_INPUT, "option encoding");
+  }
+
+  @Test
+  void keepsJsonIntegersThatADoubleWouldChange() {
+    String text = "{\"a\":1.5,\"b\":1}\n{\"a\":9007199254740993,\"b\":" + LONG_INTEGER + "}\n";
+
+    assertThat(readRows(planJson(text)))
+        .containsExactly(createRow("1.5", "1"), createRow("9007199254740993", LONG_INTEGER));
+  }
+
+  @Test
+  void failsOnJsonNumberWithLeadingZeros() {
+    assertFailure(() -> planJson("{\"zip\":01234}\n"), ErrorCode.CORRUPT_INPUT, "leading zero");
+  }
+
+  @Test
+  void readsUnpairedJsonSurrogateAsReplacementCharacter() {
+    assertThat(readRows(planJson("{\"s\":\"a\\ud83d\\ud83d\\ude00\"}\n")))
+        .containsExactly(createRow("a\uFFFD😀"));
+  }
+
+  private TableScan planOutsideSample(String usual, String odd, Map<String, String> options) {
+    String rows = ("x," + usual + "\n").repeat(1000);
+    Map<String, String> allOptions = new HashMap<>(options);
+    allOptions.put("sample_bytes", "300");
+    return planCsv("a,b\n" + rows + "x," + odd + "\n" + rows.repeat(3), allOptions);
+  }
+
+  private TableScan planCsv(String text, Map<String, String> options) {
+    return planScan(options, writeText(directory.resolve("t.csv"), text));
+  }
+
+  private TableScan planJson(String text) {
+    return planScan(writeText(directory.resolve("t.jsonl"), text));
+  }
+}
