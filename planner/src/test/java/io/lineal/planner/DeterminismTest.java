@@ -36,6 +36,7 @@ class DeterminismTest {
           SELECT collect_list(b) FROM t GROUP BY a                                  | ORDER_SENSITIVE
           SELECT sum(d) FROM t                                                      | ORDER_SENSITIVE
           SELECT sum(d) OVER (PARTITION BY a) FROM t                                | ORDER_SENSITIVE
+          SELECT sum(d) OVER (ORDER BY c ROWS 9 PRECEDING) FROM t                   | ORDER_SENSITIVE
           SELECT last_value(b) OVER (PARTITION BY a ORDER BY c) FROM t              | ORDER_SENSITIVE
           SELECT b, rank() OVER w, row_number() OVER w FROM t WINDOW w AS (ORDER BY c) | ORDER_SENSITIVE
           SELECT /*+ REPARTITION(9) */ * FROM t                                     | ORDER_SENSITIVE

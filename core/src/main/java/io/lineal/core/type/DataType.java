@@ -88,6 +88,11 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
         || kind == TypeKind.BIGINT;
   }
 
+  public boolean containsFloatingPoint() {
+    return isFloatingPoint()
+        || children.stream().anyMatch(child -> child.type().containsFloatingPoint());
+  }
+
   public boolean isFloatingPoint() {
     return kind == TypeKind.FLOAT || kind == TypeKind.DOUBLE;
   }

@@ -18,10 +18,13 @@ public final class FloatNormalizer {
 
   public FloatNormalizer(List<DataType> types) {
     this.types = types;
-    floatColumns = IntStream.range(0, types.size()).filter(i -> hasFloat(types.get(i))).toArray();
+    floatColumns =
+        IntStream.range(0, types.size())
+            .filter(i -> types.get(i).containsFloatingPoint())
+            .toArray();
   }
 
-  static long normalizeBits(long bits) {
+  private static long normalizeBits(long bits) {
     return Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
   }
 
@@ -36,13 +39,8 @@ public final class FloatNormalizer {
     return new Page(page.rowCount(), columns);
   }
 
-  private static boolean hasFloat(DataType type) {
-    return type.isFloatingPoint()
-        || type.children().stream().anyMatch(child -> hasFloat(child.type()));
-  }
-
   private static Column normalizeColumn(DataType type, Column column) {
-    if (!hasFloat(type)) {
+    if (!type.containsFloatingPoint()) {
       return column;
     }
     return switch (column.flatten()) {

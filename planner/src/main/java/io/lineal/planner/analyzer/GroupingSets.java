@@ -1,8 +1,10 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,6 +27,17 @@ final class GroupingSets {
       SqlNodeList group, Function<SqlNode, Expression> keyAnalyzer) {
     GroupingSets sets = new GroupingSets(keyAnalyzer);
     return multiplySets(Lists.map(group, sets::expandElement), group);
+  }
+
+  /** Returns the keys of {@code group} if it has several sets, in some of which they are NULL. */
+  static List<SqlNode> listNullableKeys(SqlNodeList group) {
+    List<SqlNode> keys = new ArrayList<>();
+    Function<SqlNode, Expression> recordKey =
+        key -> {
+          keys.add(key);
+          return Expressions.TRUE;
+        };
+    return expandElements(group, recordKey).size() > 1 ? keys : List.of();
   }
 
   private List<List<Expression>> expandElement(SqlNode element) {

@@ -40,7 +40,10 @@ final class SelectAnalyzer {
     scope = context.createScope(input);
     builder = new PlanBuilder(input.plan(), context);
     grouping = new Grouping(context, builder);
-    selectList = new SelectList(context, builder);
+    SqlNodeList group = select.getGroup();
+    selectList =
+        new SelectList(
+            context, builder, group == null ? List.of() : GroupingSets.listNullableKeys(group));
   }
 
   Relation analyzeSelect(Syntax.OrderedQuery clauses) {

@@ -4,6 +4,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
@@ -24,9 +25,12 @@ final class SelectList {
 
   private final QueryContext context;
   private final PlanBuilder builder;
+  private final List<SqlNode> nullableKeys;
   private final List<Item> items = new ArrayList<>();
 
-  SelectList(QueryContext context, PlanBuilder builder) {
+  /** {@code nullableKeys} are the keys of ROLLUP, CUBE and GROUPING SETS. */
+  SelectList(QueryContext context, PlanBuilder builder, List<SqlNode> nullableKeys) {
+    this.nullableKeys = nullableKeys;
     this.context = context;
     this.builder = builder;
   }
@@ -80,8 +84,20 @@ final class SelectList {
     return context.source().getText(SqlErrors.getPosition(item));
   }
 
-  private void addValue(String name, Expression expression, SqlNode node) {
+  private void addValue(String name, Expression value, SqlNode node) {
+    // A literal would keep its value in the grouping sets that omit it.
+    Expression expression =
+        value instanceof Literal
+                && nullableKeys.stream().anyMatch(key -> refersToNextItem(key, name))
+            ? builder.deferColumn(value)
+            : value;
     items.add(new Item(name, expression, context.registry().createColumn(name, expression), node));
+  }
+
+  private boolean refersToNextItem(SqlNode key, String name) {
+    return key instanceof SqlIdentifier alias
+        ? alias.isSimple() && alias.getSimple().equalsIgnoreCase(name)
+        : new Syntax.Constant(Expressions.createInt(items.size() + 1)).equals(Syntax.unwrap(key));
   }
 
   /** Evaluates all items in one projection, so that they belong to one stage. */

@@ -282,7 +282,9 @@ final class WindowAnalyzer {
     List<Expression> result = new ArrayList<>();
     for (Expression argument : arguments.isEmpty() ? List.of(Expressions.TRUE) : arguments) {
       result.add(
-          argument instanceof Literal && !result.isEmpty()
+          !result.isEmpty()
+                  && Expressions.getColumns(argument).isEmpty()
+                  && !Expressions.isVolatile(argument)
               ? argument
               : Expressions.createIf(filter, argument));
     }

@@ -55,7 +55,7 @@ record FilterPushdown(ExpressionFactory factory) {
       case Project project -> pushIntoProject(project, conjuncts);
       case Join join -> new JoinPushdown(this).pushFilters(join, conjuncts);
       case Union union -> pushIntoUnion(union, conjuncts);
-      case Aggregate aggregate -> pushOnColumns(plan, conjuncts, aggregate.keys());
+      case Aggregate aggregate -> pushOnKeys(plan, conjuncts, aggregate.keys());
       case Window window -> pushIntoWindow(window, conjuncts);
       case Sort _, Repartition _, BroadcastHint _, Explode _, Expand _ ->
           pushOnColumns(plan, conjuncts, plan.getInputs().getFirst().getColumns());
@@ -70,11 +70,26 @@ record FilterPushdown(ExpressionFactory factory) {
             conjuncts, conjunct -> Predicates.factorConjuncts(factory.simplify(conjunct))));
   }
 
+  /** Pushes the conjuncts that keep or remove whole groups of equal {@code keys}. */
+  private LogicalNode pushOnKeys(
+      LogicalNode plan, List<Expression> conjuncts, List<ColumnReference> keys) {
+    return pushOnColumns(
+        plan, conjuncts, keys, Lists.filter(conjuncts, Predicates::agreesOnEqualValues));
+  }
+
   private LogicalNode pushOnColumns(
       LogicalNode plan, List<Expression> conjuncts, List<ColumnReference> columns) {
+    return pushOnColumns(plan, conjuncts, columns, conjuncts);
+  }
+
+  private LogicalNode pushOnColumns(
+      LogicalNode plan,
+      List<Expression> conjuncts,
+      List<ColumnReference> columns,
+      List<Expression> candidates) {
     List<Expression> pushed =
         Lists.filter(
-            conjuncts, conjunct -> !columns.isEmpty() && Expressions.usesOnly(conjunct, columns));
+            candidates, conjunct -> !columns.isEmpty() && Expressions.usesOnly(conjunct, columns));
     return Plans.addFilter(
         plan.mapInputs(input -> pushFilters(input, pushed)),
         Lists.filter(conjuncts, conjunct -> !pushed.contains(conjunct)));
@@ -128,7 +143,7 @@ record FilterPushdown(ExpressionFactory factory) {
             && function.name().equals("row_number")
             && limit <= SortRules.MAX_TOP_N_LIMIT;
     if (!convertible || limit < 1) {
-      return pushOnColumns(window, conjuncts, window.partitionKeys());
+      return pushOnKeys(window, conjuncts, window.partitionKeys());
     }
     TopN top =
         new TopN(
@@ -143,7 +158,7 @@ record FilterPushdown(ExpressionFactory factory) {
             conjunct ->
                 findUpperBound(conjunct, function.column()) != limit
                     || (limit > 1 && Expressions.isCall(conjunct, "=")));
-    return pushOnColumns(top, remaining, window.partitionKeys());
+    return pushOnKeys(top, remaining, window.partitionKeys());
   }
 
   private static long findUpperBound(Expression conjunct, ColumnReference column) {

@@ -79,6 +79,13 @@ final class Predicates {
             && call.arguments().stream().allMatch(Predicates::isInfallible));
   }
 
+  /** Returns false for a predicate that may tell -0.0 from 0.0, as a cast to STRING does. */
+  static boolean agreesOnEqualValues(Expression predicate) {
+    return isInfallible(predicate)
+        || Expressions.getColumns(predicate).stream()
+            .noneMatch(column -> column.type().containsFloatingPoint());
+  }
+
   /** Moves the cheap comparisons to the front, so that the other conjuncts see fewer rows. */
   static List<Expression> orderByCost(List<Expression> conjuncts) {
     List<Expression> cheap =

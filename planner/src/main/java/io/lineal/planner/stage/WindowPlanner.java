@@ -55,9 +55,9 @@ record WindowPlanner(StageContext context) {
             Fragment.getTypes(columns));
     Fragment result = input.withRoot(node, columns).addStep("window");
     for (WindowFunction function : window.functions()) {
-      if (!breaksTies
-          && (function.dependsOnTieOrder()
-              || function.determinism() != Determinism.DETERMINISTIC)) {
+      // Even in a fixed order, how a frame's rows are grouped, and so rounded, varies with pages.
+      if (function.determinism() != Determinism.DETERMINISTIC
+          || (!breaksTies && function.dependsOnTieOrder())) {
         result = result.addOrderSensitivity(function.position(), "");
       }
     }
