@@ -211,7 +211,7 @@ final class Decorrelator {
     Set<ColumnReference> keys = new LinkedHashSet<>(aggregate.keys());
     List<Expression> conditions = new ArrayList<>();
     for (Expression condition : input.conditions()) {
-      EquiCondition equality = EquiCondition.match(condition, outerColumns, innerColumns);
+      EquiCondition equality = EquiCondition.matchCondition(condition, outerColumns, innerColumns);
       if (equality == null) {
         return null;
       }

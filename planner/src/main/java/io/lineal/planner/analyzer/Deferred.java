@@ -43,7 +43,7 @@ sealed interface Deferred {
   record WindowValue(
       ColumnReference column,
       List<Expression> operands,
-      Function<Function<Expression, ColumnReference>, WindowAnalyzer.BoundCall> function)
+      Function<Function<Expression, ColumnReference>, WindowOperators.BoundCall> function)
       implements Deferred {}
 
   default List<ColumnReference> getOutputColumns() {

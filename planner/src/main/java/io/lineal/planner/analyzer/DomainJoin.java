@@ -69,7 +69,7 @@ final class DomainJoin {
   }
 
   Decorrelator.Decorrelated decorrelateSubquery(LogicalNode subquery) {
-    Evaluated result = evaluate(subquery);
+    Evaluated result = evaluatePlan(subquery);
     return new Decorrelator.Decorrelated(
         result.plan(), Expressions.matchNullSafely(correlatedColumns, result.domainColumns()));
   }
@@ -83,7 +83,7 @@ final class DomainJoin {
     return !Collections.disjoint(Plans.findOuterColumns(plan), correlatedColumns);
   }
 
-  private Evaluated evaluate(LogicalNode plan) {
+  private Evaluated evaluatePlan(LogicalNode plan) {
     if (!isCorrelated(plan)) {
       Evaluated values = readDomain();
       return new Evaluated(
@@ -92,13 +92,13 @@ final class DomainJoin {
     return switch (plan) {
       case Join join -> evaluateJoin(join);
       case Union union -> evaluateUnion(union);
-      case Limit limit -> evaluate(convertToWindow(limit));
+      case Limit limit -> evaluatePlan(convertToWindow(limit));
       default -> evaluateUnary(plan);
     };
   }
 
   private Evaluated evaluateUnary(LogicalNode original) {
-    Evaluated input = evaluate(original.getInputs().getFirst());
+    Evaluated input = evaluatePlan(original.getInputs().getFirst());
     List<ColumnReference> keys = input.domainColumns();
     LogicalNode plan =
         PlanCopy.replaceInNode(
@@ -151,10 +151,10 @@ final class DomainJoin {
     if (join.kind() == JoinKind.INNER && !isCorrelated(join.left()) && isCorrelated(join.right())) {
       return evaluateJoin(join.with(join.right(), join.left(), join.conditions()));
     }
-    Evaluated left = evaluate(join.left());
+    Evaluated left = evaluatePlan(join.left());
     Join result = join.with(left.plan(), join.right(), join.conditions());
     if (isCorrelated(join.right())) {
-      Evaluated right = evaluate(join.right());
+      Evaluated right = evaluatePlan(join.right());
       result =
           join.with(
               left.plan(),
@@ -169,7 +169,7 @@ final class DomainJoin {
   }
 
   private Evaluated evaluateUnion(Union union) {
-    List<Evaluated> inputs = Lists.map(union.inputs(), this::evaluate);
+    List<Evaluated> inputs = Lists.map(union.inputs(), this::evaluatePlan);
     List<List<ColumnReference>> inputColumns = new ArrayList<>();
     for (int i = 0; i < inputs.size(); i++) {
       inputColumns.add(Lists.concat(union.inputColumns().get(i), inputs.get(i).domainColumns()));

@@ -118,7 +118,9 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
       throw SqlErrors.createInvalid(node, operand.type() + " cannot be cast to " + cast.type());
     }
     return cast.nullOnError() && !operand.type().equals(cast.type())
-        ? context.factory().simplify(Expressions.createCall("try_cast", cast.type(), operand))
+        ? context
+            .factory()
+            .simplifyExpression(Expressions.createCall("try_cast", cast.type(), operand))
         : context.factory().createCast(operand, cast.type());
   }
 

@@ -117,7 +117,7 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
             outer,
             registry.createColumn("", DataType.INT, List.of(array)),
             registry.createColumn("", array.type().getElementType(), List.of(array)));
-    analyzer.builder().defer(elements);
+    analyzer.builder().deferOperator(elements);
     return elements;
   }
 

@@ -107,7 +107,7 @@ final class JoinAnalyzer {
             node,
             "In the condition of an outer, semi or anti join, a subquery that refers to both inputs, or a volatile operand of BETWEEN or CASE,");
       }
-      side.defer(operator);
+      side.deferOperator(operator);
       side.prepareExpressions(operator.getOutputColumns(), node);
     }
     return createJoin(

@@ -50,7 +50,7 @@ final class PlanBuilder {
     groupingClause = clause;
   }
 
-  void defer(Deferred operator) {
+  void deferOperator(Deferred operator) {
     operator.getOutputColumns().forEach(column -> deferred.put(column, operator));
   }
 
@@ -61,7 +61,7 @@ final class PlanBuilder {
   ColumnReference deferWindow(List<Object> definition, Deferred.WindowValue value) {
     ColumnReference earlier = windowColumns.putIfAbsent(definition, value.column());
     if (earlier == null) {
-      defer(value);
+      deferOperator(value);
     }
     return earlier == null ? value.column() : earlier;
   }
@@ -77,7 +77,7 @@ final class PlanBuilder {
 
   ColumnReference deferColumn(Expression expression) {
     ColumnReference column = context.registry().createColumn("", expression);
-    defer(new Deferred.Computation(new Assignment(column, expression)));
+    deferOperator(new Deferred.Computation(new Assignment(column, expression)));
     return column;
   }
 
@@ -213,14 +213,14 @@ final class PlanBuilder {
     // A window in these operands, reached through an alias, is added by this call.
     Map<Expression, ColumnReference> operandColumns =
         Lists.zipToMap(operands, computeColumns(operands, node));
-    List<WindowAnalyzer.BoundCall> calls = new ArrayList<>();
+    List<WindowOperators.BoundCall> calls = new ArrayList<>();
     for (Deferred.WindowValue value : values) {
       if (deferred.remove(value.column()) != null) {
         calls.add(
             value.function().apply(operand -> Objects.requireNonNull(operandColumns.get(operand))));
       }
     }
-    plan = WindowAnalyzer.addWindows(plan, calls);
+    plan = WindowOperators.addWindows(plan, calls);
   }
 
   private void addOperator(Deferred operator, SqlNode node) {

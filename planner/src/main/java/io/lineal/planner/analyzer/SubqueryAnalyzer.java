@@ -32,7 +32,8 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
     ColumnReference column = relation.getColumns().getFirst();
     analyzer
         .builder()
-        .defer(new Deferred.Subquery(relation.plan(), column, false, List.of(), false, query));
+        .deferOperator(
+            new Deferred.Subquery(relation.plan(), column, false, List.of(), false, query));
     return column;
   }
 
@@ -57,7 +58,7 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
                 context.registry(), "count", List.of(), null, SqlErrors.getPosition(query));
     analyzer
         .builder()
-        .defer(
+        .deferOperator(
             new Deferred.Subquery(
                 new Aggregate(plan, List.of(), List.of(count)),
                 count.column(),
@@ -124,7 +125,7 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
         analyzer.context().registry().createColumn("", DataType.BOOLEAN, conditions);
     analyzer
         .builder()
-        .defer(new Deferred.Subquery(plan, mark, true, conditions, threeValued, node));
+        .deferOperator(new Deferred.Subquery(plan, mark, true, conditions, threeValued, node));
     return mark;
   }
 }

@@ -10,27 +10,19 @@ import io.lineal.functions.Functions;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.LogicalNode.Window;
-import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
 
 /** Analyzes a function call with an OVER clause. */
 final class WindowAnalyzer {
-  /** A window function whose operands are columns. */
-  record BoundCall(
-      List<ColumnReference> partitionKeys, List<Ordering> orderings, WindowFunction function) {}
 
   private record Signature(
       String name,
@@ -87,41 +79,12 @@ final class WindowAnalyzer {
     return ORDERED_FUNCTIONS.containsKey(name);
   }
 
-  /**
-   * Adds one operator per partitioning and order; equal partitionings are adjacent, to share a
-   * shuffle.
-   */
-  static LogicalNode addWindows(LogicalNode input, List<BoundCall> calls) {
-    LogicalNode plan = input;
-    List<Set<ColumnReference>> partitionings =
-        Lists.removeDuplicates(Lists.map(calls, call -> Set.copyOf(call.partitionKeys())));
-    partitionings.sort(
-        Comparator.comparingInt(keys -> keys.isEmpty() ? Integer.MAX_VALUE : keys.size()));
-    for (Set<ColumnReference> keys : partitionings) {
-      List<BoundCall> group =
-          Lists.filter(calls, call -> keys.equals(Set.copyOf(call.partitionKeys())));
-      for (List<Ordering> orderings :
-          Lists.removeDuplicates(Lists.map(group, BoundCall::orderings))) {
-        List<WindowFunction> functions =
-            Lists.map(
-                Lists.filter(group, call -> call.orderings().equals(orderings)),
-                BoundCall::function);
-        plan =
-            new Window(
-                plan,
-                Lists.removeDuplicates(group.getFirst().partitionKeys()),
-                orderings,
-                functions);
-      }
-    }
-    return plan;
-  }
-
   Expression analyzeCall() {
     if (call.distinct()) {
       throw SqlErrors.createUnsupported(node, "DISTINCT in a window function");
     }
-    SqlWindow window = resolveWindow(Objects.requireNonNull(call.window()), namedWindows);
+    SqlWindow window =
+        NamedWindows.resolveWindow(Objects.requireNonNull(call.window()), namedWindows);
     List<Expression> partitionKeys =
         Lists.map(window.getPartitionList(), analyzer::analyzeExpression);
     List<SortItem> sortItems = Lists.map(window.getOrderList(), SortItem::parse);
@@ -152,7 +115,7 @@ final class WindowAnalyzer {
                 column,
                 operands,
                 columns ->
-                    new BoundCall(
+                    new WindowOperators.BoundCall(
                         Lists.map(partitionKeys, columns),
                         SortItem.createOrderings(sortItems, Lists.map(sortKeys, columns)),
                         new WindowFunction(
@@ -165,47 +128,6 @@ final class WindowAnalyzer {
                             signature.ignoreNulls(),
                             signature.determinism(),
                             position))));
-  }
-
-  /** Replaces a reference by the named window; a definition sees only the ones before it. */
-  private static SqlWindow resolveWindow(SqlNode window, List<SqlNode> definitions) {
-    SqlIdentifier name =
-        window instanceof SqlWindow specification
-            ? specification.getRefName()
-            : (SqlIdentifier) window;
-    if (name == null) {
-      return (SqlWindow) window;
-    }
-    List<Integer> indexes =
-        Lists.findIndexes(
-            definitions,
-            item ->
-                Objects.requireNonNull(((SqlWindow) item).getDeclName())
-                    .getSimple()
-                    .equalsIgnoreCase(name.getSimple()));
-    if (indexes.size() != 1) {
-      throw SqlErrors.createInvalid(name, "WINDOW must define '" + name.getSimple() + "' once");
-    }
-    SqlWindow base =
-        resolveWindow(
-            definitions.get(indexes.getFirst()), definitions.subList(0, indexes.getFirst()));
-    if (!(window instanceof SqlWindow refinement)) {
-      return base;
-    }
-    if (!refinement.getPartitionList().isEmpty()
-        || (!refinement.getOrderList().isEmpty() && !base.getOrderList().isEmpty())) {
-      throw SqlErrors.createInvalid(
-          window,
-          "A window cannot override PARTITION BY or ORDER BY of '" + name.getSimple() + "'");
-    }
-    SqlWindow merged =
-        (SqlWindow)
-            (refinement.getLowerBound() == null ? base : refinement)
-                .clone(window.getParserPosition());
-    merged.setPartitionList(base.getPartitionList());
-    merged.setOrderList(
-        refinement.getOrderList().isEmpty() ? base.getOrderList() : refinement.getOrderList());
-    return merged;
   }
 
   private Signature resolveSignature(List<Expression> arguments) {

@@ -200,7 +200,9 @@ final class WriteAnalyzer {
         return List.of();
       }
       Expression constant = ExpressionAnalyzer.analyzeConstant(context, node, "PARTITION");
-      if (!(context.factory().simplify(context.factory().createCast(constant, column.type()))
+      if (!(context
+              .factory()
+              .simplifyExpression(context.factory().createCast(constant, column.type()))
           instanceof Expression.Literal value)) {
         throw SqlErrors.createInvalid(
             node,

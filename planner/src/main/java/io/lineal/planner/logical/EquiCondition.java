@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A join condition that can be a hash key: {@code left} and {@code right} each use one input. */
 public record EquiCondition(Expression left, Expression right, boolean nullSafe) {
   /** Returns {@code condition} with its operands in the order of the inputs, or null. */
-  public static @Nullable EquiCondition match(
+  public static @Nullable EquiCondition matchCondition(
       Expression condition,
       Collection<ColumnReference> leftColumns,
       Collection<ColumnReference> rightColumns) {
@@ -38,7 +38,7 @@ public record EquiCondition(Expression left, Expression right, boolean nullSafe)
     Set<ColumnReference> rightColumns = new HashSet<>(join.right().getColumns());
     List<EquiCondition> result = new ArrayList<>();
     for (Expression condition : join.conditions()) {
-      EquiCondition match = match(condition, leftColumns, rightColumns);
+      EquiCondition match = matchCondition(condition, leftColumns, rightColumns);
       if (match != null && !result.contains(match)) {
         result.add(match);
       }

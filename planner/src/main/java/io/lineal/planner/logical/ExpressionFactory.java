@@ -124,8 +124,8 @@ public final class ExpressionFactory {
     return new Aggregation(column, signature, arguments, filter, false, position);
   }
 
-  public Expression simplify(Expression expression) {
-    if (!(Expressions.mapArguments(expression, this::simplify) instanceof Call call)) {
+  public Expression simplifyExpression(Expression expression) {
+    if (!(Expressions.mapArguments(expression, this::simplifyExpression) instanceof Call call)) {
       return expression;
     }
     Expression folded = foldConstants(call);

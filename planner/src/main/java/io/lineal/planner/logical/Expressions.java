@@ -102,10 +102,10 @@ public final class Expressions {
   }
 
   /** Visits {@code expression} and all its subexpressions, each before its arguments. */
-  public static void visit(Expression expression, Consumer<Expression> visitor) {
+  public static void visitParts(Expression expression, Consumer<Expression> visitor) {
     visitor.accept(expression);
     for (Expression argument : getArguments(expression)) {
-      visit(argument, visitor);
+      visitParts(argument, visitor);
     }
   }
 
@@ -116,7 +116,7 @@ public final class Expressions {
   public static Set<ColumnReference> getColumns(Collection<? extends Expression> expressions) {
     Set<ColumnReference> columns = new LinkedHashSet<>();
     for (Expression expression : expressions) {
-      visit(
+      visitParts(
           expression,
           part -> {
             if (part instanceof ColumnReference column) {
@@ -138,7 +138,7 @@ public final class Expressions {
   public static List<Call> findVolatileCalls(Collection<? extends Expression> expressions) {
     List<Call> calls = new ArrayList<>();
     for (Expression expression : expressions) {
-      visit(
+      visitParts(
           expression,
           part -> {
             if (part instanceof Call call && call.volatilePosition() != null) {
@@ -172,13 +172,13 @@ public final class Expressions {
   }
 
   /** Replaces each column that is a key of {@code replacements}. */
-  public static Expression substitute(
+  public static Expression substituteColumns(
       Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
     if (expression instanceof ColumnReference column) {
       Expression replacement = replacements.get(column);
       return replacement == null ? column : replacement;
     }
-    return mapArguments(expression, argument -> substitute(argument, replacements));
+    return mapArguments(expression, argument -> substituteColumns(argument, replacements));
   }
 
   /** Replaces each largest subexpression that is a key of {@code replacements}. */

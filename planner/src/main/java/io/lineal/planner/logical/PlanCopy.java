@@ -53,7 +53,7 @@ public record PlanCopy(LogicalNode plan, Map<ColumnReference, ColumnReference> c
       LogicalNode original, Map<ColumnReference, ColumnReference> mapping) {
     UnaryOperator<ColumnReference> column = value -> mapping.getOrDefault(value, value);
     UnaryOperator<List<ColumnReference>> columns = values -> Lists.map(values, column);
-    UnaryOperator<Expression> expression = value -> Expressions.substitute(value, mapping);
+    UnaryOperator<Expression> expression = value -> Expressions.substituteColumns(value, mapping);
     UnaryOperator<List<Expression>> expressions = values -> Lists.map(values, expression);
     UnaryOperator<List<Ordering>> orderings =
         values -> Lists.map(values, key -> key.mapColumn(column));

@@ -67,7 +67,8 @@ record FilterPushdown(ExpressionFactory factory) {
   List<Expression> normalizeConjuncts(List<Expression> conjuncts) {
     return Lists.removeDuplicates(
         Lists.flatMap(
-            conjuncts, conjunct -> Predicates.factorConjuncts(factory.simplify(conjunct))));
+            conjuncts,
+            conjunct -> Predicates.factorConjuncts(factory.simplifyExpression(conjunct))));
   }
 
   /** Pushes the conjuncts that keep or remove whole groups of equal {@code keys}. */
@@ -100,7 +101,7 @@ record FilterPushdown(ExpressionFactory factory) {
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
-      Expression substituted = Expressions.substitute(conjunct, definitions);
+      Expression substituted = Expressions.substituteColumns(conjunct, definitions);
       // A kept conjunct may guard a later one that can fail.
       if (Expressions.isVolatile(substituted)
           || Expressions.countNodes(substituted)
@@ -125,7 +126,7 @@ record FilterPushdown(ExpressionFactory factory) {
       inputs.add(
           pushFilters(
               union.inputs().get(i),
-              Lists.map(conjuncts, conjunct -> Expressions.substitute(conjunct, sources))));
+              Lists.map(conjuncts, conjunct -> Expressions.substituteColumns(conjunct, sources))));
     }
     return union.withInputs(inputs);
   }

@@ -96,7 +96,7 @@ final class JoinEnumerator {
   }
 
   private void mergeCheapestPair() {
-    parts.sort(Comparator.comparingDouble(part -> estimator.estimate(part.plan()).rowCount()));
+    parts.sort(Comparator.comparingDouble(part -> estimator.estimateSize(part.plan()).rowCount()));
     // Without any condition, the two smallest parts form a cross product.
     Candidate best = null;
     int first = 0;
@@ -149,7 +149,7 @@ final class JoinEnumerator {
 
   private Candidate createJoin(Candidate left, Candidate right, List<Expression> conditions) {
     Join join = new Join(JoinKind.INNER, left.plan(), right.plan(), conditions);
-    List<Estimate> inputs = Lists.map(join.getInputs(), estimator::estimate);
+    List<Estimate> inputs = Lists.map(join.getInputs(), estimator::estimateSize);
     inputs.sort(Comparator.comparingDouble(Estimate::getByteCount));
     Estimate build = inputs.getFirst();
     Estimate probe = inputs.getLast();
@@ -161,7 +161,7 @@ final class JoinEnumerator {
         nestedLoop || build.getByteCount() <= broadcastThreshold
             ? build.getByteCount() * BROADCAST_COST_PER_BYTE
             : (build.getByteCount() + probe.getByteCount()) * SHUFFLE_COST_PER_BYTE;
-    cost += estimator.estimate(join).getByteCount();
+    cost += estimator.estimateSize(join).getByteCount();
     return new Candidate(
         join,
         Set.copyOf(Lists.concat(left.columns(), right.columns())),

@@ -39,7 +39,9 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
             .findBestPlan();
     List<ColumnReference> columns = plan.getColumns();
     return Plans.renameColumns(
-        best, Lists.map(columns, column -> Expressions.substitute(column, aliases)), columns);
+        best,
+        Lists.map(columns, column -> Expressions.substituteColumns(column, aliases)),
+        columns);
   }
 
   private static boolean isInnerJoin(LogicalNode plan) {
@@ -73,10 +75,11 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
           .assignments()
           .forEach(
               item ->
-                  aliases.put(item.column(), Expressions.substitute(item.expression(), aliases)));
+                  aliases.put(
+                      item.column(), Expressions.substituteColumns(item.expression(), aliases)));
     } else {
       plan.getExpressions()
-          .forEach(condition -> conditions.add(Expressions.substitute(condition, aliases)));
+          .forEach(condition -> conditions.add(Expressions.substituteColumns(condition, aliases)));
     }
   }
 
@@ -92,7 +95,8 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
     Map<ColumnReference, Expression> aliases = new HashMap<>();
     flattenJoins(tree, inputs, conditions, aliases);
     List<Expression> tests =
-        Lists.map(semiJoin.conditions(), condition -> Expressions.substitute(condition, aliases));
+        Lists.map(
+            semiJoin.conditions(), condition -> Expressions.substituteColumns(condition, aliases));
     Set<ColumnReference> tested = Expressions.getColumns(tests);
     semiJoin.right().getColumns().forEach(tested::remove);
     List<Integer> candidates =
@@ -101,8 +105,8 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
       return null;
     }
     LogicalNode target = inputs.get(candidates.getFirst());
-    if (estimator.estimate(semiJoin.right()).rowCount()
-        > estimator.estimate(target).rowCount() / 2) {
+    if (estimator.estimateSize(semiJoin.right()).rowCount()
+        > estimator.estimateSize(target).rowCount() / 2) {
       return null;
     }
     inputs.set(candidates.getFirst(), semiJoin.with(target, semiJoin.right(), tests));
@@ -117,6 +121,8 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
     }
     List<ColumnReference> columns = tree.getColumns();
     return Plans.renameColumns(
-        product, Lists.map(columns, column -> Expressions.substitute(column, aliases)), columns);
+        product,
+        Lists.map(columns, column -> Expressions.substituteColumns(column, aliases)),
+        columns);
   }
 }

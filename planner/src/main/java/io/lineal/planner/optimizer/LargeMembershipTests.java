@@ -38,7 +38,7 @@ record LargeMembershipTests(
         || join.membership() == null
         || join.mark() == null
         || !join.conditions().isEmpty()
-        || estimator.estimate(join.right()).getByteCount() <= broadcastThreshold) {
+        || estimator.estimateSize(join.right()).getByteCount() <= broadcastThreshold) {
       return node;
     }
     Expression value = join.membership().arguments().getFirst();

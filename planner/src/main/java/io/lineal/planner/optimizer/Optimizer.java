@@ -84,7 +84,7 @@ public final class Optimizer {
       return node;
     }
     List<ColumnReference> columns = join.right().getColumns();
-    Estimate size = estimator.estimate(join.right());
+    Estimate size = estimator.estimateSize(join.right());
     boolean pays =
         !columns.isEmpty()
             && size.getByteCount() > broadcastThreshold

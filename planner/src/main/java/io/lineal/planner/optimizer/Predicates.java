@@ -157,7 +157,8 @@ final class Predicates {
         ColumnReference source = Expressions.getColumns(constraint).iterator().next();
         if (equalColumns.contains(source)) {
           equalColumns.forEach(
-              target -> inferred.add(Expressions.substitute(constraint, Map.of(source, target))));
+              target ->
+                  inferred.add(Expressions.substituteColumns(constraint, Map.of(source, target))));
         }
       }
     }
@@ -217,7 +218,8 @@ final class Predicates {
       ColumnReference source = Expressions.getColumns(constraint).iterator().next();
       for (Assignment assignment : project.assignments()) {
         if (assignment.expression().equals(source)) {
-          constraints.add(Expressions.substitute(constraint, Map.of(source, assignment.column())));
+          constraints.add(
+              Expressions.substituteColumns(constraint, Map.of(source, assignment.column())));
         }
       }
     }

@@ -25,7 +25,9 @@ record ProjectMerging(ExpressionFactory factory) {
             ? mergeProjects(outer, inner)
             : outer;
     return Plans.renameColumns(
-        merged.input(), Lists.map(merged.getExpressions(), factory::simplify), merged.getColumns());
+        merged.input(),
+        Lists.map(merged.getExpressions(), factory::simplifyExpression),
+        merged.getColumns());
   }
 
   private static Project mergeProjects(Project outer, Project inner) {
@@ -33,7 +35,8 @@ record ProjectMerging(ExpressionFactory factory) {
     return Plans.renameColumns(
         inner.input(),
         Lists.map(
-            outer.getExpressions(), expression -> Expressions.substitute(expression, definitions)),
+            outer.getExpressions(),
+            expression -> Expressions.substituteColumns(expression, definitions)),
         outer.getColumns());
   }
 
@@ -43,7 +46,7 @@ record ProjectMerging(ExpressionFactory factory) {
     }
     Map<Expression, Integer> useCounts = new HashMap<>();
     for (Expression expression : outer.getExpressions()) {
-      Expressions.visit(
+      Expressions.visitParts(
           expression,
           part ->
               useCounts.merge(

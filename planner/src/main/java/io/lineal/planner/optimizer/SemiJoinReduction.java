@@ -60,10 +60,10 @@ record SemiJoinReduction(ColumnRegistry registry, Estimator estimator, long broa
   }
 
   private boolean isPartitioned(Join join) {
-    double rightBytes = estimator.estimate(join.right()).getByteCount();
+    double rightBytes = estimator.estimateSize(join.right()).getByteCount();
     double buildBytes =
         join.kind() == JoinKind.INNER
-            ? Math.min(estimator.estimate(join.left()).getByteCount(), rightBytes)
+            ? Math.min(estimator.estimateSize(join.left()).getByteCount(), rightBytes)
             : rightBytes;
     return buildBytes > broadcastThreshold && !(join.right() instanceof BroadcastHint);
   }
@@ -87,15 +87,16 @@ record SemiJoinReduction(ColumnRegistry registry, Estimator estimator, long broa
             JoinKind.SEMI,
             target.plan(),
             new BroadcastHint(new SharedRead(shared, sourceKeys, filterKeys)),
-            Lists.map(target.keys(), key -> Expressions.substitute(key.toExpression(), aliases)));
+            Lists.map(
+                target.keys(), key -> Expressions.substituteColumns(key.toExpression(), aliases)));
     return List.of(
         new SharedRead(shared, small.getColumns(), small.getColumns()),
         replaceNode(large, target.plan(), filter));
   }
 
   private boolean isWorthwhile(LogicalNode small, Target target) {
-    Estimate source = estimator.estimate(small);
-    double rowCount = estimator.estimate(target.plan()).rowCount();
+    Estimate source = estimator.estimateSize(small);
+    double rowCount = estimator.estimateSize(target.plan()).rowCount();
     double keyBytes =
         source.rowCount()
             * source.getRowWidth(Lists.map(target.keys(), key -> (ColumnReference) key.right()));
@@ -113,7 +114,7 @@ record SemiJoinReduction(ColumnRegistry registry, Estimator estimator, long broa
             target.plan(),
             small,
             Lists.map(target.keys(), EquiCondition::toExpression));
-    return estimator.estimate(filter).rowCount() <= rowCount * MAX_SELECTIVITY;
+    return estimator.estimateSize(filter).rowCount() <= rowCount * MAX_SELECTIVITY;
   }
 
   /** Descends as long as removing an input's rows removes only output rows with the same keys. */
@@ -159,7 +160,9 @@ record SemiJoinReduction(ColumnRegistry registry, Estimator estimator, long broa
         keys,
         key ->
             new EquiCondition(
-                Expressions.substitute(key.left(), definitions), key.right(), key.nullSafe()));
+                Expressions.substituteColumns(key.left(), definitions),
+                key.right(),
+                key.nullSafe()));
   }
 
   private static List<EquiCondition> retainKeys(Target target, List<ColumnReference> columns) {

@@ -36,7 +36,7 @@ final class SharedFilters {
           && read.source().equals(shared)
           && !Plans.hasVolatileCall(filter)) {
         disjuncts.add(
-            Expressions.substitute(
+            Expressions.substituteColumns(
                 Expressions.combineConjuncts(filter.conjuncts()),
                 Lists.zipToMap(read.columns(), read.sourceColumns())));
       }

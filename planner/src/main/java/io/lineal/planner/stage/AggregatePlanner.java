@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Plans an aggregation: in place, after a shuffle, or in a partial and a final step around one. */
 record AggregatePlanner(StageContext context) {
   Fragment planAggregate(Aggregate aggregate, List<ColumnReference> preferredKeys) {
-    Estimate inputSize = context.estimate(aggregate.input());
-    Estimate outputSize = context.estimate(aggregate);
+    Estimate inputSize = context.estimateSize(aggregate.input());
+    Estimate outputSize = context.estimateSize(aggregate);
     List<ColumnReference> keys = context.chooseKeys(aggregate.keys(), preferredKeys, inputSize);
     Fragment input = context.planInput(aggregate.input(), context.proposeKeys(keys, inputSize));
     Fragment result;
@@ -52,10 +52,10 @@ record AggregatePlanner(StageContext context) {
         addOperator(
             input, aggregate, PlanNode.Mode.PARTIAL, bindCalls(input, aggregate), partialColumns);
     // Each slot emits a group about once.
-    Estimate groups = context.estimate(aggregate);
+    Estimate groups = context.estimateSize(aggregate);
     double rowCount =
         Math.min(
-            context.estimate(aggregate.input()).rowCount(),
+            context.estimateSize(aggregate.input()).rowCount(),
             groups.rowCount() * context.sizing().slotCount());
     Fragment shuffled =
         context.graph().shuffleByHash(partial, keys, new Estimate(rowCount, groups.columns()));

@@ -67,7 +67,9 @@ final class JoinPlanner {
     if (tiny
         || (small && (probeInput.isSingleTask() || !probeInput.isGroupedBy(getHashKeys(probe))))) {
       buildInput =
-          context.graph().broadcast(planSide(build, List.of()), context.estimate(build.plan()));
+          context
+              .graph()
+              .broadcastRows(planSide(build, List.of()), context.estimateSize(build.plan()));
     } else {
       List<Fragment> inputs = partitionSides(probe, probeInput, build);
       probeInput = inputs.getFirst();
@@ -75,7 +77,8 @@ final class JoinPlanner {
     }
     double pairCount =
         equalities.isEmpty()
-            ? context.estimate(probe.plan()).rowCount() * context.estimate(build.plan()).rowCount()
+            ? context.estimateSize(probe.plan()).rowCount()
+                * context.estimateSize(build.plan()).rowCount()
             : 0;
     probeInput
         .taskCount()
@@ -127,7 +130,7 @@ final class JoinPlanner {
   }
 
   private double getByteCount(LogicalNode plan) {
-    return context.estimate(plan).getByteCount();
+    return context.estimateSize(plan).getByteCount();
   }
 
   private Side createSide(boolean left, List<Expression> keys) {
@@ -180,7 +183,7 @@ final class JoinPlanner {
             && context.hasEnoughValues(
                 Lists.select(side.keys(), indexes),
                 getHashKeys(side),
-                context.estimate(side.plan()));
+                context.estimateSize(side.plan()));
     return usable ? indexes : List.of();
   }
 
@@ -198,7 +201,7 @@ final class JoinPlanner {
     return context
         .graph()
         .shuffleByHash(
-            removeNullKeys(side, input), keys, taskCount, context.estimate(side.plan()), "");
+            removeNullKeys(side, input), keys, taskCount, context.estimateSize(side.plan()), "");
   }
 
   /** Rows with a NULL key match nothing, and would all go to one task. */
@@ -227,7 +230,8 @@ final class JoinPlanner {
     List<Expression> residual =
         Lists.filter(
             join.conditions(),
-            condition -> EquiCondition.match(condition, leftColumns, rightColumns) == null);
+            condition ->
+                EquiCondition.matchCondition(condition, leftColumns, rightColumns) == null);
     List<ColumnReference> columns = join.getColumns();
     PlanNode node =
         new PlanNode.Join(

@@ -32,7 +32,7 @@ record OutputPlanner(StageContext context) {
 
   Fragment planOutput(QueryOutput output) {
     Fragment rows = context.planInput(output.plan(), List.of());
-    Estimate size = context.estimate(output.plan());
+    Estimate size = context.estimateSize(output.plan());
     rows.taskCount().raiseEstimate(context.sizing().countForInput(size.getByteCount()));
     if (!(output.destination() instanceof StageOutput.TableWrite(TableTarget target))) {
       return rows.selectColumns(output.columns()).addStep("return rows");

@@ -62,7 +62,7 @@ final class SharedKeys {
       case Aggregate aggregate ->
           collectKeys(
               aggregate.input(),
-              context.proposeKeys(aggregate.keys(), context.estimate(aggregate.input())),
+              context.proposeKeys(aggregate.keys(), context.estimateSize(aggregate.input())),
               context);
       case Window window -> collectKeys(window.input(), window.partitionKeys(), context);
       case TopN top -> collectKeys(top.input(), top.partitionKeys(), context);
@@ -89,7 +89,7 @@ final class SharedKeys {
 
   /** Returns the keys that the most readers have in common; empty if none has enough values. */
   List<ColumnReference> chooseKeys(SharedPlan shared, StageContext context) {
-    Estimate size = context.estimate(shared.getPlan());
+    Estimate size = context.estimateSize(shared.getPlan());
     List<ColumnReference> allColumns = shared.getPlan().getColumns();
     List<ColumnReference> common = List.of();
     for (List<ColumnReference> keys : keysByPlan.getOrDefault(shared, List.of())) {

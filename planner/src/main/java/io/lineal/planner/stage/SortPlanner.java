@@ -46,7 +46,7 @@ record SortPlanner(StageContext context) {
 
   Fragment planSort(Sort sort) {
     Fragment input = context.planInput(sort.input(), List.of());
-    Estimate size = context.estimate(sort);
+    Estimate size = context.estimateSize(sort);
     if (sort.global() && !context.graph().tryPinSingleTask(input)) {
       boolean distributed =
           size.getByteCount() > MAX_SINGLE_TASK_BYTE_COUNT
@@ -60,7 +60,7 @@ record SortPlanner(StageContext context) {
   }
 
   private Fragment partitionByRange(Fragment source, Sort sort) {
-    Estimate size = context.estimate(sort);
+    Estimate size = context.estimateSize(sort);
     // The sample and the shuffle must see the same rows.
     boolean selective = size.getByteCount() < source.traits().inputBytes() / 4;
     boolean repeatable =
@@ -81,7 +81,7 @@ record SortPlanner(StageContext context) {
     taskCount.raiseEstimate(partitionCount);
     return context
         .graph()
-        .shuffle(
+        .shuffleRows(
             input, count -> new Partitioning.KeyRange(keys, sample, count), taskCount, size, "");
   }
 
@@ -106,7 +106,7 @@ record SortPlanner(StageContext context) {
             project, List.of(), List.of(Ordering.createAscending(hashColumn)), rowCount, rowNumber);
     // Without this bound, every batch would send a full sample to one task.
     double fraction =
-        Math.min(1, (double) SAMPLE_MARGIN * rowCount / context.estimate(sort).rowCount());
+        Math.min(1, (double) SAMPLE_MARGIN * rowCount / context.estimateSize(sort).rowCount());
     Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
     Fragment candidates =
         input
@@ -115,7 +115,7 @@ record SortPlanner(StageContext context) {
     Fragment sample =
         new WindowPlanner(context).addTopN(candidates.addStep("sample sort keys"), top, List.of());
     return (PlanNode.BroadcastRead)
-        context.graph().broadcast(sample.selectColumns(keys), context.estimate(top)).root();
+        context.graph().broadcastRows(sample.selectColumns(keys), context.estimateSize(top)).root();
   }
 
   Fragment planLimit(Limit limit) {
@@ -161,7 +161,7 @@ record SortPlanner(StageContext context) {
   private Fragment gatherRows(Fragment input, LogicalNode plan) {
     return input.isSingleTask()
         ? input
-        : context.graph().shuffleByHash(input, List.of(), context.estimate(plan));
+        : context.graph().shuffleByHash(input, List.of(), context.estimateSize(plan));
   }
 
   private static boolean isPlainScan(LogicalNode plan) {

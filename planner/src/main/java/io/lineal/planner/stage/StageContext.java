@@ -32,8 +32,8 @@ record StageContext(
     return inputPlanner.apply(input, preferredKeys);
   }
 
-  Estimate estimate(LogicalNode plan) {
-    return estimator.estimate(plan);
+  Estimate estimateSize(LogicalNode plan) {
+    return estimator.estimateSize(plan);
   }
 
   /** Returns whether partitioning by {@code keys} alone is about as even as by {@code allKeys}. */

@@ -73,16 +73,18 @@ final class StageGraph {
       Estimate size,
       String name) {
     List<Integer> indexes = producer.getIndexes(keys);
-    return shuffle(producer, count -> new Partitioning.Hash(indexes, count), taskCount, size, name)
+    return shuffleRows(
+            producer, count -> new Partitioning.Hash(indexes, count), taskCount, size, name)
         .withDistribution(Distribution.createHash(keys));
   }
 
   /** Ends the stage of {@code producer} without moving rows between tasks. */
   Fragment materializeFragment(Fragment producer, Estimate size, String name) {
-    return shuffle(producer, Partitioning.ByTask::new, TaskCount.createForShuffle(0), size, name);
+    return shuffleRows(
+        producer, Partitioning.ByTask::new, TaskCount.createForShuffle(0), size, name);
   }
 
-  Fragment shuffle(
+  Fragment shuffleRows(
       Fragment producer,
       IntFunction<Partitioning> partitioning,
       TaskCount taskCount,
@@ -121,7 +123,7 @@ final class StageGraph {
   }
 
   /** Returns a fragment whose root is a {@code BroadcastRead} of all rows of {@code producer}. */
-  Fragment broadcast(Fragment producer, Estimate size) {
+  Fragment broadcastRows(Fragment producer, Estimate size) {
     producer.taskCount().markBroadcast();
     Fragment stored =
         producer.root() instanceof PlanNode.ShuffleRead

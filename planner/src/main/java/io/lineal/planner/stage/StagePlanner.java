@@ -135,7 +135,7 @@ public final class StagePlanner {
                 scan.fields(),
                 pruning.isEmpty()
                     ? null
-                    : Expressions.substitute(Expressions.combineConjuncts(pruning), fields));
+                    : Expressions.substituteColumns(Expressions.combineConjuncts(pruning), fields));
     TaskCount taskCount = TaskCount.createForScan(0);
     taskCount.raiseEstimate(
         sizing.countForInput(tableScan.files().stream().mapToDouble(InputFile::size).sum()));
@@ -154,7 +154,7 @@ public final class StagePlanner {
 
   private Fragment planRange(Range range) {
     TaskCount taskCount = TaskCount.createForScan(range.taskCount());
-    taskCount.raiseEstimate(sizing.countForInput(estimator.estimate(range).getByteCount()));
+    taskCount.raiseEstimate(sizing.countForInput(estimator.estimateSize(range).getByteCount()));
     PlanNode node =
         new PlanNode.Range(range.start(), range.step(), range.rowCount(), List.of(DataType.BIGINT));
     return createSource(node, range, taskCount).addStep("range");
@@ -162,7 +162,7 @@ public final class StagePlanner {
 
   private Fragment createSource(PlanNode node, LogicalNode plan, TaskCount taskCount) {
     StageTraits traits =
-        StageTraits.createForInput(List.of(), estimator.estimate(plan).getByteCount());
+        StageTraits.createForInput(List.of(), estimator.estimateSize(plan).getByteCount());
     return new Fragment(node, plan.getColumns(), Distribution.ARBITRARY, taskCount, traits);
   }
 
@@ -174,7 +174,7 @@ public final class StagePlanner {
     SharedPlan shared = read.source();
     Fragment stored = sharedStages.get(shared);
     if (stored == null) {
-      Estimate size = estimator.estimate(shared.getPlan());
+      Estimate size = estimator.estimateSize(shared.getPlan());
       Fragment producer = planFragment(shared.getPlan(), List.of());
       List<ColumnReference> keys = sharedKeys.chooseKeys(shared, createContext());
       if (producer.root() instanceof PlanNode.ShuffleRead) {
@@ -193,7 +193,7 @@ public final class StagePlanner {
             Plans.renameColumns(read, read.sourceColumns(), read.columns()).assignments());
     Distribution distribution = renamed.distribution().retainColumns(read.columns());
     StageTraits traits =
-        StageTraits.createForInput(read.columns(), estimator.estimate(read).getByteCount());
+        StageTraits.createForInput(read.columns(), estimator.estimateSize(read).getByteCount());
     return new Fragment(
         renamed.root(), renamed.columns(), distribution, renamed.taskCount(), traits);
   }
@@ -210,12 +210,12 @@ public final class StagePlanner {
         inputs.set(
             i,
             graph.materializeFragment(
-                inputs.get(i), estimator.estimate(union.inputs().get(i)), ""));
+                inputs.get(i), estimator.estimateSize(union.inputs().get(i)), ""));
       }
     }
     TaskCount taskCount = inputs.getFirst().taskCount();
     inputs.forEach(input -> taskCount.merge(input.taskCount()));
-    taskCount.raiseEstimate(sizing.countForInput(estimator.estimate(union).getByteCount()));
+    taskCount.raiseEstimate(sizing.countForInput(estimator.estimateSize(union).getByteCount()));
     StageTraits traits =
         inputs.stream().map(Fragment::traits).reduce(StageTraits::combine).orElseThrow();
     PlanNode node =
@@ -250,10 +250,10 @@ public final class StagePlanner {
 
   private Fragment planRepartition(Repartition repartition) {
     Fragment input = planFragment(repartition.input(), List.of());
-    Estimate size = estimator.estimate(repartition);
+    Estimate size = estimator.estimateSize(repartition);
     TaskCount taskCount = TaskCount.createForShuffle(repartition.partitionCount());
     return repartition.keys().isEmpty() && repartition.partitionCount() != 1
-        ? graph.shuffle(
+        ? graph.shuffleRows(
             input.addOrderSensitivity(repartition.position(), ""),
             Partitioning.RoundRobin::new,
             taskCount,

@@ -29,7 +29,7 @@ record WindowPlanner(StageContext context) {
   }
 
   Fragment planWindow(Window window, List<ColumnReference> preferredKeys) {
-    Estimate size = context.estimate(window.input());
+    Estimate size = context.estimateSize(window.input());
     List<ColumnReference> keys = context.chooseKeys(window.partitionKeys(), preferredKeys, size);
     Fragment source = context.planInput(window.input(), context.proposeKeys(keys, size));
     Fragment input =
@@ -86,14 +86,14 @@ record WindowPlanner(StageContext context) {
   }
 
   Fragment planTopN(TopN top, List<ColumnReference> preferredKeys) {
-    Estimate size = context.estimate(top.input());
+    Estimate size = context.estimateSize(top.input());
     List<ColumnReference> keys = context.chooseKeys(top.partitionKeys(), preferredKeys, size);
     return addTopN(context.planInput(top.input(), context.proposeKeys(keys, size)), top, keys);
   }
 
   /** Adds {@code top} to its planned input, with a shuffle by {@code keys} if one is needed. */
   Fragment addTopN(Fragment source, TopN top, List<ColumnReference> keys) {
-    Estimate size = context.estimate(top);
+    Estimate size = context.estimateSize(top);
     List<Ordering> orderings = breakTies(top.orderings(), top.partitionKeys(), source.columns());
     Fragment input = source;
     if (top.partitionKeys().isEmpty()

@@ -111,7 +111,7 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
   /**
    * Returns the estimate of a relation in which {@code outputs} have the values of {@code sources}.
    */
-  Estimate project(List<ColumnReference> outputs, List<? extends Expression> sources) {
+  Estimate projectColumns(List<ColumnReference> outputs, List<? extends Expression> sources) {
     return new Estimate(rowCount, Lists.zipToMap(outputs, Lists.map(sources, this::getColumn)));
   }
 }

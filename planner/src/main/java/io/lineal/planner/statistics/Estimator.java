@@ -37,7 +37,7 @@ public final class Estimator {
 
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
 
-  public Estimate estimate(LogicalNode node) {
+  public Estimate estimateSize(LogicalNode node) {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
       estimate = computeEstimate(node);
@@ -52,10 +52,12 @@ public final class Estimator {
       case Values values -> withOutputs(new Estimate(values.rows().size(), Map.of()), values);
       case Range range -> estimateRange(range);
       case SharedRead read ->
-          estimate(read.source().getPlan()).project(read.columns(), read.sourceColumns());
+          estimateSize(read.source().getPlan())
+              .projectColumns(read.columns(), read.sourceColumns());
       case Filter filter -> estimateFilter(filter);
       case Project project ->
-          estimate(project.input()).project(project.getColumns(), project.getExpressions());
+          estimateSize(project.input())
+              .projectColumns(project.getColumns(), project.getExpressions());
       case Join join -> withOutputs(estimateJoin(join), join);
       case Union union -> estimateUnion(union);
       case Expand expand -> estimateExpand(expand);
@@ -75,7 +77,7 @@ public final class Estimator {
   }
 
   private Estimate estimateFilter(Filter filter) {
-    Estimate input = estimate(filter.input());
+    Estimate input = estimateSize(filter.input());
     Estimate result = FilterEstimator.applyConjuncts(input, filter.conjuncts());
     // HAVING with a threshold usually looks for outliers.
     boolean threshold =
@@ -93,13 +95,13 @@ public final class Estimator {
   }
 
   private Estimate resizeEstimate(LogicalNode node, ToDoubleFunction<Estimate> rowCount) {
-    Estimate input = estimate(node.getInputs().getFirst());
+    Estimate input = estimateSize(node.getInputs().getFirst());
     return withOutputs(input.withRowCount(rowCount.applyAsDouble(input)), node);
   }
 
   private static Estimate withOutputs(Estimate estimate, LogicalNode node) {
     List<ColumnReference> columns = node.getColumns();
-    return estimate.project(columns, columns);
+    return estimate.projectColumns(columns, columns);
   }
 
   private static Estimate estimateScan(Scan scan) {
@@ -133,7 +135,7 @@ public final class Estimator {
   }
 
   private Estimate estimateUnion(Union union) {
-    List<Estimate> inputs = Lists.map(union.inputs(), this::estimate);
+    List<Estimate> inputs = Lists.map(union.inputs(), this::estimateSize);
     double rowCount = inputs.stream().mapToDouble(Estimate::rowCount).sum();
     Map<ColumnReference, ColumnEstimate> columns = new HashMap<>();
     for (int column = 0; column < union.columns().size(); column++) {
@@ -152,7 +154,7 @@ public final class Estimator {
   }
 
   private Estimate estimateExpand(Expand expand) {
-    Estimate input = estimate(expand.input());
+    Estimate input = estimateSize(expand.input());
     int factor = expand.projections().size();
     Estimate result = input.withRowCount(input.rowCount() * factor);
     for (int i = 0; i < expand.columns().size(); i++) {
@@ -177,8 +179,8 @@ public final class Estimator {
 
   /** Assumes a foreign key: the values of both sides come from the smaller of the two domains. */
   private Estimate estimateJoin(Join join) {
-    Estimate left = estimate(join.left());
-    Estimate right = estimate(join.right());
+    Estimate left = estimateSize(join.left());
+    Estimate right = estimateSize(join.right());
     List<EquiCondition> keys = EquiCondition.findAll(join);
     List<Expression> leftKeys = Lists.map(keys, EquiCondition::left);
     List<Expression> rightKeys = Lists.map(keys, EquiCondition::right);
@@ -198,7 +200,8 @@ public final class Estimator {
         Lists.filter(
             join.conditions(),
             condition ->
-                EquiCondition.match(condition, left.columns().keySet(), right.columns().keySet())
+                EquiCondition.matchCondition(
+                        condition, left.columns().keySet(), right.columns().keySet())
                     == null);
     Estimate inner = FilterEstimator.applyConjuncts(new Estimate(pairCount, columns), residual);
     return switch (join.kind()) {
