@@ -109,12 +109,18 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     PageSlicer.slicePage(page, this::writeSlice);
   }
 
+  /** Starts to store the buffered rows, and returns the bytes that uploads hold until they end. */
+  public long startUploads() {
+    List.copyOf(openFiles.keySet()).forEach(this::storeFile);
+    return budget.getReservedBytes();
+  }
+
   /**
    * Stores the buffered rows and returns all files, those of one partition in row order. No file is
    * empty.
    */
   public List<DataFile> finish() {
-    List.copyOf(openFiles.keySet()).forEach(this::storeFile);
+    startUploads();
     uploads.awaitUploads(0);
     close();
     return List.copyOf(storedFiles);

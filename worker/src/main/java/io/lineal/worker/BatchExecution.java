@@ -95,14 +95,18 @@ final class BatchExecution {
     }
   }
 
-  /** Runs the batch and releases all that it holds. Every failure becomes the outcome. */
-  BatchOutcome runBatch() {
+  /**
+   * Runs the batch and releases all that it holds. Every failure becomes the outcome.
+   *
+   * @param slotRelease is run early if the batch has nothing left to do but wait for the store
+   */
+  BatchOutcome runBatch(Runnable slotRelease) {
     startNanos = System.nanoTime();
     startCpuNanos = resources.cpuClock().getThreadNanos();
     try (inputs) {
       checkNotCancelled();
       inputs.prefetchInputs();
-      return writeOutput();
+      return writeOutput(slotRelease);
     } catch (Throwable e) {
       return new BatchOutcome(createFailureReport(e), null);
     } finally {
@@ -113,7 +117,7 @@ final class BatchExecution {
     }
   }
 
-  private BatchOutcome writeOutput() {
+  private BatchOutcome writeOutput(Runnable slotRelease) {
     long outputBytes = resources.memory().getOutputBytes(command.immediate());
     ExecutionId executionId = getId().executionId();
     return switch (stage.getPlan().output()) {
@@ -125,7 +129,8 @@ final class BatchExecution {
                   write.target(),
                   getOutputDirectory(),
                   executionId,
-                  new MemoryBudget(outputBytes)));
+                  new MemoryBudget(outputBytes)),
+              slotRelease);
       case StageOutput.Result result ->
           writeFiles(
               DataFileWriter.createForResult(
@@ -133,7 +138,8 @@ final class BatchExecution {
                   result.fields(),
                   getOutputDirectory(),
                   executionId,
-                  new MemoryBudget(outputBytes)));
+                  new MemoryBudget(outputBytes)),
+              slotRelease);
     };
   }
 
@@ -155,14 +161,29 @@ final class BatchExecution {
     }
   }
 
-  private BatchOutcome writeFiles(DataFileWriter writer) {
+  private BatchOutcome writeFiles(DataFileWriter writer, Runnable slotRelease) {
     try (writer) {
       TaskResults results = executeTasks(writer);
-      List<DataFile> files = writer.finish();
+      List<DataFile> files = finishFiles(writer, slotRelease);
       BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
       return new BatchOutcome(
           new WorkerMessage.BatchSucceeded(getId(), results, files, PartitionSizes.NONE, metrics),
           null);
+    }
+  }
+
+  /** The next batch needs the slot's memory, so the uploads move to the budget for transfers. */
+  private List<DataFile> finishFiles(DataFileWriter writer, Runnable slotRelease) {
+    long uploadBytes = writer.startUploads();
+    MemoryBudget transferBudget = resources.memory().getFetchBudget();
+    if (!transferBudget.tryReserve(uploadBytes)) {
+      return writer.finish();
+    }
+    try {
+      slotRelease.run();
+      return writer.finish();
+    } finally {
+      transferBudget.release(uploadBytes);
     }
   }
 

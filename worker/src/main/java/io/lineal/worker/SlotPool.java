@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 final class SlotPool {
   private final int slotCount;
   private final MemoryBudget fetchBudget;
+  private final Consumer<BatchExecution> slotReleaseListener;
   private final BiConsumer<BatchExecution, BatchOutcome> outcomeListener;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("slot-", 0).daemon().factory());
@@ -36,7 +38,9 @@ final class SlotPool {
   SlotPool(
       int slotCount,
       MemoryBudget fetchBudget,
+      Consumer<BatchExecution> slotReleaseListener,
       BiConsumer<BatchExecution, BatchOutcome> outcomeListener) {
+    this.slotReleaseListener = slotReleaseListener;
     this.slotCount = slotCount;
     this.fetchBudget = fetchBudget;
     this.outcomeListener = outcomeListener;
@@ -66,6 +70,11 @@ final class SlotPool {
 
   void finishBatch(BatchExecution batch) {
     batches.remove(batch.getId());
+    releaseSlot(batch);
+  }
+
+  /** Lets the next batch start, while this one may still wait for its uploads. */
+  void releaseSlot(BatchExecution batch) {
     slotHolders.remove(batch);
     fillSlots();
   }
@@ -105,6 +114,8 @@ final class SlotPool {
   }
 
   private void startBatch(BatchExecution batch) {
-    threads.execute(() -> outcomeListener.accept(batch, batch.runBatch()));
+    threads.execute(
+        () ->
+            outcomeListener.accept(batch, batch.runBatch(() -> slotReleaseListener.accept(batch))));
   }
 }

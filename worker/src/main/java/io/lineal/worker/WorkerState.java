@@ -62,7 +62,11 @@ final class WorkerState {
     this.server = server;
     this.shutdownListener = shutdownListener;
     slots =
-        new SlotPool(config.coreCount(), resources.memory().getFetchBudget(), this::finishBatch);
+        new SlotPool(
+            config.coreCount(),
+            resources.memory().getFetchBudget(),
+            this::releaseSlot,
+            this::finishBatch);
     peerCopies = new PeerCopies(resources);
     checkpoints =
         new CheckpointQueue(
@@ -188,6 +192,10 @@ final class WorkerState {
               Objects.requireNonNull(readEnvironment),
               this::sendMessage));
     }
+  }
+
+  private synchronized void releaseSlot(BatchExecution batch) {
+    slots.releaseSlot(batch);
   }
 
   private synchronized void finishBatch(BatchExecution batch, BatchOutcome outcome) {

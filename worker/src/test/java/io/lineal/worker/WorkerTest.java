@@ -24,15 +24,21 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import java.io.File;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,7 +56,10 @@ class WorkerTest {
   private static final StageAttempt CONSUMER = new StageAttempt("job", 2, 1);
   private static final StageAttempt ENDLESS = new StageAttempt("job", 3, 1);
 
+  private static final StageAttempt WRITER = new StageAttempt("job", 4, 1);
+
   @TempDir Path directory;
+  private final Semaphore uploadPermit = new Semaphore(1);
   private final FakeLeader leader = new FakeLeader();
   private final FakeLeader standby = new FakeLeader();
   private Path dataDirectory;
@@ -69,9 +78,28 @@ class WorkerTest {
                 1,
                 256 << 20,
                 TransportSecurity.NONE),
-            Stores.create());
+            createGatedStore());
     address = leader.becomeLeader(1).address();
     startJob(Settings.DEFAULT);
+  }
+
+  /** Returns a store whose uploads wait while the test holds {@code uploadPermit}. */
+  private Store createGatedStore() {
+    Store store = Stores.create();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("putObject")) {
+            uploadPermit.acquire();
+            uploadPermit.release();
+          }
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
   }
 
   private void startJob(Settings settings) {
@@ -149,6 +177,21 @@ class WorkerTest {
     assertThat(listFiles()).hasSize(1);
     leader.sendMessage(new CoordinatorMessage.DropStageAttempt(PRODUCER));
     waitUntilFileCount(0);
+  }
+
+  @Test
+  void runsTheNextBatchDuringAnUploadAndReportsTheUploadOnlyAfterIt() throws Exception {
+    uploadPermit.acquire();
+    BatchId writer = startBatch(WRITER, false);
+    BatchId next = startBatch(PRODUCER, false);
+
+    assertThat(leader.receiveMessage(BatchSucceeded.class).batch()).isEqualTo(next);
+    uploadPermit.release();
+    BatchSucceeded report = leader.receiveMessage(BatchSucceeded.class);
+
+    assertThat(report.batch()).isEqualTo(writer);
+    assertThat(report.files()).hasSize(1);
+    assertThat(directory.resolve("result").toFile().list()).hasSize(1);
   }
 
   @Test
@@ -297,12 +340,22 @@ class WorkerTest {
                 2,
                 new PlanNode.ShuffleRead(1, List.of(0), TYPES),
                 List.of(new StageInput(1, false, true))),
-            createStage(3, endless, List.of()));
+            createStage(3, endless, List.of()),
+            createStage(
+                4,
+                new PlanNode.Range(0, 1, ROW_COUNT, TYPES),
+                List.of(),
+                new StageOutput.Result(List.of(new Field("id", DataType.BIGINT)))));
     return new JobPlan("", stages, settings, 0, List.of());
   }
 
   private static StagePlan createStage(int id, PlanNode root, List<StageInput> inputs) {
     StageOutput output = new StageOutput.Shuffle(new Partitioning.Hash(List.of(0), TASK_COUNT));
+    return createStage(id, root, inputs, output);
+  }
+
+  private static StagePlan createStage(
+      int id, PlanNode root, List<StageInput> inputs, StageOutput output) {
     return new StagePlan(
         id,
         "",
@@ -323,7 +376,12 @@ class WorkerTest {
         new BatchId(stage, new ExecutionId(1, nextSequence++), new TaskRange(0, TASK_COUNT));
     leader.sendMessage(
         new CoordinatorMessage.RunBatch(
-            id, 1, stage.equals(CONSUMER) ? List.of(PRODUCER) : List.of(), null, null, immediate));
+            id,
+            1,
+            stage.equals(CONSUMER) ? List.of(PRODUCER) : List.of(),
+            null,
+            stage.equals(WRITER) ? Uris.convertToUri(directory.resolve("result")) : null,
+            immediate));
     return id;
   }
 

@@ -131,7 +131,9 @@ public final class ShuffleClient implements Closeable {
       connection.setReadTimeout(PollingWait.POLL_INTERVAL);
       connection.setWriteTimeout(wait.getTimeout().plus(PollingWait.POLL_INTERVAL));
       connection.sendFrame(Serialization.BINARY.writeValueAsBytes(request));
-      handler.readResponse(new ShuffleResponse(connection, wait));
+      try (ShuffleResponse response = new ShuffleResponse(connection, wait)) {
+        handler.readResponse(response);
+      }
       isReusable = true;
     } finally {
       if (!isReusable || !offerConnection(peer, connection)) {

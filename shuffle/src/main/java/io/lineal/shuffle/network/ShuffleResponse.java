@@ -1,10 +1,10 @@
 package io.lineal.shuffle.network;
 
 import io.lineal.core.Serialization;
-import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.protocol.Connection;
 import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.shuffle.memory.ScratchBuffer;
 import io.lineal.shuffle.segment.SegmentFile;
 import io.lineal.shuffle.segment.SliceSink;
 import java.io.DataInputStream;
@@ -14,13 +14,13 @@ import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
 /** The response to one request, read one segment at a time. After an exception it is unusable. */
-public final class ShuffleResponse {
+public final class ShuffleResponse implements AutoCloseable {
 
   private static final int MAX_ADDRESS_BYTES = 4 << 10;
 
   private final DataInputStream input;
   private final PollingWait wait;
-  private final ByteWriter buffer = new ByteWriter();
+  private final ScratchBuffer buffer = new ScratchBuffer();
   private int peekedTag = -1;
 
   ShuffleResponse(Connection connection, PollingWait wait) {
@@ -76,6 +76,11 @@ public final class ShuffleResponse {
     return byteCount;
   }
 
+  @Override
+  public void close() {
+    buffer.close();
+  }
+
   private int readTag() throws IOException {
     int tag = peekedTag >= 0 ? peekedTag : input.readUnsignedByte();
     peekedTag = -1;
@@ -90,7 +95,7 @@ public final class ShuffleResponse {
     if (length <= 0) {
       throw new ProtocolException("Element length " + length + " is not positive");
     }
-    byte[] bytes = buffer.reserveBytes(length);
+    byte[] bytes = buffer.getWriter().reserveBytes(length);
     input.readFully(bytes, 0, length);
     return new ByteRange(bytes, 0, length);
   }

@@ -83,11 +83,12 @@ public final class ShuffleServer implements Closeable {
 
   private void sendSlices(ShuffleRequest.ReadSlices request, Connection connection)
       throws IOException {
-    SliceReader reader = new SliceReader(request.selection());
     SliceSender sender = new SliceSender(connection);
-    for (BatchId id : request.segments()) {
-      LocalSegment segment = segments.findSegment(id);
-      sender.endSegment(segment != null && sendSegment(segment, reader, sender));
+    try (SliceReader reader = new SliceReader(request.selection())) {
+      for (BatchId id : request.segments()) {
+        LocalSegment segment = segments.findSegment(id);
+        sender.endSegment(segment != null && sendSegment(segment, reader, sender));
+      }
     }
     sender.flushBuffer();
   }

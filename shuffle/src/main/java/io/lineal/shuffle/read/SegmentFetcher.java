@@ -139,9 +139,8 @@ final class SegmentFetcher {
   }
 
   private void readFromWorker(WorkerAddress worker, List<BatchId> ids) {
-    SliceReader reader = new SliceReader(selection);
     if (worker.equals(environment.self())) {
-      ids.forEach(id -> readLocalFile(id, reader));
+      ids.forEach(this::readLocalFile);
       return;
     }
     Deque<BatchId> remaining = new ArrayDeque<>(ids);
@@ -151,7 +150,7 @@ final class SegmentFetcher {
       remaining.clear();
       for (BatchId id : ids) {
         if (hasLocalFile(id)) {
-          readLocalFile(id, reader);
+          readLocalFile(id);
         } else {
           remaining.add(id);
         }
@@ -177,8 +176,8 @@ final class SegmentFetcher {
     return environment.segments().findSegment(id) != null && isUsable(id, environment.self());
   }
 
-  private void readLocalFile(BatchId id, SliceReader reader) {
-    try {
+  private void readLocalFile(BatchId id) {
+    try (SliceReader reader = new SliceReader(selection)) {
       LocalSegment segment = environment.segments().findSegment(id);
       if (segment == null) {
         throw new NoSuchFileException(SegmentIndex.formatId(id));
@@ -230,14 +229,14 @@ final class SegmentFetcher {
   private void readCheckpoint(BatchId id) {
     Map<BatchId, SegmentIndex> indexes = request.segmentList().getCheckpointIndexes();
     SegmentBytes source = request.checkpoints().openCheckpoint(id);
-    try {
+    try (SliceReader reader = new SliceReader(selection)) {
       SegmentIndex index = indexes.get(id);
       if (index == null) {
         index = SegmentIndex.readIndex(source, id);
         indexes.put(id, index);
       }
       SliceCollector collector = createCollector();
-      new SliceReader(selection).readSlices(index, source, collector);
+      reader.readSlices(index, source, collector);
       addSegment(id, collector);
       checkpointReadCount.incrementAndGet();
     } catch (IOException | CorruptFrameException e) {

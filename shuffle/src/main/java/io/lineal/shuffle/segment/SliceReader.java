@@ -1,8 +1,8 @@
 package io.lineal.shuffle.segment;
 
-import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.message.BatchId;
 import io.lineal.shuffle.memory.ByteRange;
+import io.lineal.shuffle.memory.ScratchBuffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -12,10 +12,10 @@ import java.util.stream.IntStream;
  * Extracts the selected pages and columns from copies of segments. Reuses its buffers; not
  * thread-safe.
  */
-public final class SliceReader {
+public final class SliceReader implements AutoCloseable {
   private final Selection selection;
-  private final ByteWriter stored = new ByteWriter();
-  private final ByteWriter projected = new ByteWriter();
+  private final ScratchBuffer stored = new ScratchBuffer();
+  private final ScratchBuffer projected = new ScratchBuffer();
 
   public SliceReader(Selection selection) {
     this.selection = selection;
@@ -35,8 +35,9 @@ public final class SliceReader {
             PageFrames.verifyFrames(pages);
           }
         };
-    new SliceReader(new Selection(Selection.ALL_PARTITIONS, columns))
-        .readSlices(index, source, verifier);
+    try (SliceReader reader = new SliceReader(new Selection(Selection.ALL_PARTITIONS, columns))) {
+      reader.readSlices(index, source, verifier);
+    }
     return index;
   }
 
@@ -66,13 +67,19 @@ public final class SliceReader {
     }
   }
 
+  @Override
+  public void close() {
+    stored.close();
+    projected.close();
+  }
+
   private ByteRange readPages(SegmentBytes source, long offset, int length) throws IOException {
-    byte[] bytes = stored.reserveBytes(length);
+    byte[] bytes = stored.getWriter().reserveBytes(length);
     source.readBytes(offset, ByteBuffer.wrap(bytes, 0, length));
     return new ByteRange(bytes, 0, length);
   }
 
   private ByteRange projectFrames(ByteRange frames) {
-    return PageFrames.projectFrames(frames, selection.columns(), projected);
+    return PageFrames.projectFrames(frames, selection.columns(), projected.getWriter());
   }
 }

@@ -54,6 +54,9 @@ public final class S3Store implements Store, AutoCloseable {
   private static final int MAX_DELETE_COUNT = 1000;
   private static final int CONCURRENT_REQUEST_COUNT = 32;
 
+  /** Each goes to another server, so the limit protects only this process. */
+  private static final int CONCURRENT_LISTING_COUNT = 256;
+
   private final S3Endpoints endpoints;
   private final S3Clients clients;
   private final S3Retrier retrier;
@@ -260,7 +263,7 @@ public final class S3Store implements Store, AutoCloseable {
         endpoints.getEndpoints(prefix.bucket()).stream()
             .gather(
                 Gatherers.mapConcurrent(
-                    CONCURRENT_REQUEST_COUNT, endpoint -> listPages(endpoint, prefix, delimiter)))
+                    CONCURRENT_LISTING_COUNT, endpoint -> listPages(endpoint, prefix, delimiter)))
             .flatMap(List::stream)
             .toList();
     String bucketUri = new S3Location(prefix.bucket(), "").toString();
