@@ -42,6 +42,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | Entry | Subject |
 | --- | --- |
 | [cold-start](cold-start.md) | Where the time of a small job goes |
+| [garbage-collection](garbage-collection.md) | The collector, and the cost of touching new memory |
 | [jit-compilation](jit-compilation.md) | The cost of compilation in new workers |
 
 ## Measurements and reviews

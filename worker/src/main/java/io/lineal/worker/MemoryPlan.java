@@ -4,8 +4,8 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.shuffle.memory.BlockPool;
 
 /**
- * The division of a worker's heap. The shares add up to 70%, because long-lived data must fit in
- * the old generation, and pages in flight need the rest.
+ * The division of a worker's heap. The shares add up to 70%, because pages in flight and the
+ * garbage collector need the rest.
  */
 final class MemoryPlan {
   private static final int OPERATOR_PERCENT = 34;

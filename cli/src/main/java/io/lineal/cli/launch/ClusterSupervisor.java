@@ -93,7 +93,7 @@ public final class ClusterSupervisor {
       arguments.addAll(config.tlsArguments());
       ProcessBuilder command =
           ChildProcesses.createCommand(
-              List.of("-Xmx2g", "-XX:ParallelGCThreads=2"),
+              List.of("-Xmx2g", "-XX:MaxNewSize=256m", "-XX:ParallelGCThreads=2"),
               arguments,
               cluster.getLogFile("coordinator-" + index));
       command.environment().put(SecurityOptions.TOKEN_VARIABLE, config.token().revealText());

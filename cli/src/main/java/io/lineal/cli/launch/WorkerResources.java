@@ -10,6 +10,9 @@ public record WorkerResources(int workerCount, int coreCount, long memoryBytes) 
   private static final long DEFAULT_BYTES_PER_CORE = 2L << 30;
   private static final long MIN_NON_HEAP_BYTES = 128L << 20;
 
+  /** The limit that {@code bin/lineal} applies to the machine's cores. */
+  private static final long YOUNG_MEBIBYTES_PER_CORE = 192;
+
   /** Replaces a null core count or memory size by an equal share of this machine. */
   public static WorkerResources divideMachine(
       int workerCount, @Nullable Integer coreCount, @Nullable Long memoryBytes) {
@@ -41,6 +44,7 @@ public record WorkerResources(int workerCount, int coreCount, long memoryBytes) 
     return List.of(
         "-Xms" + heapMebibytes + "m",
         "-Xmx" + heapMebibytes + "m",
+        "-XX:MaxNewSize=" + YOUNG_MEBIBYTES_PER_CORE * coreCount + "m",
         "-XX:ActiveProcessorCount=" + coreCount);
   }
 }
