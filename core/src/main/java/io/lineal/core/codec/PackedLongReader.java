@@ -1,5 +1,7 @@
 package io.lineal.core.codec;
 
+import java.util.Arrays;
+
 /** A reusable cursor over the output of {@link PackedLongWriter}. */
 public final class PackedLongReader {
   private byte[] bytes = new byte[0];
@@ -51,6 +53,43 @@ public final class PackedLongReader {
   }
 
   public void readLongs(long[] target, int offset, int count) {
+    if (width == 0) {
+      Arrays.fill(target, offset, offset + count, base);
+    } else if (width == Long.SIZE) {
+      readPlain(target, offset, count);
+    } else if (width <= PackedLongWriter.MAX_PAIRED_WIDTH) {
+      readPairs(target, offset, count);
+    } else {
+      readCodes(target, offset, count);
+    }
+  }
+
+  private void readPlain(long[] target, int offset, int count) {
+    byte[] source = bytes;
+    int start = (int) (bitPosition >>> 3);
+    for (int i = 0; i < count; i++) {
+      target[offset + i] = LittleEndian.getLong(source, start + i * Long.BYTES);
+    }
+    skipValues(count);
+  }
+
+  private void readPairs(long[] target, int offset, int count) {
+    byte[] source = bytes;
+    long position = bitPosition;
+    long mask = getMask();
+    for (int i = offset; i < offset + count - 1; i += 2) {
+      long word = LittleEndian.getLong(source, (int) (position >>> 3)) >>> (position & 7);
+      target[i] = base + (word & mask) * multiplier;
+      target[i + 1] = base + (word >>> width & mask) * multiplier;
+      position += 2L * width;
+    }
+    bitPosition = position;
+    if (count % 2 != 0) {
+      target[offset + count - 1] = readLong();
+    }
+  }
+
+  private void readCodes(long[] target, int offset, int count) {
     byte[] source = bytes;
     long position = bitPosition;
     long mask = getMask();

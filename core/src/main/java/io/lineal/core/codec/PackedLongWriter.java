@@ -11,6 +11,9 @@ public final class PackedLongWriter {
    */
   static final int MAX_PACKED_WIDTH = 56;
 
+  /** Two codes of this width take one load or store. */
+  static final int MAX_PAIRED_WIDTH = MAX_PACKED_WIDTH / 2;
+
   static final int MULTIPLIER_FLAG = 0x80;
 
   private PackedLongWriter() {}
@@ -36,7 +39,9 @@ public final class PackedLongWriter {
     if (multiplier != 1) {
       output.writeVarLong(multiplier);
     }
-    if (width > 0) {
+    if (width > 0 && width <= MAX_PAIRED_WIDTH && multiplier == 1) {
+      writePairs(values, start, end, min, width, output);
+    } else if (width > 0) {
       writeCodes(values, start, end, min, multiplier, width, output);
     }
   }
@@ -98,6 +103,27 @@ public final class PackedLongWriter {
       LittleEndian.putLong(target, position + i * Long.BYTES, values[start + i]);
     }
     output.setSize(position + (end - start) * Long.BYTES);
+  }
+
+  private static void writePairs(
+      long[] values, int start, int end, long min, int width, ByteWriter output) {
+    int length = getPackedLength(end - start, width);
+    byte[] target = output.reserveBytes(length);
+    int position = output.getSize();
+    long pending = 0;
+    int pendingBits = 0;
+    for (int i = start; i < end - 1; i += 2) {
+      pending |= ((values[i] - min) | (values[i + 1] - min) << width) << pendingBits;
+      pendingBits += 2 * width;
+      LittleEndian.putLong(target, position, pending);
+      position += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+    if ((end - start) % 2 != 0) {
+      LittleEndian.putLong(target, position, pending | (values[end - 1] - min) << pendingBits);
+    }
+    output.setSize(output.getSize() + length);
   }
 
   private static void writeCodes(

@@ -19,10 +19,19 @@ final class DigitFields {
     return Long.numberOfTrailingZeros(nonDigits | Long.MIN_VALUE) >>> 3;
   }
 
-  /** Returns the number for the first {@code length} bytes of {@code text}, which are digits. */
-  static long parseField(long text, int length) {
-    return sumDigits(
-        ((text ^ ASCII_ZEROS) << Byte.SIZE | 1) << (LENGTH_SHIFT - Byte.SIZE * length));
+  /**
+   * Returns the leading 1 and the first {@code length} digits of {@code text} as one digit per
+   * byte, the least significant in the highest.
+   */
+  static long alignDigits(long text, int length) {
+    return ((text ^ ASCII_ZEROS) << Byte.SIZE | 1) << (LENGTH_SHIFT - Byte.SIZE * length);
+  }
+
+  /** Replaces each result of {@link #alignDigits} by its number, in a loop that is vectorized. */
+  static void parseFields(long[] fields, int start, int end) {
+    for (int i = start; i < end; i++) {
+      fields[i] = sumDigits(fields[i]);
+    }
   }
 
   /**
@@ -52,7 +61,6 @@ final class DigitFields {
     return (int) (formatted >>> LENGTH_SHIFT);
   }
 
-  /** Takes one digit per byte, the most significant in the lowest. */
   private static long sumDigits(long digits) {
     long pairs = (digits * (10 << 8 | 1)) >>> 8 & 0x00FF00FF00FF00FFL;
     long halves = (pairs * (100 << 16 | 1)) >>> 16 & 0x0000FFFF0000FFFFL;

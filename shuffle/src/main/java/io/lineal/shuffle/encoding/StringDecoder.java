@@ -147,14 +147,18 @@ final class StringDecoder implements ColumnDecoder {
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
       int[] mergedIds = Objects.requireNonNull(headers[run].mergedIds());
-      PackedLongReader reader = numberReaders[run];
       int end = start + selection.getRowCount(i);
-      for (int row = start; row < end; row++) {
-        ids[row] = mergedIds[(int) reader.readLong()];
-      }
+      numberReaders[run].readLongs(numbers, 0, end - start);
+      translateIds(mergedIds, ids, start, end);
       start = end;
     }
     return new DictionaryColumn(ids.length, ids, dictionary.getEntries());
+  }
+
+  private void translateIds(int[] mergedIds, int[] ids, int start, int end) {
+    for (int row = start; row < end; row++) {
+      ids[row] = mergedIds[(int) numbers[row - start]];
+    }
   }
 
   private BytesColumn readStrings(RowSelection selection) {
@@ -206,20 +210,24 @@ final class StringDecoder implements ColumnDecoder {
 
   private void appendFormatted(
       StringPattern pattern, ByteReader input, int start, int end, int[] offsets) {
-    byte[] target =
-        output.reserveBytes((long) (end - start) * pattern.getMaxLength() + sumLengths(start, end));
-    int position = output.getSize();
-    for (int row = start; row < end; row++) {
-      if (numbers[row] == StringEncoding.MATCH_CODE) {
-        position = pattern.formatString(fields, row, target, position);
-      } else {
-        int length = getLength(row);
-        System.arraycopy(input.getBytes(), input.skipBytes(length), target, position, length);
-        position += length;
-      }
-      offsets[row + 1] = position;
+    int row = start;
+    while (row < end) {
+      int matchEnd = skipCodes(row, end, true);
+      byte[] target = output.reserveBytes((long) (matchEnd - row) * pattern.getMaxLength());
+      pattern.formatStrings(fields, row, matchEnd, target, offsets);
+      output.setSize(offsets[matchEnd]);
+      row = skipCodes(matchEnd, end, false);
+      appendPlain(input, matchEnd, row, offsets);
     }
-    output.setSize(position);
+  }
+
+  /** Returns the end of the rows that match the pattern, or of those that do not. */
+  private int skipCodes(int start, int end, boolean isMatch) {
+    int row = start;
+    while (row < end && (numbers[row] == StringEncoding.MATCH_CODE) == isMatch) {
+      row++;
+    }
+    return row;
   }
 
   private void appendEntries(int[] mergedIds, int start, int end, int[] offsets) {

@@ -6,6 +6,7 @@ import io.lineal.core.codec.LittleEndian;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Constant text with runs of digits, which is how programs format identifiers, paths, addresses and
@@ -15,28 +16,31 @@ final class StringPattern {
   /** Constant text, which may be empty, and whether a field follows it. */
   record Part(Symbol text, boolean hasField) {}
 
+  /** A part in a linked list, which is cheaper to traverse for each row than a short array. */
+  private record Link(long low, long high, int length, int field, @Nullable Link next) {}
+
+  private static final int NO_FIELD = -1;
+
   private final List<Part> parts;
   private final int fieldCount;
   private final int maxLength;
-
-  /** Three words per part: the two of its text, then its length, inverted if it has no field. */
-  private final long[] partWords;
+  private final @Nullable Link firstLink;
 
   StringPattern(List<Part> parts) {
     this.parts = parts;
-    partWords = new long[3 * parts.size()];
-    int textLength = 0;
-    int count = 0;
-    for (int i = 0; i < parts.size(); i++) {
-      Symbol text = parts.get(i).text();
-      partWords[3 * i] = text.low();
-      partWords[3 * i + 1] = text.high();
-      partWords[3 * i + 2] = parts.get(i).hasField() ? text.length() : ~text.length();
-      textLength += text.length();
-      count += parts.get(i).hasField() ? 1 : 0;
+    fieldCount = (int) parts.stream().filter(Part::hasField).count();
+    int length = fieldCount * DigitFields.MAX_LENGTH;
+    int field = fieldCount;
+    Link link = null;
+    for (Part part : parts.reversed()) {
+      Symbol text = part.text();
+      link =
+          new Link(
+              text.low(), text.high(), text.length(), part.hasField() ? --field : NO_FIELD, link);
+      length += text.length();
     }
-    fieldCount = count;
-    maxLength = textLength + fieldCount * DigitFields.MAX_LENGTH;
+    maxLength = length;
+    firstLink = link;
   }
 
   static StringPattern readPattern(ByteReader input) {
@@ -90,28 +94,26 @@ final class StringPattern {
   }
 
   /**
-   * Writes the string of {@code row} and up to 16 more bytes, and returns the string's end.
+   * Writes the strings of the rows {@code start .. end)} and up to 16 more bytes. Row {@code i}
+   * starts at {@code offsets[i]}, which must be set for the first row.
    *
    * @param fields as {@link DigitFields#formatFields} leaves them
    */
-  int formatString(long[][] fields, int row, byte[] target, int offset) {
-    long[] words = partWords;
-    int position = offset;
-    int field = 0;
-    int index = 0;
-    while (index != words.length) {
-      LittleEndian.putLong(target, position, words[index++]);
-      LittleEndian.putLong(target, position + Long.BYTES, words[index++]);
-      int length = (int) words[index++];
-      if (length < 0) {
-        position += ~length;
-      } else {
-        long digits = fields[field++][row];
-        LittleEndian.putLong(target, position + length, digits);
-        position += length + DigitFields.getLength(digits);
+  void formatStrings(long[][] fields, int start, int end, byte[] target, int[] offsets) {
+    int position = offsets[start];
+    for (int row = start; row < end; row++) {
+      for (Link link = firstLink; link != null; link = link.next) {
+        LittleEndian.putLong(target, position, link.low);
+        LittleEndian.putLong(target, position + Long.BYTES, link.high);
+        position += link.length;
+        if (link.field != NO_FIELD) {
+          long digits = fields[link.field][row];
+          LittleEndian.putLong(target, position, digits);
+          position += DigitFields.getLength(digits);
+        }
       }
+      offsets[row + 1] = position;
     }
-    return position;
   }
 
   /** No position passes the end of its string, so the block's padding covers all reads. */
@@ -144,8 +146,9 @@ final class StringPattern {
       int position = positions[i];
       long text = LittleEndian.getLong(bytes, position);
       int length = Math.min(DigitFields.countDigits(text), ends[i] - position);
-      target[offset + i] = DigitFields.parseField(text, length);
+      target[offset + i] = DigitFields.alignDigits(text, length);
       positions[i] = position + length;
     }
+    DigitFields.parseFields(target, offset, offset + block.count);
   }
 }

@@ -33,9 +33,10 @@ class StringPatternTest {
           text[i] = (byte) ('0' + rest % 10);
         }
         long word = LittleEndian.getLong(text, 0);
-        fields[number] = DigitFields.parseField(word, DigitFields.countDigits(word));
+        fields[number] = DigitFields.alignDigits(word, DigitFields.countDigits(word));
         expected[number] = word | (long) length << 56;
       }
+      DigitFields.parseFields(fields, 0, fields.length);
       assertThat(fields[fields.length - 1]).isEqualTo(2L * fields.length - 1);
       DigitFields.formatFields(fields, 0, fields.length);
       assertThat(Arrays.mismatch(fields, expected)).as("length %d", length).isEqualTo(-1);
@@ -72,8 +73,9 @@ class StringPatternTest {
         matchCount++;
         Arrays.stream(fields).forEach(field -> DigitFields.formatFields(field, 0, 1));
         byte[] target = new byte[pattern.getMaxLength() + Symbol.MAX_LENGTH];
-        int end = pattern.formatString(fields, 0, target, 0);
-        assertThat(Arrays.copyOf(target, end)).isEqualTo(Arrays.copyOf(source, length));
+        int[] offsets = new int[2];
+        pattern.formatStrings(fields, 0, 1, target, offsets);
+        assertThat(Arrays.copyOf(target, offsets[1])).isEqualTo(Arrays.copyOf(source, length));
       }
     }
     assertThat(matchCount).isBetween(3000, 19_000);
