@@ -11,7 +11,6 @@ import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.SpillFile;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -114,11 +113,7 @@ final class TableProber {
     pairs.startPage(page.rowCount());
     advancePairs(table, table.getIndex(), page);
     recordBuildMatches();
-    Arrays.fill(rows, 0, page.rowCount(), table.getRowCount());
-    for (int i = 0; i < pairs.getPairCount(); i++) {
-      rows[pairs.getProbeRows()[i]] = pairs.getBuildRows()[i];
-    }
-    return output.createPairs(page, null, table.getRows(), rows, page.rowCount());
+    return output.extendProbeRows(page, table.getRows(), pairs);
   }
 
   private @Nullable Page emitPairs(JoinTable table, Page page) {

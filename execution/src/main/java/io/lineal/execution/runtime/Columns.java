@@ -53,10 +53,13 @@ public final class Columns {
     return new Page(count, result);
   }
 
+  public static boolean isFixedWidth(FlatColumn column) {
+    return column instanceof LongColumn || column instanceof Int128Column;
+  }
+
   /** Like {@link #selectRows} for a column that stays alive anyway, so that a view always pays. */
   public static Column createView(Column column, int[] rows, int count) {
-    boolean isFixedWidth = column instanceof LongColumn || column instanceof Int128Column;
-    return column instanceof FlatColumn flat && !isFixedWidth
+    return column instanceof FlatColumn flat && !isFixedWidth(flat)
         ? new DictionaryColumn(count, Arrays.copyOf(rows, count), flat)
         : column.gatherRows(rows, 0, count);
   }
