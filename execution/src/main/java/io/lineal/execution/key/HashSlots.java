@@ -109,6 +109,48 @@ final class HashSlots {
     return groupCount++;
   }
 
+  /**
+   * Adds one group per hash, in a loop without branches. A group whose first slot is taken has no
+   * slot yet; its row is listed in {@code pendingRows}, for {@link #placeGroup} or {@link
+   * #discardGroup}.
+   *
+   * @return the number of pending rows
+   */
+  int addGroups(int[] hashes, int rowCount, int[] pendingRows) {
+    System.arraycopy(hashes, 0, groupHashes, groupCount, rowCount);
+    int[] table = slots;
+    int bits = slotBits;
+    // This only loads the slots into the cache, which the loop below would do a few at a time.
+    for (int row = 0; row < rowCount; row++) {
+      pendingRows[row] = table[hashes[row] >>> -bits];
+    }
+    int firstValue = groupCount + 1;
+    int pendingCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int index = hashes[row] >>> -bits;
+      int slot = table[index];
+      int takenMask = (slot | -slot) >> 31;
+      table[index] = slot | ((hashes[row] << bits | (firstValue + row)) & ~takenMask);
+      pendingRows[pendingCount] = row;
+      pendingCount -= takenMask;
+    }
+    groupCount += rowCount;
+    return pendingCount;
+  }
+
+  /** Fills an empty slot with a pending group. */
+  void placeGroup(int slotIndex, int groupId) {
+    slots[slotIndex] = groupHashes[groupId] << slotBits | (groupId + 1);
+  }
+
+  /**
+   * Gives a pending group, whose key equals another's, an arbitrary hash. Growth places all groups,
+   * and equal hashes would form one long cluster.
+   */
+  void discardGroup(int groupId) {
+    groupHashes[groupId] = (int) Hashes.mix(groupId);
+  }
+
   private static int getRequiredSlotBits(int groupCount) {
     int halfFullBits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(groupCount);
     return Math.max(
