@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.WindowCall.BoundKind;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.WindowFunction;
@@ -88,8 +89,7 @@ record WindowFrame(boolean range, Bound start, Bound end) {
       ExpressionAnalyzer analyzer) {
     ExpressionFactory factory = analyzer.context().factory();
     Expression key = analyzer.builder().evaluateOnce(sortKeys.getFirst());
-    // A wider type keeps key + offset from overflowing.
-    Expression wideKey = key.type().isIntegral() ? factory.createCast(key, DataType.BIGINT) : key;
+    Expression operand = factory.createCast(key, getOperandType(key.type()));
     List<@Nullable SqlNode> nodes = Arrays.asList(window.getLowerBound(), window.getUpperBound());
     Map<Integer, Expression> values = new HashMap<>();
     for (int i = 0; i < nodes.size(); i++) {
@@ -108,8 +108,10 @@ record WindowFrame(boolean range, Bound start, Bound end) {
             analyzer.createCall(
                 bound,
                 (getKind(bound) == BoundKind.PRECEDING) == descending ? "+" : "-",
-                wideKey,
-                offset));
+                operand,
+                key.type().isFloatingPoint() && offset.type().isNumeric()
+                    ? factory.createCast(offset, key.type())
+                    : offset));
       }
     }
     DataType type =
@@ -118,12 +120,27 @@ record WindowFrame(boolean range, Bound start, Bound end) {
             () ->
                 factory.findCommonType(
                     Lists.map(Lists.append(values.values(), key), Expression::type)));
+    if (type.kind() == TypeKind.DECIMAL
+        && values.values().stream().anyMatch(value -> value.type().scale() < key.type().scale())) {
+      throw SqlErrors.createUnsupported(
+          window, "A RANGE offset that does not fit in 38 digits beside a key of " + key.type());
+    }
     values.replaceAll((_, value) -> factory.createCast(value, type));
     sortKeys.set(0, factory.createCast(key, type));
     return new WindowFrame(
         true,
         new Bound(getKind(nodes.get(0)), 0, values.get(0)),
         new Bound(getKind(nodes.get(1)), 0, values.get(1)));
+  }
+
+  /** Returns the type in which key + offset neither overflows nor loses a digit of its fraction. */
+  private static DataType getOperandType(DataType key) {
+    int maxPrecision = DataType.MAX_DECIMAL_PRECISION - 1;
+    // The sum needs one more digit, and takes it from a fraction of over 6 digits.
+    if (key.precision() > maxPrecision && key.scale() > 6 && key.scale() <= maxPrecision) {
+      return DataType.createDecimal(maxPrecision, key.scale());
+    }
+    return key.isIntegral() ? DataType.BIGINT : key;
   }
 
   private static BoundKind getKind(@Nullable SqlNode bound) {
