@@ -46,5 +46,47 @@ that fix every run matched, at 25, 100, 250 and 2,000 million clicks.
 losses (three of all ten Lineal machines), pauses, and clocks 7 minutes ahead or 6 behind on five machines. Of 218 jobs, 201
 committed and 17 were cancelled on request; 1,340 table reads saw no wrong or mixed result, and the workers' disks ended empty.
 
-**Open:** the checker reported four stray one-byte `put-if-absent-probe` files in jobs' metadata directories, in a bucket
-sharded over three endpoints. That violates P3's cleanup, and its cause is not established. The run was not repeated on later commits.
+The checker reported four stray one-byte `put-if-absent-probe` files in jobs' metadata directories, which violates P3.
+That run's logs were not kept, and **the fault was never reproduced**: two runs of the same code on 17 machines (165 jobs)
+aimed power losses, pauses and one-way partitions at the coordinators and clock steps at the stores, and left no file.
+
+Reading found one mechanism that strands exactly this file. Cleanup runs once for a job without faults, and the probe was the only
+object that such a job wrote and then deleted. A PUT that timed out and was repeated can still arrive later, and creates it again.
+`CommitFaultTest.delayedDuplicatesOfACommitsWritesLeaveNoOtherFile` replays every write after the cleanup. The commit no longer
+writes a probe: it repeats the PUT of its consistency record, which stays anyway. A commit that loses a race also deletes
+metadata, so it now gets repeated cleanup passes.
+
+The same reading found that on a sharded bucket the probe tested whichever server its name hashed to. The record is now named so
+that it lies on the commit's server, and a coordinator tests every server of its state bucket.
+
+## A second attempt at 100 workers
+
+One cluster of 100 workers and 30 stores, 250 million clicks, no checkpoints. The code of release 0.1.0 took 12.7 s on 10 of these
+workers with a tenth of the data.
+
+| Phase, seconds | 10 workers | 100 workers | 100, after the changes below |
+| --- | --- | --- | --- |
+| Planning | 0.5 | 1.6 | 1.0 |
+| Scan | 2.6 | 9.2 | 5.0 to 7.3 |
+| Deduplicate | 2.1 | 5.3 | 4.4 to 5.0 |
+| Join | 1.3 | 3.5 | 3.0 to 3.6 |
+| Write | 5.3 | 9.8 | 5.8 to 6.8 |
+
+**The network is not the excuse.** `benchmarks/cluster/all_to_all.py` moves a shuffle's 80 MB per machine without Lineal. The last
+machine finished after 1.4 and 1.5 s among 10, and after 2.0 and 1.7 s among 90.
+
+CPU samples showed workers idle for 40 to 50% of the shuffle stages, and one store saturated while two others idled.
+
+| Change | Result |
+| --- | --- |
+| Files named to rotate over the stores, the next batch started during an upload, and pooled request buffers (6% of a worker's profile). They were measured only together | Second and third job of a cluster: 32.3 and 30.8 s became 27.6 and 28.4 s |
+| Slot threads at nice 0, 5 and 15, so that serving preempts computing | 23.1, 22.9, 28.3, 23.2 s; 24.0, 24.8 s; 21.4, 22.0 s. Within the noise; not kept |
+| The last wave of batches queued, so that its input is prefetched | No stage changed by more than its spread; not kept |
+| 200 batches per stage in place of about 420, for slices four times as large | 26.5, 26.6 s |
+| 100 batches per stage | 32.4, 32.4 s |
+
+The first trial of the priorities looked like a gain from 28 to 22 s. It was warm-up: one-core workers still compile in their fourth
+job, and the job's CPU time fell from 1,588 s to 900, 819, 763 and at last 645 s.
+
+So larger slices lose, and the earlier guess that requests are the cost does not hold at this size. Each batch waits for the slowest
+of 100 sources, on processors that differ by a factor of 2 and lose up to 30% to the host, and a stage of 3 s has only four waves to hide that.

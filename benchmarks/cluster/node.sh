@@ -8,10 +8,12 @@
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS wait WORKER_COUNT
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS generate CLICK_COUNT [OPTION ...]
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS run REPORT_FILE [OPTION ...]     prints the output's summary
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS traffic                  prints the stores' totals since their start
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS lineal COMMAND [OPTION ...]
 #
 # Hosts have commas between them. The first store holds the job log; the others share tables and
 # checkpoints. BENCHMARK_NAME separates clusters that share stores, and JOB_FILE replaces the main job.
+# A store answers 503 to a request beyond STORE_CONCURRENCY (default 2000).
 set -euo pipefail
 home=$(realpath "$(dirname "$0")/../..")
 lineal=$home/bin/lineal
@@ -30,7 +32,8 @@ case $role in
   store)
     mkdir -p "$1/state" "$1/data"
     MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_UPDATE=off MINIO_BROWSER=off \
-      MINIO_CALLHOME_ENABLE=off MINIO_API_REQUESTS_MAX=2000 MINIO_SCANNER_SPEED=slowest exec minio server --address :9000 "$1" ;;
+      MINIO_CALLHOME_ENABLE=off MINIO_API_REQUESTS_MAX=${STORE_CONCURRENCY:-2000} MINIO_SCANNER_SPEED=slowest \
+      MINIO_PROMETHEUS_AUTH_TYPE=public exec minio server --address :9000 "$1" ;;
   coordinator)
     exec "$lineal" coordinator "--state=s3://state/$name" "--checkpoint-directory=s3://data/$name-checkpoints" \
       --http-address=0.0.0.0:7400 --control-address=0.0.0.0:7401 "--advertised-host=$1" ;;
@@ -54,6 +57,12 @@ case $role in
   run)
     "$lineal" run "${JOB_FILE:-$home/examples/attribution.sql}" "--coordinator=$urls" "--warehouse=$warehouse" "--report=$1" "${@:2}"
     exec "$lineal" query - "--coordinator=$urls" "--warehouse=$warehouse" --format=csv < "$home/benchmarks/cluster/summary.sql" ;;
+  traffic)
+    curl -sS "http://{$store_hosts}:9000/minio/v2/metrics/cluster" | awk '
+      /^minio_s3_requests_total/ { requests += $NF }
+      /^minio_s3_traffic_sent_bytes/ { read_bytes += $NF }
+      /^minio_s3_traffic_received_bytes/ { written_bytes += $NF }
+      END { printf "requests=%d read_gb=%.2f written_gb=%.2f\n", requests, read_bytes / 1e9, written_bytes / 1e9 }' ;;
   lineal) exec "$lineal" "$@" ;;
   *) echo "Unknown role $role; see the start of $0" >&2; exit 2 ;;
 esac
