@@ -100,7 +100,7 @@ The readers, their samplers and the value parsers were read line by line for val
 Most have one cause: a rule was applied to the sample, and the scan then used a more lenient parser.
 
 A tool then rewrote one CSV and one JSON Lines sample in 125 ways in which people and spreadsheets save files. None gave a wrong
-value, before or after the fixes. Eight were refused with the cause. Numbers with a Unicode minus, brackets, units or full-width digits
+value, before or after the fixes. Seven are refused with the cause. Numbers with a Unicode minus, brackets, units or full-width digits
 stay `STRING` columns with their text unchanged, and spreadsheet date serials stay numbers.
 
 Left as they are: `1,234` in a tab-separated file is 1234; a row of totals or a repeated header outside the sample is data if it fits
