@@ -146,7 +146,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     long previousBytes =
         openFiles.containsKey(partition) ? openFiles.get(partition).getRetainedBytes() : 0;
     ParquetWriter writer =
-        openFiles.computeIfAbsent(partition, _ -> new ParquetWriter(schema, compressor));
+        openFiles.computeIfAbsent(
+            partition, _ -> new ParquetWriter(schema, compressor, bufferLimitBytes));
     writer.addPage(page);
     adjustReservation(writer.getRetainedBytes() - previousBytes);
     if (writer.getFileBytes() >= TARGET_FILE_BYTES) {

@@ -7,24 +7,31 @@ import io.lineal.format.csv.CsvReader;
 import io.lineal.format.json.JsonReader;
 import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.ScanInput;
+import io.lineal.format.scan.ScanMemory;
 import io.lineal.storage.Store;
 
 /** Reads the files of a {@link TableScan}. */
 public final class FileScans {
   private FileScans() {}
 
+  /** Opens a scan that never spills. */
+  public static TaskInput open(Store store, TableScan scan, int taskCount, TaskRange tasks) {
+    return open(store, scan, taskCount, tasks, ScanMemory.UNLIMITED);
+  }
+
   /**
    * Opens {@code tasks} of a scan of {@code taskCount} tasks. Any task count is valid, and the rows
    * of a task do not depend on the batch that reads it.
    */
-  public static TaskInput open(Store store, TableScan scan, int taskCount, TaskRange tasks) {
+  public static TaskInput open(
+      Store store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
     return new ScanInput(
         store,
         scan,
         taskCount,
         tasks,
         switch (scan.format()) {
-          case PARQUET -> ParquetReader::new;
+          case PARQUET -> request -> new ParquetReader(request, memory);
           case CSV -> CsvReader::open;
           case JSON_LINES -> JsonReader::open;
         });

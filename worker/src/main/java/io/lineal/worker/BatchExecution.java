@@ -19,7 +19,9 @@ import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
+import io.lineal.execution.runtime.SpillFile;
 import io.lineal.format.DataFileWriter;
+import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.read.ReadEnvironment;
 import io.lineal.shuffle.read.ShuffleInput;
 import io.lineal.shuffle.segment.SegmentFile;
@@ -258,7 +260,11 @@ final class BatchExecution {
 
     @Override
     public TaskInput openScan(TableScan scan) {
-      return inputs.openScan(scan);
+      // The last quarter is left to the operators.
+      return inputs.openScan(
+          scan,
+          new ScanMemory(
+              operatorBudget.getLimitBytes() / 4 * 3, () -> SpillFile.createForInput(this)));
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.format.FileScans;
+import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.read.ReadEnvironment;
 import io.lineal.shuffle.read.ReadRequest;
 import io.lineal.shuffle.read.SegmentList;
@@ -70,12 +71,12 @@ final class BatchInputs implements AutoCloseable {
     }
   }
 
-  TaskInput openScan(TableScan scan) {
+  TaskInput openScan(TableScan scan, ScanMemory memory) {
     long tableBytes = scan.files().stream().mapToLong(InputFile::size).sum();
     scanBytes +=
         (long) ((double) tableBytes * command.getPartitions().getTaskCount() / stage.taskCount());
     return new CountingInput(
-        FileScans.open(store, scan, stage.taskCount(), command.getPartitions()));
+        FileScans.open(store, scan, stage.taskCount(), command.getPartitions(), memory));
   }
 
   TaskInput openShuffle(PlanNode.ShuffleRead read) {

@@ -6,6 +6,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.PageFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,11 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary file of checksummed pages, created on the first append. Not thread-safe. */
-public final class SpillFile {
+public final class SpillFile implements PageFile {
   private final Path path;
   private final ByteWriter buffer;
   private final BatchContext context;
@@ -35,14 +37,22 @@ public final class SpillFile {
     this.onDelete = onDelete;
   }
 
+  /** Creates a file that can outlive a task, and that its owner deletes. */
+  public static SpillFile createForInput(BatchContext context) {
+    Path path = context.getSpillDirectory().resolve("input-" + UUID.randomUUID());
+    return new SpillFile(path, new ByteWriter(), context, _ -> {});
+  }
+
   public long getRowCount() {
     return rowCount;
   }
 
+  @Override
   public int getPageCount() {
     return pageCount;
   }
 
+  @Override
   public void appendPage(Page page) {
     context.checkCancelled();
     buffer.setSize(0);
@@ -68,6 +78,7 @@ public final class SpillFile {
     context.recordSpilledBytes(buffer.getSize());
   }
 
+  @Override
   public Page readPage(int pageIndex) {
     context.checkCancelled();
     long offset = pageOffsets[pageIndex];
@@ -105,6 +116,7 @@ public final class SpillFile {
     }
   }
 
+  @Override
   public void delete() {
     onDelete.accept(this);
     try {

@@ -174,12 +174,13 @@ final class ChunkFetcher {
     if (totalBytes > MAX_FETCH_BYTES) {
       double share =
           Math.min(1, (double) MAX_FETCH_BYTES / ranges.stream().mapToLong(Range::getLength).sum());
+      int minWindowBytes = Math.clamp(MAX_FETCH_BYTES / ranges.size(), 1, MIN_WINDOW_BYTES);
       return range ->
           new ChunkInput(
               file,
               range.start(),
               range.end(),
-              (int) Math.max(range.getLength() * share, MIN_WINDOW_BYTES));
+              (int) Math.max(range.getLength() * share, minWindowBytes));
     }
     if (buffer.capacity() < totalBytes) {
       buffer = ByteBuffer.allocate((int) (totalBytes + totalBytes / 8));

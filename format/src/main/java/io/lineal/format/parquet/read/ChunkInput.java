@@ -38,6 +38,11 @@ final class ChunkInput extends InputStream {
     return window.remaining() + (endOffset - nextOffset);
   }
 
+  /** Returns how much the window has grown for a page. */
+  long getExcessBytes() {
+    return windowBytes == 0 ? 0 : Math.max(window.capacity() - windowBytes, 0);
+  }
+
   /** Returns the next bytes, valid until the next read. */
   ByteBuffer readSlice(int length) {
     fillWindow(length);

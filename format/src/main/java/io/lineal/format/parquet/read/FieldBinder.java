@@ -22,9 +22,15 @@ final class FieldBinder {
   private final ParquetFile file;
   private final Map<String, Integer> fieldIds;
   private final Decompressor decompressor;
+  private final Runnable memoryCheck;
   private final List<LeafReader> leaves = new ArrayList<>();
 
-  FieldBinder(ParquetFile file, Map<String, Integer> fieldIds, Decompressor decompressor) {
+  FieldBinder(
+      ParquetFile file,
+      Map<String, Integer> fieldIds,
+      Decompressor decompressor,
+      Runnable memoryCheck) {
+    this.memoryCheck = memoryCheck;
     this.file = file;
     // A file that was added to an Iceberg table from outside has no ids.
     this.fieldIds =
@@ -37,25 +43,6 @@ final class FieldBinder {
   /** Returns the leaf readers of all columns bound so far. */
   List<LeafReader> getLeaves() {
     return leaves;
-  }
-
-  long getRetainedBytes() {
-    long byteCount = 0;
-    for (LeafReader leaf : leaves) {
-      byteCount += leaf.getRetainedBytes();
-    }
-    return byteCount;
-  }
-
-  /** Fails the batch before it exhausts the heap, which would end the whole worker. */
-  private void checkMemory() {
-    long limitBytes = Runtime.getRuntime().maxMemory() / 2;
-    if (getRetainedBytes() > limitBytes) {
-      throw new LinealException(
-          ErrorCode.OUT_OF_MEMORY,
-          "One page and dictionary of each of the %d columns read from %s exceed %d MiB, half of the heap. Select fewer columns, or give the worker more memory"
-              .formatted(leaves.size(), file.getUri(), limitBytes >> 20));
-    }
   }
 
   @Nullable FileField findColumn(Field column) {
@@ -152,7 +139,7 @@ final class FieldBinder {
       throw createTypeError(stored, type, path);
     }
     LeafReader reader =
-        new LeafReader(stored, type, conversion, isNested, decompressor, this::checkMemory);
+        new LeafReader(stored, type, conversion, isNested, decompressor, memoryCheck);
     leaves.add(reader);
     return reader;
   }

@@ -27,7 +27,7 @@ final class LeafReader implements FieldReader {
   private final boolean isNested;
   private final PageReader pages;
   private final Runnable memoryCheck;
-  private final Levels levels = new Levels();
+  private Levels levels = new Levels();
 
   private @Nullable ChunkDictionary dictionary;
   private @Nullable DataPage page;
@@ -60,7 +60,21 @@ final class LeafReader implements FieldReader {
   }
 
   long getRetainedBytes() {
-    return pages.getRetainedBytes() + (dictionary == null ? 0 : dictionary.getRetainedBytes());
+    return pages.getRetainedBytes()
+        + (dictionary == null ? 0 : dictionary.getRetainedBytes())
+        + levels.getRetainedBytes()
+        + 4L * pageRepetitions.length;
+  }
+
+  /** Ends the chunk and drops all buffers. */
+  void releaseBuffers() {
+    pages.releaseBuffers();
+    levels = new Levels();
+    pageRepetitions = new int[0];
+    dictionary = null;
+    page = null;
+    idDecoder = null;
+    valueDecoder = null;
   }
 
   void startChunk(CompressionCodec codec, List<ChunkInput> parts) {
@@ -159,10 +173,14 @@ final class LeafReader implements FieldReader {
     HybridDecoder definitions = Objects.requireNonNull(page).definitions();
     int maximumLevel = field.definitionLevel();
     int start = levels.count;
-    levels.reserveEntries(entryCount);
+    boolean hasNoNull =
+        definitions == null || (!isNested && definitions.trySkipRun(maximumLevel, entryCount));
+    if (isNested || !hasNoNull) {
+      levels.reserveEntries(entryCount);
+    }
     levels.count += entryCount;
     pageRemaining -= entryCount;
-    if (definitions == null || (!isNested && definitions.trySkipRun(maximumLevel, entryCount))) {
+    if (definitions == null || hasNoNull) {
       return readValues(entryCount, null, entryCount);
     }
     definitions.readValues(levels.definitions, start, entryCount);

@@ -40,6 +40,10 @@ final class Levels {
     return nulls;
   }
 
+  long getRetainedBytes() {
+    return 8L * definitions.length;
+  }
+
   void reserveEntries(int additionalCount) {
     int required = Math.addExact(count, additionalCount);
     if (required > definitions.length) {

@@ -42,7 +42,12 @@ final class PageReader {
   }
 
   long getRetainedBytes() {
-    return pageBytes.length;
+    return pageBytes.length + (inputs.isEmpty() ? 0 : inputs.getFirst().getExcessBytes());
+  }
+
+  void releaseBuffers() {
+    inputs.clear();
+    pageBytes = new byte[0];
   }
 
   void skipPage(PageHeader header) {

@@ -3,14 +3,19 @@ package io.lineal.format.parquet.read;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.pruning.ColumnBounds;
 import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
+import io.lineal.format.scan.ScanMemory;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +26,11 @@ public final class ParquetReader implements FileReader {
 
   private static final int MAX_PREFETCHED_ROW_GROUPS = 16;
 
+  /** Abandons the page that is being decoded, which is then read again through a spill file. */
+  private static final class MemoryLimitException extends RuntimeException {}
+
   private final FileRequest request;
+  private final ScanMemory memory;
   private final ParquetFile file;
   private final RowLocator locator;
   private final ChunkFetcher fetcher;
@@ -30,20 +39,28 @@ public final class ParquetReader implements FileReader {
   private final @Nullable FieldReader[] readers;
   private final long batchEndRow;
 
+  /** The index of each column's first leaf, and then the number of leaves. */
+  private final int[] firstLeaves;
+
   private int rowGroupIndex;
   private boolean isRowGroupOpen;
   private int pageRowLimit;
   private long nextRow;
+  private boolean isSpilling;
+  private @Nullable SpilledRows spilledRows;
 
-  public ParquetReader(FileRequest request) {
+  public ParquetReader(FileRequest request, ScanMemory memory) {
     this.request = request;
+    this.memory = memory;
     file = new ParquetFile(request.file());
     locator = new RowLocator(file.getRowGroups(), request.file().getSize(), request.taskBytes());
     fetcher = new ChunkFetcher(request.file());
-    binder = new FieldBinder(file, request.scan().fieldIds(), decompressor);
+    binder = new FieldBinder(file, request.scan().fieldIds(), decompressor, this::checkMemory);
     readers = new FieldReader[request.columns().size()];
+    firstLeaves = new int[readers.length + 1];
     for (int i = 0; i < readers.length; i++) {
       readers[i] = binder.bindColumn(getColumn(i));
+      firstLeaves[i + 1] = binder.getLeaves().size();
     }
     batchEndRow = locator.locateRow(request.endOffset());
     // An Iceberg table has field ids, and its schema is not a sample.
@@ -59,6 +76,11 @@ public final class ParquetReader implements FileReader {
       return seekRow(Math.max(nextRow, locator.locateRow(startOffset)), endRow)
           ? readRows(endRow)
           : null;
+    } catch (MemoryLimitException e) {
+      binder.getLeaves().forEach(LeafReader::releaseBuffers);
+      isSpilling = true;
+      isRowGroupOpen = false;
+      return readPage(startOffset, endOffset);
     } catch (IOException | RuntimeException e) {
       throw file.createReadError("row group " + rowGroupIndex, e);
     }
@@ -66,12 +88,32 @@ public final class ParquetReader implements FileReader {
 
   @Override
   public long getRetainedBytes() {
-    return binder.getRetainedBytes();
+    long byteCount = spilledRows == null ? 0 : TARGET_PAGE_BYTES;
+    for (LeafReader leaf : binder.getLeaves()) {
+      byteCount += leaf.getRetainedBytes();
+    }
+    return byteCount;
   }
 
   @Override
   public void close() {
     decompressor.close();
+    deleteSpilledRows();
+  }
+
+  /** A single column cannot be divided; it fails the batch before it ends the whole worker. */
+  private void checkMemory() {
+    long byteCount = getRetainedBytes();
+    if (byteCount > memory.limitBytes() && !isSpilling && readers.length > 1) {
+      throw new MemoryLimitException();
+    }
+    long limitBytes = Runtime.getRuntime().maxMemory() / 2;
+    if (byteCount > limitBytes) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The pages and dictionaries that are read together from %s exceed %d MiB, half of the heap. Select fewer columns or nested fields, or give the process more memory"
+              .formatted(file.getUri(), limitBytes >> 20));
+    }
   }
 
   /**
@@ -85,9 +127,7 @@ public final class ParquetReader implements FileReader {
       }
       RowGroup rowGroup = file.getRowGroups().get(rowGroupIndex);
       if (isRowGroupOpen) {
-        for (LeafReader leaf : binder.getLeaves()) {
-          leaf.skipRecords(row - nextRow);
-        }
+        skipRows(row - nextRow);
       } else if (mayMatch(rowGroup)) {
         openRowGroup(rowGroup, row);
       } else {
@@ -100,13 +140,39 @@ public final class ParquetReader implements FileReader {
     return false;
   }
 
+  private void skipRows(long rowCount) throws IOException {
+    if (spilledRows == null) {
+      for (LeafReader leaf : binder.getLeaves()) {
+        leaf.skipRecords(rowCount);
+      }
+      return;
+    }
+    for (long remaining = rowCount; remaining > 0; remaining -= pageRowLimit) {
+      spilledRows.readPage((int) Math.min(remaining, pageRowLimit));
+    }
+  }
+
   private void openRowGroup(RowGroup rowGroup, long row) throws IOException {
     long firstRow = locator.getFirstRow(rowGroupIndex);
-    fetcher.startRowGroup(
-        rowGroup,
-        row - firstRow,
-        Math.min(batchEndRow - firstRow, rowGroup.getNum_rows()),
-        binder.getLeaves());
+    long endRow = Math.min(batchEndRow - firstRow, rowGroup.getNum_rows());
+    long byteCount = 0;
+    for (LeafReader leaf : binder.getLeaves()) {
+      ColumnMetaData chunk = rowGroup.getColumns().get(leaf.getField().leafIndex()).getMeta_data();
+      // A decoded value takes at least a dictionary id, however small it is in the file.
+      byteCount +=
+          Math.max(chunk.getTotal_uncompressed_size(), Integer.BYTES * chunk.getNum_values());
+    }
+    pageRowLimit = computePageRows(rowGroup.getNum_rows(), byteCount);
+    if (isSpilling) {
+      spillRows(rowGroup, row - firstRow, endRow);
+    } else {
+      fetcher.startRowGroup(rowGroup, row - firstRow, endRow, binder.getLeaves());
+      prefetchRowGroups();
+    }
+    isRowGroupOpen = true;
+  }
+
+  private void prefetchRowGroups() {
     if (request.file().isRemote()) {
       IntStream following =
           IntStream.range(rowGroupIndex + 1, file.getRowGroups().size())
@@ -116,39 +182,68 @@ public final class ParquetReader implements FileReader {
           following.mapToObj(file.getRowGroups()::get).filter(this::mayMatch).iterator(),
           binder.getLeaves());
     }
-    long byteCount = 1;
-    for (LeafReader leaf : binder.getLeaves()) {
-      byteCount +=
-          rowGroup
-              .getColumns()
-              .get(leaf.getField().leafIndex())
-              .getMeta_data()
-              .getTotal_uncompressed_size();
+  }
+
+  private void spillRows(RowGroup rowGroup, long startRow, long endRow) throws IOException {
+    deleteSpilledRows();
+    SpilledRows rows = new SpilledRows(memory.spillFiles().get());
+    spilledRows = rows;
+    for (int i = 0; i < readers.length; i++) {
+      List<LeafReader> leaves = binder.getLeaves().subList(firstLeaves[i], firstLeaves[i + 1]);
+      fetcher.startRowGroup(rowGroup, startRow, endRow, leaves);
+      rows.startColumn(getColumn(i).type());
+      for (long row = startRow; row < endRow; ) {
+        int rowCount = limitRows(endRow - row, leaves, TARGET_PAGE_BYTES / readers.length);
+        rows.appendPart(readColumn(i, rowCount));
+        row += rowCount;
+      }
+      leaves.forEach(LeafReader::releaseBuffers);
     }
-    pageRowLimit =
-        Math.clamp(
-            TARGET_PAGE_BYTES * rowGroup.getNum_rows() / byteCount, 1, Page.TARGET_ROW_COUNT);
-    isRowGroupOpen = true;
+    pageRowLimit = computePageRows(endRow - startRow, rows.getByteCount());
+  }
+
+  private void deleteSpilledRows() {
+    if (spilledRows != null) {
+      spilledRows.deleteFile();
+      spilledRows = null;
+    }
   }
 
   private Page readRows(long endRow) throws IOException {
-    int rowCount =
-        (int)
-            Math.min(
-                Math.min(endRow, locator.getFirstRow(rowGroupIndex + 1)) - nextRow, pageRowLimit);
-    for (LeafReader leaf : binder.getLeaves()) {
-      rowCount = Math.min(rowCount, leaf.getRecordLimit(TARGET_PAGE_BYTES));
+    long remaining = Math.min(endRow, locator.getFirstRow(rowGroupIndex + 1)) - nextRow;
+    Page page;
+    if (spilledRows != null) {
+      page = spilledRows.readPage((int) Math.min(remaining, pageRowLimit));
+    } else {
+      int rowCount = limitRows(remaining, binder.getLeaves(), TARGET_PAGE_BYTES);
+      Column[] columns = new Column[readers.length];
+      for (int i = 0; i < columns.length; i++) {
+        columns[i] = readColumn(i, rowCount);
+      }
+      page = new Page(rowCount, columns);
     }
-    Column[] columns = new Column[readers.length];
-    for (int i = 0; i < columns.length; i++) {
-      FieldReader reader = readers[i];
-      columns[i] =
-          reader == null
-              ? ConstantColumn.createNulls(getColumn(i).type(), rowCount)
-              : reader.readColumn(rowCount);
+    nextRow += page.rowCount();
+    return page;
+  }
+
+  private int limitRows(long rowCount, List<LeafReader> leaves, long leafBytes) throws IOException {
+    int limit = (int) Math.min(rowCount, pageRowLimit);
+    for (LeafReader leaf : leaves) {
+      limit = Math.min(limit, leaf.getRecordLimit(leafBytes));
     }
-    nextRow += rowCount;
-    return new Page(rowCount, columns);
+    return limit;
+  }
+
+  private Column readColumn(int index, int rowCount) throws IOException {
+    FieldReader reader = readers[index];
+    return reader == null
+        ? ConstantColumn.createNulls(getColumn(index).type(), rowCount)
+        : reader.readColumn(rowCount);
+  }
+
+  private static int computePageRows(long rowCount, long byteCount) {
+    return Math.clamp(
+        TARGET_PAGE_BYTES * rowCount / Math.max(byteCount, 1), 1, Page.TARGET_ROW_COUNT);
   }
 
   private boolean mayMatch(RowGroup rowGroup) {

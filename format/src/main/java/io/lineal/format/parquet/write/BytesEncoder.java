@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Encodes strings and binaries with a dictionary while most values repeat, and plainly after that.
  */
 final class BytesEncoder implements ValueEncoder {
-  private static final int MAX_PAGE_BYTES = 256 << 10;
-
   /** Bounds a page of ids by the size that it has if the dictionary is abandoned. */
   private static final int MAX_EXPANDED_PAGE_BYTES = 16 << 20;
 
@@ -27,6 +25,7 @@ final class BytesEncoder implements ValueEncoder {
   /** An input dictionary with more entries per row than this is not worth a translation table. */
   private static final int MAX_TRANSLATED_ENTRIES_PER_ROW = 16;
 
+  private final ChunkLimits limits;
   private final BytesBounds bounds;
   private final ByteWriter plainValues = new ByteWriter();
   private BytesDictionary dictionary = new BytesDictionary();
@@ -37,13 +36,15 @@ final class BytesEncoder implements ValueEncoder {
 
   private int[] ids = new int[HybridEncoder.PADDING];
   private int idCount;
+  private long reservedBytes;
 
   private @Nullable BytesColumn translatedEntries;
 
   /** The id plus one of each entry of {@code translatedEntries}, or zero until a row uses it. */
   private int[] translatedIds = new int[0];
 
-  BytesEncoder(DataType type) {
+  BytesEncoder(DataType type, ChunkLimits limits) {
+    this.limits = limits;
     bounds = new BytesBounds(type);
   }
 
@@ -72,8 +73,9 @@ final class BytesEncoder implements ValueEncoder {
   public boolean isPageFull() {
     return usesDictionary
         ? dictionary.getByteCount() > MAX_DICTIONARY_BYTES
+            || !tryReserveDictionary()
             || (long) idCount * dictionary.getMaximumLength() > MAX_EXPANDED_PAGE_BYTES
-        : plainValues.getSize() >= MAX_PAGE_BYTES;
+        : plainValues.getSize() >= limits.pageBytes();
   }
 
   @Override
@@ -87,12 +89,16 @@ final class BytesEncoder implements ValueEncoder {
     idCount = 0;
     int size = dictionary.getSize();
     if (size - acceptedEntries.rowCount() <= MAX_NEW_ENTRY_SHARE * count
-        && dictionary.getByteCount() <= MAX_DICTIONARY_BYTES) {
+        && dictionary.getByteCount() <= MAX_DICTIONARY_BYTES
+        && tryReserveDictionary()) {
       acceptedEntries = dictionary.getEntries();
       return ValueEncoder.writeIds(ids, count, size, output);
     }
     writePlain(dictionary.getEntries().gatherRows(ids, 0, count), output);
     usesDictionary = false;
+    limits
+        .dictionaryBudget()
+        .release(Math.max(reservedBytes - acceptedEntries.getRetainedBytes(), 0));
     dictionary = new BytesDictionary();
     ids = new int[0];
     translatedEntries = null;
@@ -117,6 +123,15 @@ final class BytesEncoder implements ValueEncoder {
     return plainValues.getBytes().length
         + Math.max(dictionary.getRetainedBytes(), acceptedEntries.getRetainedBytes())
         + 4L * (ids.length + translatedIds.length);
+  }
+
+  private boolean tryReserveDictionary() {
+    long byteCount = dictionary.getRetainedBytes();
+    if (byteCount > reservedBytes
+        && limits.dictionaryBudget().tryReserve(byteCount - reservedBytes)) {
+      reservedBytes = byteCount;
+    }
+    return byteCount <= reservedBytes;
   }
 
   private boolean prepareTranslation(DictionaryColumn column) {

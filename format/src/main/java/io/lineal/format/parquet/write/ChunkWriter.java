@@ -25,11 +25,15 @@ final class ChunkWriter {
 
   private record DataPage(StoredPage page, long firstRow) {}
 
-  private static final int PAGE_ENTRY_COUNT = 16_384;
+  /** Estimates of the objects that describe a chunk and a page, which can exceed their bytes. */
+  private static final int CHUNK_METADATA_BYTES = 1024;
+
+  private static final int PAGE_METADATA_BYTES = 200;
 
   private final LeafColumn column;
   private final PageCompressor compressor;
   private final CompressionPolicy compression;
+  private final int maxPageEntryCount;
   private final ValueEncoder encoder;
   private final ValidityBuffer validity = new ValidityBuffer();
   private final LevelBuffer repetitions;
@@ -44,15 +48,16 @@ final class ChunkWriter {
   private long compressedBytes;
   private long uncompressedBytes;
 
-  ChunkWriter(LeafColumn column, PageCompressor compressor) {
+  ChunkWriter(LeafColumn column, PageCompressor compressor, ChunkLimits limits) {
+    maxPageEntryCount = limits.pageEntryCount();
     this.column = column;
     this.compressor = compressor;
     compression = new CompressionPolicy(compressor);
     encoder =
         switch (column.type().getLayout()) {
-          case BYTES -> new BytesEncoder(column.type());
+          case BYTES -> new BytesEncoder(column.type(), limits);
           case INT128 -> new Int128Encoder(column);
-          default -> new LongEncoder(column);
+          default -> new LongEncoder(column, limits);
         };
     repetitions = new LevelBuffer(column.repetitionLevel());
     definitions = new LevelBuffer(column.definitionLevel());
@@ -62,8 +67,13 @@ final class ChunkWriter {
     return compressedBytes;
   }
 
+  long getMetadataBytes() {
+    return CHUNK_METADATA_BYTES + (long) PAGE_METADATA_BYTES * pages.size();
+  }
+
   long getRetainedBytes() {
     return compressedBytes
+        + getMetadataBytes()
         + encoder.getRetainedBytes()
         + validity.getRetainedBytes()
         + repetitions.getRetainedBytes()
@@ -129,7 +139,7 @@ final class ChunkWriter {
     valueCount += values.rowCount();
     pageEntryCount += addedEntryCount;
     rowCount += addedRowCount;
-    if (pageEntryCount >= PAGE_ENTRY_COUNT || encoder.isPageFull()) {
+    if (pageEntryCount >= maxPageEntryCount || encoder.isPageFull()) {
       writeDataPage();
     }
   }

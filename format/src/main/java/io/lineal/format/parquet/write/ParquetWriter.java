@@ -28,6 +28,7 @@ public final class ParquetWriter {
 
   private final FileSchema schema;
   private final PageCompressor compressor;
+  private final long memoryBytes;
   private final FileContent content = new FileContent();
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<List<WrittenChunk>> writtenChunks = new ArrayList<>();
@@ -35,8 +36,11 @@ public final class ParquetWriter {
   private List<ChunkWriter> chunks = List.of();
   private long rowCount;
   private long rowGroupRowCount;
+  private long metadataBytes;
 
-  public ParquetWriter(FileSchema schema, PageCompressor compressor) {
+  /** Creates a writer whose open pages and dictionaries stay within half of {@code memoryBytes}. */
+  public ParquetWriter(FileSchema schema, PageCompressor compressor, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
     this.schema = schema;
     this.compressor = compressor;
     nullCounts = new long[schema.getFields().size()];
@@ -46,7 +50,11 @@ public final class ParquetWriter {
   /** Adds a non-empty page. Data pages end only between calls, so the page should be small. */
   public void addPage(Page page) {
     if (rowGroupRowCount == 0) {
-      chunks = schema.getLeaves().stream().map(leaf -> new ChunkWriter(leaf, compressor)).toList();
+      ChunkLimits limits = ChunkLimits.createForMemory(memoryBytes, schema.getLeaves().size());
+      chunks =
+          schema.getLeaves().stream()
+              .map(leaf -> new ChunkWriter(leaf, compressor, limits))
+              .toList();
     }
     for (int i = 0; i < nullCounts.length; i++) {
       nullCounts[i] +=
@@ -75,7 +83,7 @@ public final class ParquetWriter {
   }
 
   public long getRetainedBytes() {
-    long byteCount = content.getSize();
+    long byteCount = content.getSize() + metadataBytes;
     for (ChunkWriter chunk : chunks) {
       byteCount += chunk.getRetainedBytes();
     }
@@ -130,6 +138,7 @@ public final class ParquetWriter {
     long uncompressedBytes = 0;
     for (ChunkWriter chunk : chunks) {
       written.add(chunk.finishChunk(content));
+      metadataBytes += chunk.getMetadataBytes();
       rowGroup.addToColumns(written.getLast().metadata());
       uncompressedBytes += written.getLast().metadata().getMeta_data().getTotal_uncompressed_size();
     }
