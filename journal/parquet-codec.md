@@ -138,6 +138,31 @@ starts inside a row group decompresses all of it. Boundaries therefore move to t
 that is smaller than a task. In larger row groups the offset index, or else the page headers, skip to
 the first page. The last row also parsed a footer 600 times; large footers are now cached.
 
+## Wide tables
+
+A reader needs one whole page and dictionary of every column, and DuckDB and pyarrow write pages of 1 MB. With 600 columns, 4 slots and a
+1 GB heap, each scan stayed under its own limit of half the heap, and together they ended the process.
+
+| Option | Why not |
+| --- | --- |
+| One limit for all scans, which wait for each other | One scan of these files already needs more than the heap |
+| Drop the pages and decompress them again for each group of rows | The work grows with the square of the row group's size |
+| **Decode one column after the other into a spill file** | Chosen: linear, and only a scan past its share pays |
+
+The switch happens when a page is loaded, since the footer does not give page sizes. The writer's buffers had fixed sizes too, and its
+budget was checked only after a slice, in which all 600 dictionaries could grow at once. It now divides a quarter of its budget among the open
+pages, and its dictionaries share another quarter. An equal share per dictionary would have cost the main job its visitor dictionary.
+
+Copying 140,000 rows of 600 columns into a table, on 4 cores of a loaded machine with a 1 GB heap, one run each:
+
+| Input | Release 0.1.0 | Now |
+| --- | --- | --- |
+| pyarrow's file, 457 MB | Heap exhausted | 22.8 s |
+| DuckDB's file, 374 MB | Heap exhausted; 36.6 s with 8 GB | 23.1 s |
+| 200,000 generated rows, so that only the writer is wide | 14.7 s | 6.4 s |
+
+The reads are slow for another reason: each batch that starts inside one of these 330 MB row groups decompresses its pages again.
+
 ## Remote reads
 
 A 4 MB row group decodes in about 12 ms, less than one request to S3 takes, so the reader prefetches
