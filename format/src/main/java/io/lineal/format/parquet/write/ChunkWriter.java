@@ -32,6 +32,7 @@ final class ChunkWriter {
 
   private final LeafColumn column;
   private final PageCompressor compressor;
+  private final PageArena arena;
   private final CompressionPolicy compression;
   private final int maxPageEntryCount;
   private final ValueEncoder encoder;
@@ -48,7 +49,8 @@ final class ChunkWriter {
   private long compressedBytes;
   private long uncompressedBytes;
 
-  ChunkWriter(LeafColumn column, PageCompressor compressor, ChunkLimits limits) {
+  ChunkWriter(LeafColumn column, PageCompressor compressor, PageArena arena, ChunkLimits limits) {
+    this.arena = arena;
     maxPageEntryCount = limits.pageEntryCount();
     this.column = column;
     this.compressor = compressor;
@@ -107,7 +109,7 @@ final class ChunkWriter {
             .setNum_values(entryCount);
     Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
     if (pageCounts.containsKey(Encoding.RLE_DICTIONARY)) {
-      metadata.setDictionary_page_offset(file.appendBytes(writeDictionaryPage().bytes()));
+      metadata.setDictionary_page_offset(file.appendParts(writeDictionaryPage().parts()));
       metadata.addToEncoding_stats(
           new PageEncodingStats(PageType.DICTIONARY_PAGE, Encoding.PLAIN, 1));
       encodings.add(Encoding.PLAIN);
@@ -120,8 +122,10 @@ final class ChunkWriter {
     metadata.setEncodings(List.copyOf(encodings)).setData_page_offset(file.getSize());
     List<PageLocation> locations = new ArrayList<>();
     for (DataPage dataPage : pages) {
-      byte[] bytes = dataPage.page().bytes();
-      locations.add(new PageLocation(file.appendBytes(bytes), bytes.length, dataPage.firstRow()));
+      StoredPage page = dataPage.page();
+      locations.add(
+          new PageLocation(
+              file.appendParts(page.parts()), page.storedBytes(), dataPage.firstRow()));
     }
     ValueBounds bounds = encoder.getBounds();
     metadata
@@ -155,7 +159,8 @@ final class ChunkWriter {
     Encoding encoding = encoder.writePage(content);
 
     pageCounts.merge(encoding, 1, Integer::sum);
-    StoredPage page = countBytes(compression.finishPage(encoding, pageEntryCount));
+    compression.compressPage(encoding);
+    StoredPage page = storePage(PageType.DATA_PAGE, encoding, pageEntryCount);
     pages.add(new DataPage(page, pageFirstRow));
     pageFirstRow = rowCount;
     entryCount += pageEntryCount;
@@ -164,14 +169,14 @@ final class ChunkWriter {
 
   private StoredPage writeDictionaryPage() {
     int size = encoder.writeDictionary(compressor.startPage());
-    return countBytes(
-        compressor.finishPage(
-            PageType.DICTIONARY_PAGE, Encoding.PLAIN, size, PageCompressor.Effort.DEFAULT));
+    compressor.compressPage(PageCompressor.Effort.DEFAULT);
+    return storePage(PageType.DICTIONARY_PAGE, Encoding.PLAIN, size);
   }
 
-  private StoredPage countBytes(StoredPage page) {
-    compressedBytes += page.bytes().length;
-    uncompressedBytes += page.headerBytes() + page.uncompressedBytes();
+  private StoredPage storePage(PageType type, Encoding encoding, int count) {
+    StoredPage page = compressor.storePage(type, encoding, count, arena);
+    compressedBytes += page.storedBytes();
+    uncompressedBytes += page.uncompressedBytes();
     return page;
   }
 }

@@ -1,9 +1,7 @@
 package io.lineal.format.parquet.write;
 
 import io.lineal.format.parquet.write.PageCompressor.Effort;
-import io.lineal.format.parquet.write.PageCompressor.StoredPage;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.PageType;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses the data pages of one chunk with the least effort that earlier pages justify. */
@@ -32,8 +30,8 @@ final class CompressionPolicy {
     this.compressor = compressor;
   }
 
-  /** Returns the compressor's current content as a data page. */
-  StoredPage finishPage(Encoding encoding, int entryCount) {
+  /** Compresses the compressor's content, and returns the size of the result. */
+  int compressPage(Encoding encoding) {
     if (encoding != lastEncoding) {
       lastEncoding = encoding;
       remainingCopiedPages = 0;
@@ -41,23 +39,21 @@ final class CompressionPolicy {
     }
     if (remainingCopiedPages > 0) {
       remainingCopiedPages--;
-      return compressPage(encoding, entryCount, Effort.COPY);
+      return compressor.compressPage(Effort.COPY);
     }
-    StoredPage page =
-        compressPage(encoding, entryCount, searchEffort == null ? Effort.DEFAULT : searchEffort);
-    if (page.getCompressionRatio() > INCOMPRESSIBLE_RATIO) {
-      remainingCopiedPages = page.uncompressedBytes() > MIN_SAMPLE_BYTES ? COPIED_PAGE_COUNT : 0;
-    } else if (searchEffort == null && page.uncompressedBytes() >= MIN_TABLE_SAMPLE_BYTES) {
-      int size = compressPage(encoding, entryCount, Effort.SMALL_TABLE).bytes().length;
-      searchEffort =
-          size <= MAX_SMALL_TABLE_GROWTH * page.bytes().length
-              ? Effort.SMALL_TABLE
-              : Effort.DEFAULT;
+    int contentBytes = compressor.getContentBytes();
+    int size = compressor.compressPage(searchEffort == null ? Effort.DEFAULT : searchEffort);
+    if (size > INCOMPRESSIBLE_RATIO * contentBytes) {
+      remainingCopiedPages = contentBytes > MIN_SAMPLE_BYTES ? COPIED_PAGE_COUNT : 0;
+    } else if (searchEffort == null && contentBytes >= MIN_TABLE_SAMPLE_BYTES) {
+      int smallTableSize = compressor.compressPage(Effort.SMALL_TABLE);
+      if (smallTableSize <= MAX_SMALL_TABLE_GROWTH * size) {
+        searchEffort = Effort.SMALL_TABLE;
+        return smallTableSize;
+      }
+      searchEffort = Effort.DEFAULT;
+      return compressor.compressPage(Effort.DEFAULT);
     }
-    return page;
-  }
-
-  private StoredPage compressPage(Encoding encoding, int entryCount, Effort effort) {
-    return compressor.finishPage(PageType.DATA_PAGE, encoding, entryCount, effort);
+    return size;
   }
 }

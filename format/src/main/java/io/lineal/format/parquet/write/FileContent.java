@@ -25,9 +25,16 @@ public final class FileContent {
 
   /** Retains {@code bytes} and returns their offset in the file. */
   long appendBytes(byte[] bytes) {
-    buffers.add(ByteBuffer.wrap(bytes));
-    checksum.update(bytes);
-    size += bytes.length;
-    return size - bytes.length;
+    return appendParts(List.of(ByteBuffer.wrap(bytes)));
+  }
+
+  long appendParts(List<ByteBuffer> parts) {
+    long offset = size;
+    for (ByteBuffer part : parts) {
+      buffers.add(part);
+      checksum.update(part.duplicate());
+      size += part.remaining();
+    }
+    return offset;
   }
 }

@@ -29,6 +29,7 @@ public final class ParquetWriter {
   private final FileSchema schema;
   private final PageCompressor compressor;
   private final long memoryBytes;
+  private final PageArena arena = new PageArena();
   private final FileContent content = new FileContent();
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<List<WrittenChunk>> writtenChunks = new ArrayList<>();
@@ -53,7 +54,7 @@ public final class ParquetWriter {
       ChunkLimits limits = ChunkLimits.createForMemory(memoryBytes, schema.getLeaves().size());
       chunks =
           schema.getLeaves().stream()
-              .map(leaf -> new ChunkWriter(leaf, compressor, limits))
+              .map(leaf -> new ChunkWriter(leaf, compressor, arena, limits))
               .toList();
     }
     for (int i = 0; i < nullCounts.length; i++) {
@@ -83,7 +84,7 @@ public final class ParquetWriter {
   }
 
   public long getRetainedBytes() {
-    long byteCount = content.getSize() + metadataBytes;
+    long byteCount = content.getSize() + metadataBytes + arena.getUnusedBytes();
     for (ChunkWriter chunk : chunks) {
       byteCount += chunk.getRetainedBytes();
     }

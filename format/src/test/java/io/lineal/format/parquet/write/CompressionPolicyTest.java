@@ -51,6 +51,6 @@ class CompressionPolicyTest {
 
   private double compressPage(byte[] content) {
     compressor.startPage().writeBytes(content, 0, content.length);
-    return policy.finishPage(Encoding.PLAIN, 1).getCompressionRatio();
+    return (double) policy.compressPage(Encoding.PLAIN) / content.length;
   }
 }
