@@ -72,13 +72,17 @@ def check_and_delete_output(data_directory: Path, output_directory: Path) -> int
 
 
 class LocalCluster:
-    """A cluster of processes on the first core_count cores, stopped at the end of a with statement."""
+    """A cluster of processes on the first core_count cores, stopped at the end of a with statement.
 
-    def __init__(self, directory: Path, worker_count: int, worker_cores: int, core_count: int, options: tuple = ()):
+    Its JVMs are fresh unless warm_up is set, like those of the peers and of replacement workers.
+    """
+
+    def __init__(self, directory: Path, worker_count: int, worker_cores: int, core_count: int, options: tuple = (),
+                 warm_up: bool = False):
         self.directory = directory
         self.directory_option = f"--directory={directory}"
         command = [LINEAL, "cluster", "start", self.directory_option, f"--workers={worker_count}",
-                   f"--worker-cores={worker_cores}", "--format=json", *options]
+                   f"--worker-cores={worker_cores}", "--format=json", *options, *([] if warm_up else ["--no-warm-up"])]
         self.url = json.loads(subprocess.check_output(pin_command(command, core_count)))["url"]
 
     def list_worker_pids(self) -> list[int]:

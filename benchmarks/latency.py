@@ -94,7 +94,8 @@ def main() -> None:
 
         for core_count in sorted({2, 4, arguments.cores}):
             print_times(f"cold lineal run, {core_count} cores", 5, lambda: common.run_job(common.MAIN_JOB, options, core_count))
-        with common.LocalCluster(Path(directory), WORKER_COUNT, max(1, arguments.cores // WORKER_COUNT), arguments.cores) as cluster:
+        with common.LocalCluster(Path(directory), WORKER_COUNT, max(1, arguments.cores // WORKER_COUNT), arguments.cores,
+                                 warm_up=True) as cluster:
             client = ApiClient(cluster.url)
             print_times("new cluster, HTTP API", 10, lambda: client.run_job(common.MAIN_JOB.read_text(), small_data, warehouse))
             print_times("same cluster, lineal run --coordinator", 5,

@@ -30,6 +30,19 @@ Jackson builds each record's codec at its first use, on the log writer and then 
 
 The expected gain of 0.3 s in one process did not appear: the first stage ran sooner, but planning ended 0.25 s later, and the difference is within the noise. Preloading only the codecs gave 1.45 and 2.19. With worker processes, which are idle until the submit, the first stage ended at 0.54 s instead of 0.85 s, so it stays. That work is moved before the submit, not saved.
 
+## A cluster's first job
+
+A new cluster's first job runs nine stages in turn, each in code that no process has linked or compiled. `cluster start` now has
+each process run the example job twice on 100,000 generated clicks, on a private engine, before it serves. Sending the jobs through
+the cluster would have warmed the same code, but left them in the user's history.
+
+| 2 workers on 8 cores, loaded machine | Start, s | The first five jobs, s |
+| --- | --- | --- |
+| `--no-warm-up` | 3.2 | 1.72, 0.84, 0.64, 0.58, 0.48 |
+| Default | 9.1 | 0.56, 0.49, 0.43, 0.45, 0.43 |
+
+The work is moved, not saved. So a replacement worker and `run --workers` skip it, and so do the benchmarks that compare with a peer.
+
 ## Not improved
 
 - picocli's classes are compiled for Java 5, which the cache excludes. Loading them and building the command model takes about 0.1 s of every command.

@@ -44,7 +44,7 @@ the size doubles the total. G1's slots were at first about 10% slower. Unlike th
 puts safepoint polls into counted loops, and the launcher now removes them.
 
 With a nearly full heap (512 MiB for 2 slots, 2 shuffle partitions, so that operators spill), collection fell from 17.0 to 5.8 CPU s
-for `distinct_counts.sql` and from 17.8 to 15.4 for `sessions.sql`.
+for `distinct_counts.sql`, from 44.0 to 26.2 for `long_string_keys.sql` and from 17.8 to 15.4 for `sessions.sql`.
 
 ## Decision
 

@@ -74,6 +74,10 @@ public final class ClusterCommand {
               description =
                   "The job log, checkpoints and history; local or s3://. By default DIR/state.")
           @Nullable String state,
+      @Option(
+              names = "--no-warm-up",
+              description = "Starts sooner, but the first jobs wait for the JIT compiler.")
+          boolean skipWarmUp,
       @Option(names = FOREGROUND_OPTION, description = "Runs until SIGTERM instead of returning.")
           boolean foreground)
       throws IOException {
@@ -89,6 +93,7 @@ public final class ClusterCommand {
                   coordinatorCount,
                   workers.getResources(DEFAULT_WORKER_COUNT),
                   restartDelay,
+                  !skipWarmUp,
                   options.security.getOrGenerateToken(),
                   options.security.getOrGenerateWorkerSecret(),
                   options.security.getTlsArguments()))

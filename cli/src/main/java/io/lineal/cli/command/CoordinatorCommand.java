@@ -3,6 +3,7 @@ package io.lineal.cli.command;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Logging;
 import io.lineal.cli.launch.ChildProcesses;
+import io.lineal.cli.launch.SampleJobs;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.CoordinatorConfig;
@@ -12,6 +13,7 @@ import io.lineal.table.TableDefinition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
@@ -79,10 +81,16 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(names = ChildProcesses.SUPERVISED_OPTION, hidden = true)
   boolean supervised;
 
+  @Option(names = ChildProcesses.WARM_UP_OPTION, hidden = true)
+  @Nullable Path warmUpDirectory;
+
   @Mixin SecurityOptions security;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (warmUpDirectory != null) {
+      SampleJobs.runSampleJobs(warmUpDirectory);
+    }
     Logging.configureLogging(Level.INFO);
     InetSocketAddress http = Addresses.resolveAddress(httpAddress);
     CoordinatorConfig config =

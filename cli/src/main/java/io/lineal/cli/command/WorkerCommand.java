@@ -4,12 +4,14 @@ import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Logging;
 import io.lineal.cli.Termination;
 import io.lineal.cli.launch.ChildProcesses;
+import io.lineal.cli.launch.SampleJobs;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.protocol.Addresses;
 import io.lineal.storage.Stores;
 import io.lineal.worker.Worker;
 import io.lineal.worker.WorkerConfig;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,10 +74,16 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(names = ChildProcesses.SUPERVISED_OPTION, hidden = true)
   boolean supervised;
 
+  @Option(names = ChildProcesses.WARM_UP_OPTION, hidden = true)
+  @Nullable Path warmUpDirectory;
+
   @Mixin SecurityOptions security;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
+    if (warmUpDirectory != null) {
+      SampleJobs.runSampleJobs(warmUpDirectory);
+    }
     Logging.configureLogging(Level.INFO);
     Runtime runtime = Runtime.getRuntime();
     WorkerConfig config =

@@ -15,6 +15,9 @@ public final class ChildProcesses {
   /** Makes a child exit when its standard input closes, so that it never outlives its parent. */
   public static final String SUPERVISED_OPTION = "--supervised";
 
+  /** Makes a child run {@link SampleJobs} in the given directory before it serves. */
+  public static final String WARM_UP_OPTION = "--warm-up-directory";
+
   private ChildProcesses() {}
 
   static ProcessBuilder createCommand(

@@ -29,6 +29,7 @@ public final class ClusterSupervisor {
       int coordinatorCount,
       WorkerResources workers,
       Duration restartDelay,
+      boolean warmUp,
       Secret token,
       Secret workerSecret,
       List<String> tlsArguments) {}
@@ -62,7 +63,8 @@ public final class ClusterSupervisor {
           Stream.concat(coordinatorsByUrl.values().stream(), workers.stream()).toList();
       synchronized (this) {
         for (SupervisedProcess process : processes) {
-          process.startSupervising(config.restartDelay(), () -> saveState(cluster));
+          process.startSupervising(
+              getWarmUpArguments(), config.restartDelay(), () -> saveState(cluster));
         }
         saveState(cluster);
       }
@@ -72,6 +74,17 @@ public final class ClusterSupervisor {
           .toList()
           .forEach(CompletableFuture::join);
     }
+  }
+
+  /**
+   * A replacement gets no warm-up, because a job may be waiting for it. Nor do workers that share
+   * cores, whose warm-ups would take minutes in all.
+   */
+  private List<String> getWarmUpArguments() {
+    return config.warmUp()
+            && config.workers().workerCount() <= Runtime.getRuntime().availableProcessors()
+        ? List.of(ChildProcesses.WARM_UP_OPTION + "=" + config.directory())
+        : List.of();
   }
 
   private void createProcesses(LocalCluster cluster) throws IOException {

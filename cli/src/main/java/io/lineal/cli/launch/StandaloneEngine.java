@@ -94,7 +94,7 @@ public final class StandaloneEngine implements Engine {
         SupervisedProcess worker =
             ChildProcesses.createWorker(
                 resources, arguments, secret, directory, Path.of(directory + ".log"));
-        worker.startSupervising(RESTART_DELAY, () -> {});
+        worker.startSupervising(List.of(), RESTART_DELAY, () -> {});
         engine.workerProcesses.add(worker);
       }
       engine.waitForWorkers();

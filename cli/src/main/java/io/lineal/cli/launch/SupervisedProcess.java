@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,16 @@ final class SupervisedProcess {
     this.dataDirectory = dataDirectory;
   }
 
-  /** Starts the process; {@code onStart} runs after each later restart. */
-  void startSupervising(Duration restartDelay, Runnable onRestart) throws IOException {
+  /**
+   * Starts the process with {@code firstStartArguments} appended; {@code onRestart} runs after each
+   * later start.
+   */
+  void startSupervising(List<String> firstStartArguments, Duration restartDelay, Runnable onRestart)
+      throws IOException {
+    List<String> arguments = List.copyOf(command.command());
+    command.command().addAll(firstStartArguments);
     startProcess();
+    command.command(arguments);
     Thread.ofPlatform()
         .daemon()
         .name("supervisor")

@@ -29,7 +29,7 @@ public final class ProcessCluster implements AutoCloseable {
     this.initialStatus =
         readStatus(
             Stream.concat(
-                    Stream.of("cluster", "start", directoryOption, "--format=json"),
+                    Stream.of("cluster", "start", directoryOption, "--format=json", "--no-warm-up"),
                     Stream.of(options))
                 .toList());
   }

@@ -2,7 +2,9 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.cli.command.ReferenceCommand;
+import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.client.JobRequest;
 import io.lineal.client.LinealClient;
 import io.lineal.core.Serialization;
@@ -147,6 +149,34 @@ class CommandLineTest {
                   .runCommand("query", "SELECT sum(id) AS s FROM t", url, warehouse, "--format=csv")
                   .getCheckedOutput())
           .isEqualTo("s\n45\n");
+    }
+  }
+
+  @Test
+  void warmUpLeavesNoJobOrFile() throws IOException {
+    Path clusterDirectory = directory.resolve("cluster");
+    String directoryOption = "--directory=" + clusterDirectory;
+    try {
+      String status =
+          LINEAL
+              .runCommand(
+                  "cluster",
+                  "start",
+                  directoryOption,
+                  "--workers=1",
+                  "--worker-cores=1",
+                  "--format=json")
+              .getCheckedOutput();
+      JsonNode cluster = Serialization.JSON.readTree(status);
+      ProcessHandle worker = ProcessHandle.of(cluster.at("/workers/0/pid").asLong()).orElseThrow();
+      assertThat(worker.info().commandLine().orElseThrow()).contains(ChildProcesses.WARM_UP_OPTION);
+
+      String url = "--coordinator=" + cluster.get("url").asText();
+      String jobs = LINEAL.runCommand("job", "list", url, "--format=json").getCheckedOutput();
+      assertThat(Serialization.JSON.readTree(jobs).findValues("state")).isEmpty();
+      assertThat(clusterDirectory).isDirectoryNotContaining("glob:**/lineal-scratch-*");
+    } finally {
+      LINEAL.runCommand("cluster", "stop", directoryOption).getCheckedOutput();
     }
   }
 
