@@ -53,5 +53,6 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [spark-compatibility](spark-compatibility.md) | Whole queries compared with Spark |
 | [fault-audit](fault-audit.md) | Client histories under faults, checked against the promises |
 | [release-review](release-review.md) | The code read against its dependencies, and as a newcomer |
+| [query-review](query-review.md) | Wrong answers in the planner, and spilling queries compared with DuckDB |
 | [checkpoint-policy](checkpoint-policy.md), [batch-size](batch-size.md), [recovery-tuning](recovery-tuning.md) | The scheduler's trade-offs |
 | [cluster-scale](cluster-scale.md) | From 10 to 1,000 machines |

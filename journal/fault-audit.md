@@ -124,3 +124,17 @@ bounds the other run by half of that timeout.
 - No form of the test detected the removal of the waiting readers on the later code, although that adds 35 to 110% to the requests of seeds 2 to 6.
 
 The strict form has both assertions and the timeout of 3,600 s. It failed on f2ecef1, so the scheduler had to change.
+
+The fix cancels the batches that start after a worker's last message, since they would read all of its segments from the store.
+The same change made the simulator's store forget the unserved requests of a failed batch, as its links already did. That lowers
+the counts, so the two were checked apart:
+
+| Scheduler | Store model | Seed 1 | Requests of seeds 1 to 6 |
+| --- | --- | --- | --- |
+| Fixed | Old | 1,630 s | 15,000 to 82,000 |
+| Fixed | New | 1,630 s | 4,000 to 28,000 |
+| Old | New | 1,652 s | 40,000 to 232,000 |
+
+The fixed scheduler meets the original bounds on the original model. The new model alone would have met the time bound too, so a
+second test bounds the requests under bursts of losses by 44,800. It measures 8,000, against 141,000 without the waiting readers
+and 108,000 without the cancellation. These scenarios no longer depend on the retention fix, which has its own test in `RecoveryTest`.

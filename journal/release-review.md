@@ -10,7 +10,7 @@ written none of the code read it against the sources and specifications of its d
 `storage`, `table` and most of the Parquet reader were read line by line, as were the scheduler's acceptance, checkpoint,
 rollback, commit and cleanup code, the analysis of writes and the Parquet writer's statistics. The references were the Iceberg 1.12.0 sources,
 `parquet.thrift`, Calcite's grammar template and the projects' issue trackers. Amazon S3 was not available, so its behavior is
-tested on MinIO or with constructed replies. The operators, functions and shuffle were only searched by script. The text formats were read later; see below.
+tested on MinIO or with constructed replies. The operators, functions and shuffle were left to [a second review](query-review.md). The text formats were read later; see below.
 
 Each suspicion was first reproduced, by a failing test or on a running cluster. The two exceptions are marked †: they were
 fixed from reading, and their tests came afterwards.
