@@ -257,6 +257,17 @@ final class ManualCluster {
     }
   }
 
+  /** Answers every request for a copy from a peer, and those that the answers cause. */
+  void completePeerCopies() {
+    for (int index = 0; index < commands.size(); index++) {
+      if (commands.get(index) instanceof Command.SendMessage send
+          && send.message() instanceof CoordinatorMessage.CopySegment copy) {
+        sendMessage(
+            send.connectionIds().getFirst(), new WorkerMessage.CopyFinished(copy.segment(), true));
+      }
+    }
+  }
+
   /** Answers the latest prepare request, and returns the publish command that follows. */
   Command.PublishCommit completePrepare() {
     answerPrepare(getCommands(Command.PrepareCommit.class).getLast());

@@ -63,6 +63,30 @@ class RecoveryTest {
     assertThat(cluster.getAttemptCounts()).containsExactly(1, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,2", "1,3", "2,3", "3,4", "1,4"})
+  void peerCopiesOfARandomStageSurviveAnyTwoLosses(long firstWorkerId, long secondWorkerId) {
+    PlanBuilder plan =
+        new PlanBuilder(320)
+            .setSetting("checkpoint", "always")
+            .setSetting("checkpoint.target", "peer");
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    cluster.completePeerCopies();
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
+    assertThat(cluster.getMessages(CoordinatorMessage.CheckpointSegments.class)).isEmpty();
+
+    cluster.disconnectWorker(firstWorkerId);
+    cluster.killWorker(secondWorkerId);
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
+    assertThat(cluster.getMessages(CoordinatorMessage.CheckpointSegments.class)).isNotEmpty();
+  }
+
   @Test
   void acceptsARandomBatchOnlyAfterItsCheckpoint() {
     submitTwoStages(RANDOM, "always");

@@ -45,6 +45,10 @@ public record PartitionSizes(long[] bucketBytes, int[] heavyPartitions, long[] h
     return new PartitionSizes(bucketBytes, heavyPartitions, heavyBytes);
   }
 
+  public long sumBytes() {
+    return Arrays.stream(bucketBytes).sum();
+  }
+
   public static int getBucketCount(int partitionCount) {
     return Math.min(partitionCount, MAX_BUCKET_COUNT);
   }

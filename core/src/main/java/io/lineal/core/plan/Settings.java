@@ -26,6 +26,7 @@ public record Settings(Map<String, String> values) {
   }
 
   public enum CheckpointTarget {
+    AUTO,
     STORE,
     PEER
   }
@@ -58,14 +59,14 @@ public record Settings(Map<String, String> values) {
           "auto",
           value -> CheckpointMode.valueOf(value.toUpperCase(Locale.ROOT)),
           "Whether shuffle output is copied off its worker: auto, always or never.");
-  // PEER spares a slow store, but does not survive the loss of two adjacent workers at once and
-  // doubles the use of their disks. See journal/checkpoint-policy.md.
+  // PEER spares a slow store, but uses up to three times the workers' disk space, and a burst of
+  // losses can cost a rollback. See journal/checkpoint-policy.md.
   public static final Key<CheckpointTarget> CHECKPOINT_TARGET =
       defineKey(
           "checkpoint.target",
-          "store",
+          "auto",
           value -> CheckpointTarget.valueOf(value.toUpperCase(Locale.ROOT)),
-          "Where checkpoints go: store, or peer for a second worker's disk until the job's first rollback.");
+          "Where checkpoints go: store; peer, for other workers' disks until the job's first rollback; or auto, which uses peers when checkpoint=auto measures a slow store.");
   public static final Key<Integer> ROLLBACK_LIMIT =
       defineKey("rollback.limit", "3", Integer::parseUnsignedInt, "Most rollbacks of one stage.");
   public static final Key<Integer> PROGRESS_TIMEOUT =

@@ -35,6 +35,10 @@ public final class Execution {
     return nowMillis < startTimeMillis ? 0 : nowMillis - startTimeMillis;
   }
 
+  public boolean hasStartedBefore(long timeMillis) {
+    return startTimeMillis < timeMillis;
+  }
+
   /** Returns whether the worker was told to stop it. It keeps its slot until the worker answers. */
   public boolean isCancelled() {
     return cancelled;

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -33,7 +32,9 @@ public final class WorkerPool {
   private final Map<Long, Worker> workersByConnection = new HashMap<>();
 
   /** The connected workers, oldest connection first. */
-  private final NavigableMap<Long, Worker> ring = new TreeMap<>();
+  private final NavigableMap<Long, Worker> connectedWorkers = new TreeMap<>();
+
+  private final PeerPlacement placement = new PeerPlacement();
 
   private final Map<Worker, Rank> ranks = new HashMap<>();
   private final NavigableMap<Rank, Worker> eligibleWorkers = new TreeMap<>();
@@ -50,7 +51,8 @@ public final class WorkerPool {
   public void addWorker(Worker worker) {
     workersById.put(worker.getId(), worker);
     workersByConnection.put(worker.getConnectionId(), worker);
-    ring.put(worker.getConnectionId(), worker);
+    connectedWorkers.put(worker.getConnectionId(), worker);
+    placement.addWorker(worker);
     slotCount += worker.getSlotCount();
     memoryBytes += worker.memoryBytes;
     updateRank(worker);
@@ -59,7 +61,8 @@ public final class WorkerPool {
   /** Stops the worker's messages and assignments. It stays known until {@link #removeWorker}. */
   public void disconnectWorker(Worker worker) {
     workersByConnection.remove(worker.getConnectionId());
-    ring.remove(worker.getConnectionId());
+    connectedWorkers.remove(worker.getConnectionId());
+    placement.removeWorker(worker);
     slotCount -= worker.getSlotCount();
     memoryBytes -= worker.memoryBytes;
     setCondition(worker, Worker.Condition.DISCONNECTED, true);
@@ -161,7 +164,7 @@ public final class WorkerPool {
 
   /** Returns whether a worker joined recently and after others. */
   public boolean hasJoinedRecently(Worker worker) {
-    long firstRegistrationMillis = ring.firstEntry().getValue().registrationMillis;
+    long firstRegistrationMillis = connectedWorkers.firstEntry().getValue().registrationMillis;
     return clock.getAsLong() - worker.registrationMillis < WARM_UP_MILLIS
         && worker.registrationMillis - firstRegistrationMillis > SIMULTANEOUS_START_MILLIS;
   }
@@ -170,21 +173,8 @@ public final class WorkerPool {
     return immediateWorkers.isEmpty() ? null : immediateWorkers.iterator().next();
   }
 
-  /**
-   * Returns the next healthy worker in a ring, or null. Fixed neighbours lose data to far fewer
-   * simultaneous failures than random ones.
-   */
-  public @Nullable Worker findNeighbour(Worker worker) {
-    long connectionId = worker.getConnectionId();
-    for (Map<Long, Worker> arc :
-        List.of(ring.tailMap(connectionId, false), ring.headMap(connectionId, false))) {
-      for (Worker candidate : arc.values()) {
-        if (ranks.containsKey(candidate)) {
-          return candidate;
-        }
-      }
-    }
-    return null;
+  public PeerPlacement getPlacement() {
+    return placement;
   }
 
   public @Nullable Worker findWorker(String workerId) {

@@ -45,9 +45,20 @@ final class BatchAcceptance {
           ErrorCode.INTERNAL,
           "Worker %s reported %s without a row count and a fingerprint for each task. Run the same version on all processes."
               .formatted(execution.getWorker().getId(), batch));
-    } else if (checkpoints.isRequiredBeforeAcceptance(run)) {
+    } else {
+      acceptOrCopyBatch(run, execution, report);
+    }
+  }
+
+  private void acceptOrCopyBatch(
+      StageRun run, Execution execution, WorkerMessage.BatchSucceeded report) {
+    if (run.stage.isShuffle()) {
+      context.copySpeeds.addSegment(
+          report.partitionSizes().sumBytes(), report.metrics(), context.getSlotCount());
+    }
+    if (checkpoints.isRequiredBeforeAcceptance(run)) {
       context.workers.holdReport(execution, report);
-      checkpoints.copyBeforeAcceptance(run, execution);
+      checkpoints.copyBeforeAcceptance(run, execution.getWorker(), report);
     } else {
       acceptBatch(run, execution, report, _ -> {});
     }
@@ -70,6 +81,7 @@ final class BatchAcceptance {
 
   /** Records a peer as a holder, after accepting the batch if it waited for that copy. */
   void handlePeerCopy(PeerCopies.Copy copy) {
+    context.copySpeeds.peers.finishTransfer(copy.segment(), context.getNowMillis());
     StageRun run = context.findCurrentRun(copy.segment().stage());
     if (run == null) {
       return;
@@ -124,8 +136,8 @@ final class BatchAcceptance {
       Segment segment = Objects.requireNonNull(run.attempt.findSegment(tasks.start()));
       run.locations.addHolder(segment, worker);
       addCopy.accept(segment);
-      checkpoints.copyIfRequired(
-          run, Objects.requireNonNull(run.attempt.findSegment(tasks.start())));
+      checkpoints.copyAcceptedSegment(
+          run, Objects.requireNonNull(run.attempt.findSegment(tasks.start())), worker);
     }
     if (replaced == null && run.attempt.isSealed()) {
       sealAttempt(run);

@@ -1,13 +1,12 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.status.JobStatusFactory;
 
-/** Decides which stages are copied, and where to. See journal/checkpoint-policy.md. */
+/** Decides which stages are copied. See journal/checkpoint-policy.md. */
 final class CheckpointPolicy {
   /** From this many expected losses, a rollback is too likely to go without checkpoints. */
   private static final double NONDETERMINISTIC_STAGES_LOSS_COUNT = 0.1;
@@ -20,6 +19,9 @@ final class CheckpointPolicy {
 
   /** Until the first batches finish, the completed share says nothing. */
   private static final double MIN_COMPLETED_SHARE = 0.05;
+
+  /** However slow copies are, frequent repairs of repairs would never end. */
+  private static final double MAX_COST_FACTOR = 4;
 
   private CheckpointPolicy() {}
 
@@ -39,16 +41,8 @@ final class CheckpointPolicy {
         };
   }
 
-  /** A rollback shows that peers were not enough, and after a commit none would be possible. */
-  static boolean usesPeers(StageRun run) {
-    DurableJob job = run.job.state;
-    return run.job.checkpointTarget == Settings.CheckpointTarget.PEER
-        && job.getRollbackCount() == 0
-        && !job.getGraph().isSharedAcrossCommits(run.stage.getId());
-  }
-
-  /** Returns worker count x estimated duration x loss rate. */
-  static double estimateLossCount(LeaderContext context, JobRun job) {
+  /** Returns worker count x estimated duration. */
+  static double estimateWorkerSeconds(LeaderContext context, JobRun job) {
     double totalBytes = 1;
     double completedBytes = 0;
     for (StageState stage : job.state.getStages()) {
@@ -65,18 +59,21 @@ final class CheckpointPolicy {
         Math.max(
             totalBytes / SLOT_BYTES_PER_SECOND / context.getSlotCount(),
             elapsedSeconds / Math.max(MIN_COMPLETED_SHARE, completedBytes / totalBytes));
-    return context.workers.getConnectedWorkerCount()
-        * seconds
-        * context.lossRate.getLossesPerSecond();
+    return context.workers.getConnectedWorkerCount() * seconds;
   }
 
-  static CheckpointScope chooseScope(LeaderContext context, double lossCount) {
-    if (lossCount <= NONDETERMINISTIC_STAGES_LOSS_COUNT) {
+  static CheckpointScope chooseScope(LeaderContext context, JobRun job, double workerSeconds) {
+    if (workerSeconds * context.lossRate.getLossesPerSecond()
+        <= NONDETERMINISTIC_STAGES_LOSS_COUNT) {
       return CheckpointScope.NO_STAGE;
     }
     double sizeFactor =
         Math.min(1, context.workers.getConnectedWorkerCount() / SMALL_CLUSTER_WORKER_COUNT);
-    return lossCount > sizeFactor * context.config.allStagesLossCount()
+    // A copy that takes longer than its segment's recomputation must prevent more stalls to pay.
+    double costFactor =
+        Math.clamp(CheckpointTargets.getRelativeCopyTime(context, job), 1, MAX_COST_FACTOR);
+    double outageCount = workerSeconds * context.lossRate.getOutagesPerSecond();
+    return outageCount > sizeFactor * costFactor * context.config.allStagesLossCount()
         ? CheckpointScope.ALL_STAGES
         : CheckpointScope.NONDETERMINISTIC_STAGES;
   }

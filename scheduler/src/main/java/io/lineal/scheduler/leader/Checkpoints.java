@@ -3,17 +3,19 @@ package io.lineal.scheduler.leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.LogRecord;
-import io.lineal.scheduler.cluster.Execution;
 import io.lineal.scheduler.cluster.Worker;
 import io.lineal.scheduler.state.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 
 /** Has segments copied to the store or to a peer, and records which checkpoints are readable. */
@@ -22,18 +24,24 @@ final class Checkpoints {
 
   private final LeaderContext context;
   private final PeerCopies peerCopies;
+  private final CheckpointTargets targets;
+
+  /** The source of each copy to the store that is being timed. */
+  private final Map<BatchId, Worker> uploaders = new HashMap<>();
 
   Checkpoints(LeaderContext context, PeerCopies peerCopies) {
     this.peerCopies = peerCopies;
     this.context = context;
+    this.targets = new CheckpointTargets(context);
   }
 
   /** Applies the rule of {@code checkpoint=auto} to the current loss rate. */
   void evaluatePolicy(JobRun job) {
     if (canWidenScope(job, CheckpointScope.ALL_STAGES)) {
-      double lossCount = CheckpointPolicy.estimateLossCount(context, job);
-      CheckpointScope scope = CheckpointPolicy.chooseScope(context, lossCount);
+      double workerSeconds = CheckpointPolicy.estimateWorkerSeconds(context, job);
+      CheckpointScope scope = CheckpointPolicy.chooseScope(context, job, workerSeconds);
       if (canWidenScope(job, scope)) {
+        double lossCount = workerSeconds * context.lossRate.getLossesPerSecond();
         widenScope(
             job, scope, String.format(Locale.ROOT, "%.2f worker losses are expected", lossCount));
       }
@@ -80,14 +88,61 @@ final class Checkpoints {
         || holder.getPendingCopies().contains(segment.id())) {
       return;
     }
-    boolean replicated =
-        CheckpointPolicy.usesPeers(run) && run.locations.getHolders(segment).size() > 1;
     if (holder.hasCondition(Worker.Condition.DRAINING)
-        || (CheckpointPolicy.isCheckpointed(run)
-            && !replicated
-            && !peerCopies.tryStartCopy(run, segment.id(), holder))) {
+        || (CheckpointPolicy.isCheckpointed(run) && !tryCopyToPeers(run, segment, holder))) {
       requestCopy(run, segment, holder);
     }
+  }
+
+  /** Returns whether peers hold, or are about to hold, enough copies of the segment. */
+  private boolean tryCopyToPeers(StageRun run, Segment segment, Worker holder) {
+    if (!CheckpointTargets.mayUsePeers(run)) {
+      return false;
+    }
+    List<Worker> holders = run.locations.getHolders(segment);
+    return holders.size() >= targets.getRequiredHolderCount(run)
+        || peerCopies.isInFlight(segment.id())
+        || ((holders.size() > 1 || targets.choosePeers(run))
+            && peerCopies.tryStartCopy(run, segment.id(), holder, holders));
+  }
+
+  /** Copies a newly accepted segment as required, or to both targets to measure them. */
+  void copyAcceptedSegment(StageRun run, Segment segment, Worker writer) {
+    copyIfRequired(run, segment);
+    if (targets.chooseProbe(run)) {
+      requestCopy(run, segment, writer);
+      if (!peerCopies.isInFlight(segment.id())) {
+        peerCopies.tryStartCopy(run, segment.id(), writer, run.locations.getHolders(segment));
+      }
+    }
+    startMeasurement(
+        segment.id(), segment.sizes(), writer, writer.getPendingCopies().contains(segment.id()));
+  }
+
+  /** Only new segments are timed. Copies of older ones come in bulk, and wait for each other. */
+  private void startMeasurement(
+      BatchId segment, PartitionSizes sizes, Worker writer, boolean uploading) {
+    if (uploading) {
+      uploaders.put(segment, writer);
+      context.copySpeeds.store.startTransfer(segment, sizes.sumBytes(), context.getNowMillis());
+    }
+    if (peerCopies.isInFlight(segment)) {
+      context.copySpeeds.peers.startTransfer(segment, sizes.sumBytes(), context.getNowMillis());
+    }
+  }
+
+  /** Updates the measured speeds with the copies that are still in flight. */
+  void reviewCopies() {
+    context.copySpeeds.measureThroughput(context.jobs.isEmpty(), context.getNowMillis());
+    uploaders.entrySet().removeIf(entry -> !isUploading(entry.getValue(), entry.getKey()));
+    context.copySpeeds.store.reviewTransfers(uploaders::containsKey, context.getNowMillis());
+    context.copySpeeds.peers.reviewTransfers(peerCopies::isInFlight, context.getNowMillis());
+  }
+
+  private static boolean isUploading(Worker worker, BatchId segment) {
+    return worker.isServing()
+        && (worker.getPendingCopies().contains(segment)
+            || worker.getExecutions().containsKey(segment.executionId()));
   }
 
   /**
@@ -105,18 +160,31 @@ final class Checkpoints {
     }
   }
 
-  /** Copies the segment of a batch that is not accepted before. */
-  void copyBeforeAcceptance(StageRun run, Execution execution) {
-    if (!peerCopies.tryStartCopy(run, execution.getBatch(), execution.getWorker())) {
-      sendRequest(run, execution.getBatch(), execution.getWorker());
+  /** Copies the segment of a batch that is accepted only after its first copy. */
+  void copyBeforeAcceptance(StageRun run, Worker writer, WorkerMessage.BatchSucceeded report) {
+
+    if (!targets.choosePeers(run)
+        || !peerCopies.tryStartCopy(run, report.batch(), writer, List.of(writer))) {
+      sendRequest(run, report.batch(), writer);
     }
+    startMeasurement(
+        report.batch(), report.partitionSizes(), writer, !peerCopies.isInFlight(report.batch()));
   }
 
-  /** Copies again those of a lost worker's segments that survive on one peer. */
+  /**
+   * Copies again those of a lost worker's segments that survive on peers. Nondeterministic ones go
+   * to the store, because other peers would add to the sets of workers whose loss is a rollback.
+   */
   void repeatCopies(List<BatchId> ids) {
     for (BatchId id : ids) {
       StageRun run = context.getHeldRun(id);
-      copyIfRequired(run, Objects.requireNonNull(run.locations.findAcceptedSegment(id)));
+      Segment segment = Objects.requireNonNull(run.locations.findAcceptedSegment(id));
+      Worker holder = run.locations.findHolder(segment);
+      if (holder != null && isRequiredBeforeAcceptance(run)) {
+        requestCopy(run, segment, holder);
+      } else if (run.needed) {
+        copyIfRequired(run, segment);
+      }
     }
   }
 
@@ -135,7 +203,7 @@ final class Checkpoints {
           && segment.checkpointed()
           && run.locations.getHolders(segment).stream()
               .noneMatch(holder -> holder.isServing() && !holder.equals(worker))) {
-        peerCopies.startRestore(run, id, worker);
+        peerCopies.startRestore(run, id);
       }
     }
   }
@@ -165,7 +233,7 @@ final class Checkpoints {
     }
   }
 
-  private static void requestCopy(StageRun run, Segment segment, Worker holder) {
+  private void requestCopy(StageRun run, Segment segment, Worker holder) {
     if (run.job.checkpointMode != Settings.CheckpointMode.NEVER
         && !segment.checkpointed()
         && holder.getPendingCopies().add(segment.id())) {
@@ -173,7 +241,7 @@ final class Checkpoints {
     }
   }
 
-  private static void sendRequest(StageRun run, BatchId segment, Worker holder) {
+  private void sendRequest(StageRun run, BatchId segment, Worker holder) {
     run.job.lateWritesPossible = true;
     run.job.channel.sendMessage(
         holder,
@@ -182,6 +250,7 @@ final class Checkpoints {
 
   void handleSuccess(Worker worker, BatchId id) {
     worker.getPendingCopies().remove(id);
+    context.copySpeeds.store.finishTransfer(id, context.getNowMillis());
     StageRun run = context.findCurrentRun(id.stage());
     Segment segment = run == null ? null : run.locations.findAcceptedSegment(id);
     if (run != null && segment != null && !segment.checkpointed()) {
@@ -198,11 +267,11 @@ final class Checkpoints {
       return;
     }
     StageRun run = context.getHeldRun(id);
+    Segment segment = Objects.requireNonNull(run.locations.findAcceptedSegment(id));
     run.job.lastError =
         "a checkpoint on worker " + worker.getId() + " failed: " + failure.message();
     if (failure.code() == ErrorCode.SEGMENT_UNAVAILABLE) {
-      run.locations.freeSegments(
-          List.of(Objects.requireNonNull(run.locations.findAcceptedSegment(id))), worker::equals);
+      run.locations.freeSegments(List.of(segment), worker::equals);
       return;
     }
     // An unavailable store is retried, and is never a loss.

@@ -107,6 +107,7 @@ public final class Leader {
       context.lossRate.addInterval(intervalMillis, context.workers.getConnectedWorkerCount());
       health.removeExpiredEntries();
       peerCopies.takeStalledCopies().forEach(checkpoints::copyToStoreInstead);
+      checkpoints.reviewCopies();
       cleanup.forgetExpiredJobs();
       for (JobRun job : List.copyOf(context.jobs.values())) {
 

@@ -4,6 +4,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.scheduler.cluster.CopySpeeds;
 import io.lineal.scheduler.cluster.LossRate;
 import io.lineal.scheduler.cluster.WorkerPool;
 import io.lineal.scheduler.state.JobTable;
@@ -23,6 +24,7 @@ final class LeaderContext {
   final Timers timers;
   final WorkerPool workers = new WorkerPool(this::getNowMillis);
   final LossRate lossRate = new LossRate();
+  final CopySpeeds copySpeeds = new CopySpeeds();
   final Map<String, JobRun> jobs = new LinkedHashMap<>();
 
   /** The jobs whose needs, and so whose next steps, must be derived again after this event. */

@@ -74,8 +74,10 @@ final class Membership {
     long suspicionMillis = timeouts.getSuspicionMillis(context.getNowMillis());
     long lossMillis = timeouts.getLossMillis(context.getNowMillis());
     for (Worker worker : findExpired(lastMessageMillis, Long::longValue, suspicionMillis)) {
-      silentSinceMillis.put(worker, lastMessageMillis.remove(worker));
+      long lastContactMillis = Objects.requireNonNull(lastMessageMillis.remove(worker));
+      silentSinceMillis.put(worker, lastContactMillis);
       setCondition(worker, Worker.Condition.SILENT, true);
+      cancelDirectReaders(lastContactMillis);
     }
     for (Worker worker : findExpired(silentSinceMillis, Long::longValue, lossMillis)) {
       closeConnection(worker);
@@ -115,6 +117,23 @@ final class Membership {
     }
   }
 
+  /**
+   * A batch that started after the worker's last message has fetched nothing from it, and would
+   * read each of its segments from the store. It has done little work, so it restarts after the
+   * restores.
+   */
+  private void cancelDirectReaders(long lastContactMillis) {
+    for (JobRun job : context.jobs.values()) {
+      for (StageRun run : job.runnableStages) {
+        if (run.isWaitingForRestores()) {
+          run.claims.cancelExecutions(
+              execution ->
+                  execution.findReport() == null && !execution.hasStartedBefore(lastContactMillis));
+        }
+      }
+    }
+  }
+
   void forEachSegment(Worker worker, BiConsumer<SegmentLocations, Segment> action) {
     for (BatchId id : List.copyOf(worker.getSegments())) {
       SegmentLocations locations = context.getHeldRun(id).locations;
@@ -133,7 +152,7 @@ final class Membership {
   void handleClosedConnection(Worker worker) {
     disconnectWorker(worker);
     if (!worker.hasCondition(Worker.Condition.DRAINING) || !worker.getSegments().isEmpty()) {
-      context.lossRate.addLoss();
+      context.lossRate.addLoss(context.getNowMillis());
       context.jobs.values().forEach(checkpoints::evaluatePolicy);
     }
   }
@@ -152,6 +171,7 @@ final class Membership {
     disconnections.put(worker, new Disconnection(context.getNowMillis(), interruptedBatches));
     context.workers.disconnectWorker(worker);
     updateSegments(worker);
+    cancelDirectReaders(context.getNowMillis());
   }
 
   private void closeConnection(Worker worker) {

@@ -2,12 +2,13 @@ package io.lineal.scheduler.leader;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.scheduler.cluster.PeerPlacement;
 import io.lineal.scheduler.cluster.Worker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The copies of segments onto workers that are in flight, from a peer or from the store. */
@@ -18,31 +19,38 @@ final class PeerCopies {
   private final LeaderContext context;
   private final Map<BatchId, Copy> copies = new LinkedHashMap<>();
 
-  private @Nullable Worker lastRestoreTarget;
-
   PeerCopies(LeaderContext context) {
     this.context = context;
   }
 
-  /** Returns whether a copy is now in flight; if not, the caller uses the store. */
-  boolean tryStartCopy(StageRun run, BatchId segment, Worker source) {
-    if (copies.containsKey(segment)) {
-      return true;
-    }
-    Worker target = CheckpointPolicy.usesPeers(run) ? context.workers.findNeighbour(source) : null;
+  boolean isInFlight(BatchId segment) {
+    return copies.containsKey(segment);
+  }
+
+  /**
+   * Starts a copy from {@code source} to a worker that is not among {@code holders}, and returns
+   * false if there is none. Losing every copy of a deterministic segment costs only its
+   * recomputation, so those are spread over all workers.
+   */
+  boolean tryStartCopy(StageRun run, BatchId segment, Worker source, List<Worker> holders) {
+    PeerPlacement placement = context.workers.getPlacement();
+    Predicate<Worker> filter = worker -> !holders.contains(worker);
+    Worker target =
+        run.stage.isDeterministic()
+            ? placement.findNextWorker(filter)
+            : placement.findCopysetMember(source, filter);
     if (target == null) {
       return false;
     }
     startCopy(run, new Copy(segment, source, target));
+
     return true;
   }
 
   /** Has a checkpoint downloaded by the next worker in turn, so that all links share the work. */
-  void startRestore(StageRun run, BatchId segment, Worker formerHolder) {
-    Worker target =
-        context.workers.findNeighbour(Objects.requireNonNullElse(lastRestoreTarget, formerHolder));
-    if (target != null && !copies.containsKey(segment)) {
-      lastRestoreTarget = target;
+  void startRestore(StageRun run, BatchId segment) {
+    Worker target = context.workers.getPlacement().findNextWorker(_ -> true);
+    if (target != null && !isInFlight(segment)) {
       startCopy(run, new Copy(segment, null, target));
       run.changeRestoreCount(1);
     }

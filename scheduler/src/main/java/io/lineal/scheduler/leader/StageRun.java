@@ -52,6 +52,9 @@ final class StageRun {
   /** Whether the timeline already shows the current recomputation. */
   boolean repairAnnounced;
 
+  /** Whether the timeline already shows that its segments are copied to peers. */
+  boolean peersAnnounced;
+
   private final LeaderContext context;
 
   /** The recently joined workers that have run one of its batches at about the mean speed. */

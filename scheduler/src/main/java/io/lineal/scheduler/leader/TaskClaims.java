@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,20 @@ final class TaskClaims {
       removeClaim(claim);
       pending.addTasks(claim.tasks());
       claim.executions().forEach(this::cancelExecution);
+    }
+  }
+
+  /**
+   * Cancels the executions that pass a filter. Their tasks are pending unless a duplicate is live.
+   */
+  void cancelExecutions(Predicate<Execution> filter) {
+    for (Execution execution :
+        claims.values().stream()
+            .flatMap(claim -> claim.executions().stream())
+            .filter(filter)
+            .toList()) {
+      releaseClaim(execution);
+      cancelExecution(execution);
     }
   }
 

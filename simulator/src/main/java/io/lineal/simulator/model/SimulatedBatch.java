@@ -214,7 +214,7 @@ final class SimulatedBatch {
       return PartitionSizes.NONE;
     }
     long[] partitionBytes = new long[shuffle.partitioning().partitionCount()];
-    Arrays.fill(partitionBytes, 100L * id.tasks().getTaskCount());
+    Arrays.fill(partitionBytes, world.partitionBytes * id.tasks().getTaskCount());
     if (client.getPlan().skewedStageIds().contains(stageId)) {
       partitionBytes[0] *= 200;
     }
@@ -223,7 +223,8 @@ final class SimulatedBatch {
 
   private BatchMetrics createMetrics() {
     long nanos = (world.loop.getNowMillis() - startTimeMillis) * 1_000_000;
-    return new BatchMetrics(nanos, nanos, nanos, 0, 0, inputs.size(), 0, 0, checkpointReadCount);
+    return new BatchMetrics(
+        nanos, nanos, nanos, 0, 0, inputs.size(), createSizes().sumBytes(), 0, checkpointReadCount);
   }
 
   private void failBatch(ErrorCode code) {

@@ -32,6 +32,12 @@ public final class World {
   final long[] counts = new long[Counter.values().length];
   FaultRates faultRates = FaultRates.NONE;
   Consumer<Object> observer = _ -> {};
+
+  /**
+   * The reported size of a partition of a task. Only large segments make the store count as slow.
+   */
+  final long partitionBytes;
+
   private long nextId = 1;
 
   World(long seed, RemovedProtection removedProtection, boolean checkInvariants) {
@@ -53,6 +59,7 @@ public final class World {
             6,
             random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY,
             removedProtection.getSchedulerProtections());
+    this.partitionBytes = random.nextInt(3) == 0 ? 10_000_000 : 100;
     this.warehouse = new Warehouse(this);
     this.store = new FaultyStore(this);
   }

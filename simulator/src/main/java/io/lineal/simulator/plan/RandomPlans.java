@@ -3,6 +3,7 @@ package io.lineal.simulator.plan;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** Draws chains, diamonds and forests of all three classes, with one to three outputs. */
@@ -18,7 +19,8 @@ public final class RandomPlans {
         new PlanBuilder(PARTITION_COUNTS[random.nextInt(PARTITION_COUNTS.length)]);
     builder.setSetting("checkpoint", CHECKPOINT_MODES[random.nextInt(CHECKPOINT_MODES.length)]);
     builder.setSetting("rollback.limit", ROLLBACK_LIMITS[random.nextInt(ROLLBACK_LIMITS.length)]);
-    builder.setSetting("checkpoint.target", random.nextInt(3) == 0 ? "peer" : "store");
+    builder.setSetting(
+        "checkpoint.target", List.of("peer", "store", "auto").get(random.nextInt(3)));
     int shuffleCount = random.nextInt(1, 6);
     BitSet unreadIds = new BitSet();
     for (int stageId = 1; stageId <= shuffleCount; stageId++) {

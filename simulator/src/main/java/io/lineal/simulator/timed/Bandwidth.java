@@ -29,8 +29,10 @@ final class Bandwidth {
    * Returns the capacity of a cancelled request that would have ended in {@code remainingMillis}.
    */
   void releaseUnits(double units, long remainingMillis) {
-    busyUntilMillis -=
+    double unservedMillis =
         Math.clamp(1000 * units / unitsPerSecond, 0, (double) Math.max(0, remainingMillis));
+    busyUntilMillis -= unservedMillis;
+    totalUnits -= unservedMillis * unitsPerSecond / 1000;
   }
 
   double getTotalUnits() {

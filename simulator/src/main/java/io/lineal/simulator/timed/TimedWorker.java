@@ -47,6 +47,8 @@ final class TimedWorker {
     long cpuNanos;
     double ingressBytes;
     double egressBytes;
+    double storeBytes;
+    int storeRequestCount;
 
     Batch(CoordinatorMessage.RunBatch run) {
       this.run = run;
@@ -150,11 +152,13 @@ final class TimedWorker {
     int requestCount = REQUESTS_PER_CHECKPOINT_READ * inputs.storeCount();
     batch.ingressBytes = cost.scanBytes() + cost.shuffleReadBytes();
     batch.egressBytes = cost.shuffleReadBytes() - checkpointBytes + tableBytes;
+    batch.storeBytes = cost.scanBytes() + checkpointBytes + tableBytes;
+    batch.storeRequestCount = requestCount;
     long fetchMillis =
         LongStream.of(
                 ingress.reserveUnits(batch.ingressBytes),
                 egress.reserveUnits(batch.egressBytes),
-                cluster.storeBytes.reserveUnits(cost.scanBytes() + checkpointBytes + tableBytes),
+                cluster.storeBytes.reserveUnits(batch.storeBytes),
                 cluster.storeRequests.reserveUnits(requestCount),
                 (long) (STORE_REQUEST_MILLIS * Math.ceilDiv(requestCount, PARALLEL_REQUEST_COUNT)))
             .max()
@@ -212,6 +216,7 @@ final class TimedWorker {
       process.scheduleAction(batch.endMillis - nowMillis, () -> finishBatch(batch));
     } else if (batches.remove(id) != null) {
       int taskCount = id.tasks().getTaskCount();
+      Workload.StageCost cost = cluster.workload.getBatchCost(id);
       long nanos = (nowMillis - batch.startMillis) * 1_000_000;
       startBatches();
       sendMessage(
@@ -220,7 +225,16 @@ final class TimedWorker {
               new TaskResults(new long[taskCount], new long[taskCount]),
               List.of(),
               createSizes(batch.run),
-              new BatchMetrics(nanos, batch.cpuNanos, batch.cpuNanos, 0, 0, 0, 0, 0, 0)));
+              new BatchMetrics(
+                  nanos,
+                  batch.cpuNanos,
+                  batch.cpuNanos,
+                  0,
+                  (long) cost.scanBytes(),
+                  0,
+                  (long) cost.outputBytes(),
+                  0,
+                  0)));
     }
   }
 
@@ -254,6 +268,8 @@ final class TimedWorker {
       long remainingMillis = batch.fetchEndMillis - cluster.loop.getNowMillis();
       ingress.releaseUnits(batch.ingressBytes, remainingMillis);
       egress.releaseUnits(batch.egressBytes, remainingMillis);
+      cluster.storeBytes.releaseUnits(batch.storeBytes, remainingMillis);
+      cluster.storeRequests.releaseUnits(batch.storeRequestCount, remainingMillis);
       process.scheduleAction(0, this::startBatches);
       sendMessage(
           new WorkerMessage.BatchFailed(batch.run.batch(), code, "simulated", BatchMetrics.ZERO));

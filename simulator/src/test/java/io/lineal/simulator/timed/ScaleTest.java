@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Large clusters in virtual time. All bounds are on counts and on simulated time. */
 class ScaleTest {
-  private static final long TIMEOUT_MILLIS = 6_000_000;
+  private static final long TIMEOUT_MILLIS = 3_600_000;
 
   @Test
   void messagesGrowLinearlyOn10000Workers() {
@@ -61,6 +61,42 @@ class ScaleTest {
     TimedCluster.Result direct = runOn40Workers(directReads, "always", KillPattern.SPREAD);
 
     assertThat(restored.status().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(restored.storeRequestCount()).isLessThan(direct.storeRequestCount() / 5);
+    // Direct reads never finish, so this bounds the job's time by half of TIMEOUT_MILLIS.
     assertThat(direct.status().wallSeconds()).isGreaterThan(2 * restored.status().wallSeconds());
+  }
+
+  @Test
+  void newReadersWaitForRestoresInsteadOfReadingFromTheStore() {
+    TimedCluster.Result result =
+        runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.BURSTS);
+
+    assertThat(result.status().state()).isEqualTo(JobState.SUCCEEDED);
+    // One wave of readers would send 640 x 2 requests for each of a worker's 70 or more segments.
+    assertThat(result.storeRequestCount()).isLessThan(640 * 2 * 70 / 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BURSTS", "SPREAD"})
+  void autoCopiesToPeersOnlyIfTheStoreIsSlow(KillPattern kills) {
+    Workload workload = Workload.createForInput(3e12, 6000);
+    Hardware slowStore = new Hardware(40, 16, 1.25e9, 5e9, 5000);
+    Hardware fastStore = new Hardware(40, 16, 1.25e9, 200e9, 5000);
+
+    JobStatus auto = runJob(workload, slowStore, Map.of(), kills);
+    JobStatus storeOnly = runJob(workload, slowStore, Map.of("checkpoint.target", "store"), kills);
+
+    assertThat(auto.state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(auto.rollbackCount()).isZero();
+    assertThat(auto.wallSeconds()).isLessThan(0.85 * storeOnly.wallSeconds());
+    assertThat(runJob(workload, fastStore, Map.of(), kills).timeline())
+        .noneMatch(event -> event.kind().equals("SLOW_STORE"));
+  }
+
+  private static JobStatus runJob(
+      Workload workload, Hardware hardware, Map<String, String> settings, KillPattern kills) {
+    return new TimedCluster(workload, hardware, SchedulerConfig.DEFAULT, 1)
+        .runJob(settings, kills, TIMEOUT_MILLIS)
+        .status();
   }
 }
