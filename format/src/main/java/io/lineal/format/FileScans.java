@@ -34,6 +34,7 @@ public final class FileScans {
           case PARQUET -> request -> new ParquetReader(request, memory);
           case CSV -> CsvReader::open;
           case JSON_LINES -> JsonReader::open;
-        });
+        },
+        memory.readAheadBudget());
   }
 }

@@ -15,6 +15,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.text.TypeParser;
+import io.lineal.format.scan.ScanMemory;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -24,22 +25,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Covers the prefetching and background uploads, which local files do not use or never fail. */
+@Timeout(120)
 class RemoteStoreTest {
   @TempDir Path directory;
 
   @ParameterizedTest
   @CsvSource({"parquet,1000,40", "parquet,1000000,1", "csv,1000,40", "csv,1000000,1"})
   void prefetchesWithoutReadingBytesTwice(String format, int rowCount, int fileCount) {
-    Path path =
-        writeWithDuckDb(
-            directory.resolve("t." + format),
-            "SELECT range AS id, (hash(range) >> 1)::BIGINT AS value FROM range(" + rowCount + ")",
-            "FORMAT " + format);
+    Path path = writeNumbers(format, rowCount);
     TableScan scan =
         moveToRemoteStore(planScan(Collections.nCopies(fileCount, path).toArray(Path[]::new)));
     RecordingStore store = new RecordingStore();
@@ -52,6 +51,45 @@ class RemoteStoreTest {
     assertThat(store.getReadLengths().stream().mapToLong(length -> length).sum())
         .isLessThan(fileCount * scan.files().getFirst().size() + 200_000);
     assertThat(store.getReadLengths()).hasSizeLessThan(fileCount + 12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"parquet,1", "parquet,7", "csv,1", "csv,7"})
+  void batchesThatReadAheadReturnEveryRowOnceAndReleaseTheirMemory(String format, int batchCount)
+      throws InterruptedException {
+    int rowCount = 400_000;
+    Path path = writeNumbers(format, rowCount);
+    TableScan scan = moveToRemoteStore(planScan(path, path, path));
+    MemoryBudget budget = new MemoryBudget(100 << 20);
+    ScanMemory memory = new ScanMemory(Long.MAX_VALUE, ScanMemory.UNLIMITED.spillFiles(), budget);
+    LongStream.Builder ids = LongStream.builder();
+
+    for (int task = 0; task < batchCount; task++) {
+      TaskRange tasks = new TaskRange(task, task + 1);
+      try (TaskInput input =
+          FileScans.open(new RecordingStore(), scan, batchCount, tasks, memory)) {
+        assertThat(budget.getReservedBytes()).isPositive();
+        Arrays.stream(readFirstColumn(input, task)).forEach(ids);
+        input.finishReading();
+      }
+    }
+
+    assertThat(ids.build().toArray())
+        .isEqualTo(LongStream.range(0, 3L * rowCount).map(row -> row % rowCount).toArray());
+    FileScans.open(new RecordingStore(), scan, 1, new TaskRange(0, 1), memory).close();
+    while (budget.getReservedBytes() > 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void reportsChangedInputFromAReadAhead() {
+    Path path = writeNumbers("parquet", 400_000);
+    TableScan scan = moveToRemoteStore(planScan(path));
+    writeNumbers("parquet", 500_000);
+
+    assertFailure(
+        () -> readFirstColumn(new RecordingStore(), scan), ErrorCode.INPUT_CHANGED, "t.parquet");
   }
 
   @Test
@@ -88,6 +126,13 @@ class RemoteStoreTest {
     assertThat(budget.getReservedBytes()).isZero();
   }
 
+  private Path writeNumbers(String format, int rowCount) {
+    return writeWithDuckDb(
+        directory.resolve("t." + format),
+        "SELECT range AS id, (hash(range) >> 1)::BIGINT AS value FROM range(" + rowCount + ")",
+        "FORMAT " + format);
+  }
+
   private static TableScan moveToRemoteStore(TableScan scan) {
     List<InputFile> files =
         scan.files().stream()
@@ -113,12 +158,15 @@ class RemoteStoreTest {
   }
 
   private static long[] readFirstColumn(Store store, TableScan scan) {
-    LongStream.Builder values = LongStream.builder();
     try (TaskInput input = FileScans.open(store, scan, 1, new TaskRange(0, 1))) {
-      for (Page page = input.readPage(0); page != null; page = input.readPage(0)) {
-        Arrays.stream(((LongColumn) page.getColumn(0)).values(), 0, page.rowCount())
-            .forEach(values);
-      }
+      return readFirstColumn(input, 0);
+    }
+  }
+
+  private static long[] readFirstColumn(TaskInput input, int task) {
+    LongStream.Builder values = LongStream.builder();
+    for (Page page = input.readPage(task); page != null; page = input.readPage(task)) {
+      Arrays.stream(((LongColumn) page.getColumn(0)).values(), 0, page.rowCount()).forEach(values);
     }
     return values.build().toArray();
   }

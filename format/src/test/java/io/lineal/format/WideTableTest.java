@@ -15,6 +15,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageFile;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
@@ -83,7 +84,11 @@ class WideTableTest {
 
     try (TaskInput input =
         FileScans.open(
-            STORE, scan, 9, new TaskRange(1, 8), new ScanMemory(limitBytes, MemoryPageFile::new))) {
+            STORE,
+            scan,
+            9,
+            new TaskRange(1, 8),
+            new ScanMemory(limitBytes, MemoryPageFile::new, new MemoryBudget(0)))) {
       for (int task : new int[] {1, 2, 5, 7}) {
         assertThat(readTask(input, task, schema)).isNotEmpty().isEqualTo(expected.get(task));
       }
@@ -109,7 +114,11 @@ class WideTableTest {
 
     try (TaskInput input =
         FileScans.open(
-            STORE, scan, 1, new TaskRange(0, 1), new ScanMemory(limitBytes, MemoryPageFile::new))) {
+            STORE,
+            scan,
+            1,
+            new TaskRange(0, 1),
+            new ScanMemory(limitBytes, MemoryPageFile::new, new MemoryBudget(0)))) {
       for (Page page = input.readPage(0); page != null; page = input.readPage(0)) {
         assertThat(input.getRetainedBytes()).isLessThanOrEqualTo(limitBytes);
         rowCount += page.rowCount();

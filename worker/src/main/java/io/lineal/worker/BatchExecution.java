@@ -49,6 +49,7 @@ final class BatchExecution {
   private final ProgressReporter progress;
   private final MemoryBudget operatorBudget;
   private volatile boolean cancelled;
+  private @Nullable Context context;
   private @Nullable Path spillDirectory;
   private long spilledBytes;
   private long startNanos;
@@ -63,9 +64,17 @@ final class BatchExecution {
     progress = new ProgressReporter(command.batch(), job.getPlan().settings(), reporter);
     this.command = command;
     this.resources = resources;
-    inputs = new BatchInputs(command, job, environment, resources.store(), this::checkNotCancelled);
-    stage = job.acquireStage(command.batch().stage());
     operatorBudget = new MemoryBudget(resources.memory().getOperatorBytes(command.immediate()));
+    // The last quarter is left to the operators.
+    ScanMemory scanMemory =
+        new ScanMemory(
+            operatorBudget.getLimitBytes() / 4 * 3,
+            () -> SpillFile.createForInput(Objects.requireNonNull(context)),
+            resources.memory().getFetchBudget());
+    inputs =
+        new BatchInputs(
+            command, job, environment, resources.store(), scanMemory, this::checkNotCancelled);
+    stage = job.acquireStage(command.batch().stage());
   }
 
   BatchId getId() {
@@ -190,7 +199,8 @@ final class BatchExecution {
   }
 
   private TaskResults executeTasks(PageSink sink) {
-    TaskResults results = stage.getExecutor().executeBatch(new Context(sink));
+    context = new Context(sink);
+    TaskResults results = stage.getExecutor().executeBatch(context);
     inputs.close();
     checkNotCancelled();
     return results;
@@ -260,11 +270,7 @@ final class BatchExecution {
 
     @Override
     public TaskInput openScan(TableScan scan) {
-      // The last quarter is left to the operators.
-      return inputs.openScan(
-          scan,
-          new ScanMemory(
-              operatorBudget.getLimitBytes() / 4 * 3, () -> SpillFile.createForInput(this)));
+      return inputs.openScan(scan);
     }
 
     @Override

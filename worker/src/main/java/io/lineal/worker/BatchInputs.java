@@ -36,7 +36,10 @@ final class BatchInputs implements AutoCloseable {
   private final StagePlan stage;
   private final ReadEnvironment environment;
   private final Store store;
+  private final ScanMemory scanMemory;
+  private final IdentityHashMap<TableScan, TaskInput> prefetchedScans = new IdentityHashMap<>();
   private final Runnable cancellationCheck;
+  private final List<TaskInput> scanInputs = new ArrayList<>();
   private final List<ShuffleInput> shuffleInputs = new ArrayList<>();
   private final IdentityHashMap<PlanNode.ShuffleRead, ShuffleInput> prefetched =
       new IdentityHashMap<>();
@@ -53,17 +56,22 @@ final class BatchInputs implements AutoCloseable {
       JobState job,
       ReadEnvironment environment,
       Store store,
+      ScanMemory scanMemory,
       Runnable cancellationCheck) {
     this.command = command;
     this.job = job;
     this.environment = environment;
     this.store = store;
+    this.scanMemory = scanMemory;
     this.cancellationCheck = cancellationCheck;
     stage = job.getPlan().getStage(command.batch().stage().stageId());
     command.inputs().forEach(input -> segmentLists.put(input.stageId(), job.getSegmentList(input)));
   }
 
-  /** Starts to fetch all partitioned inputs, so that they arrive while other work runs. */
+  /**
+   * Starts to fetch all partitioned inputs and remote files, so that they arrive while other work
+   * runs.
+   */
   void prefetchInputs() {
     if (!isPrefetching) {
       isPrefetching = true;
@@ -71,12 +79,12 @@ final class BatchInputs implements AutoCloseable {
     }
   }
 
-  TaskInput openScan(TableScan scan, ScanMemory memory) {
+  TaskInput openScan(TableScan scan) {
     long tableBytes = scan.files().stream().mapToLong(InputFile::size).sum();
     scanBytes +=
         (long) ((double) tableBytes * command.getPartitions().getTaskCount() / stage.taskCount());
-    return new CountingInput(
-        FileScans.open(store, scan, stage.taskCount(), command.getPartitions(), memory));
+    TaskInput input = prefetchedScans.remove(scan);
+    return new CountingInput(input != null ? input : startScan(scan));
   }
 
   TaskInput openShuffle(PlanNode.ShuffleRead read) {
@@ -106,13 +114,22 @@ final class BatchInputs implements AutoCloseable {
   @Override
   public void close() {
     shuffleInputs.forEach(ShuffleInput::close);
+    scanInputs.forEach(TaskInput::close);
   }
 
   private void prefetchNode(PlanNode node) {
     if (node instanceof PlanNode.ShuffleRead read) {
       prefetched.computeIfAbsent(read, this::startShuffleRead);
+    } else if (node instanceof PlanNode.Scan scan) {
+      prefetchedScans.computeIfAbsent(scan.scan(), this::startScan);
     }
     node.getInputs().forEach(this::prefetchNode);
+  }
+
+  private TaskInput startScan(TableScan scan) {
+    scanInputs.add(
+        FileScans.open(store, scan, stage.taskCount(), command.getPartitions(), scanMemory));
+    return scanInputs.getLast();
   }
 
   private ShuffleInput startShuffleRead(PlanNode.ShuffleRead read) {

@@ -22,6 +22,9 @@ public interface FileReader extends AutoCloseable {
   /** Fails if the next batch would start inside a row; skips this batch's unread rows. */
   default void verifyBatchEnd() {}
 
+  /** Fetches what the first page of the batch needs, and decodes nothing. */
+  default void prefetchFirstRows() {}
+
   @Override
   void close();
 }

@@ -9,12 +9,11 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.storage.Store;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,7 @@ public final class ScanInput implements TaskInput {
   private final Store store;
   private final TableScan scan;
   private final Function<FileRequest, FileReader> readerFactory;
+  private final MemoryBudget readAheadBudget;
   private final int taskCount;
   private final long totalBytes;
   private final long batchStart;
@@ -43,6 +43,9 @@ public final class ScanInput implements TaskInput {
   private long fileStart;
   private @Nullable FileReader reader;
 
+  /** Of the file after the open one, or of the current file if none is open. */
+  private @Nullable ReadAhead readAhead;
+
   /** The partition value of each scanned column of the open file; null for a stored column. */
   private final @Nullable FlatColumn[] partitionValues;
 
@@ -51,7 +54,9 @@ public final class ScanInput implements TaskInput {
       TableScan scan,
       int taskCount,
       TaskRange tasks,
-      Function<FileRequest, FileReader> readerFactory) {
+      Function<FileRequest, FileReader> readerFactory,
+      MemoryBudget readAheadBudget) {
+    this.readAheadBudget = readAheadBudget;
     this.store = store;
     this.scan = scan;
     this.readerFactory = readerFactory;
@@ -60,6 +65,10 @@ public final class ScanInput implements TaskInput {
     this.batchStart = getTaskStart(tasks.start());
     this.batchEnd = getTaskStart(tasks.end());
     this.partitionValues = new FlatColumn[scan.columns().size()];
+    while (batchStart < batchEnd && fileStart + scan.files().get(fileIndex).size() <= batchStart) {
+      advanceFile();
+    }
+    startReadAhead(fileIndex, fileStart);
   }
 
   @Override
@@ -107,7 +116,10 @@ public final class ScanInput implements TaskInput {
   }
 
   private void advanceFile() {
-    close();
+    if (reader == null) {
+      discardReadAhead();
+    }
+    closeReader();
     upcomingFiles.remove(fileIndex);
     fileStart += scan.files().get(fileIndex).size();
     fileIndex++;
@@ -115,6 +127,18 @@ public final class ScanInput implements TaskInput {
 
   @Override
   public void close() {
+    discardReadAhead();
+    closeReader();
+  }
+
+  private void discardReadAhead() {
+    if (readAhead != null) {
+      readAhead.discardReader();
+      readAhead = null;
+    }
+  }
+
+  private void closeReader() {
     if (reader != null) {
       reader.close();
       reader = null;
@@ -127,27 +151,45 @@ public final class ScanInput implements TaskInput {
   }
 
   private FileReader openFile(InputFile file) {
-    List<Integer> storedColumns = new ArrayList<>();
     for (int i = 0; i < partitionValues.length; i++) {
-      int column = scan.columns().get(i);
-      Expression.Literal value = file.partitionValues().get(scan.schema().get(column).name());
+      Expression.Literal value = findPartitionValue(file, scan.columns().get(i));
       partitionValues[i] = value == null ? null : JavaValues.createColumn(value);
-      if (value == null) {
-        storedColumns.add(column);
+    }
+    prefetchSmallFiles();
+    ReadAhead current = readAhead;
+    readAhead = null;
+    FileReader opened =
+        current != null
+            ? current.takeReader()
+            : readerFactory.apply(createRequest(fileIndex, fileStart));
+    startReadAhead(fileIndex + 1, fileStart + file.size());
+    return opened;
+  }
+
+  private void startReadAhead(int index, long start) {
+    if (Math.max(start, batchStart) < batchEnd
+        && scan.files().get(index).size() > MAX_PREFETCHED_FILE_BYTES) {
+      FileRequest request = createRequest(index, start);
+      if (request.file().isRemote()) {
+        readAhead = ReadAhead.tryStart(request, readerFactory, readAheadBudget);
       }
     }
-    long endOffset = Math.min(batchEnd - fileStart, file.size());
-    prefetchSmallFiles();
-    PinnedFile pinned = upcomingFiles.getOrDefault(fileIndex, new PinnedFile(store, file));
-    return readerFactory.apply(
-        new FileRequest(
-            scan,
-            pinned,
-            file.partitionValues(),
-            storedColumns,
-            Math.max(batchStart - fileStart, 0),
-            endOffset,
-            totalBytes / taskCount));
+  }
+
+  private FileRequest createRequest(int index, long start) {
+    InputFile file = scan.files().get(index);
+    return new FileRequest(
+        scan,
+        upcomingFiles.getOrDefault(index, new PinnedFile(store, file)),
+        file.partitionValues(),
+        scan.columns().stream().filter(column -> findPartitionValue(file, column) == null).toList(),
+        Math.max(batchStart - start, 0),
+        Math.min(batchEnd - start, file.size()),
+        totalBytes / taskCount);
+  }
+
+  private Expression.@Nullable Literal findPartitionValue(InputFile file, int column) {
+    return file.partitionValues().get(scan.schema().get(column).name());
   }
 
   private void prefetchSmallFiles() {

@@ -17,6 +17,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the column chunks of row groups with few requests and bounded memory. */
 final class ChunkFetcher {
@@ -41,7 +42,13 @@ final class ChunkFetcher {
   /** The bytes to read of one chunk, whose first data page starts at {@code firstRow}. */
   private record Selection(List<Range> ranges, long firstRow) {}
 
+  private record Request(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves) {}
+
+  private record FetchedChunk(List<ChunkInput> inputs, long firstRow) {}
+
   private final PinnedFile file;
+  private @Nullable Request prefetchedRequest;
+  private List<FetchedChunk> prefetchedChunks = List.of();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
   ChunkFetcher(PinnedFile file) {
@@ -54,6 +61,29 @@ final class ChunkFetcher {
    */
   void startRowGroup(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves)
       throws IOException {
+    List<FetchedChunk> chunks =
+        prefetchedRequest != null
+                && prefetchedRequest.equals(new Request(rowGroup, startRow, endRow, leaves))
+            ? prefetchedChunks
+            : fetchChunks(rowGroup, startRow, endRow, leaves);
+    prefetchedRequest = null;
+    prefetchedChunks = List.of();
+    List<ColumnChunk> columns = selectChunks(rowGroup, leaves);
+    for (int i = 0; i < leaves.size(); i++) {
+      leaves.get(i).startChunk(columns.get(i).getMeta_data().getCodec(), chunks.get(i).inputs());
+      leaves.get(i).skipRecords(startRow - chunks.get(i).firstRow());
+    }
+  }
+
+  /** Makes the requests of the next {@link #startRowGroup}, if that has the same arguments. */
+  void prefetchRows(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves)
+      throws IOException {
+    prefetchedChunks = fetchChunks(rowGroup, startRow, endRow, leaves);
+    prefetchedRequest = new Request(rowGroup, startRow, endRow, leaves);
+  }
+
+  private List<FetchedChunk> fetchChunks(
+      RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves) throws IOException {
     List<ColumnChunk> chunks = selectChunks(rowGroup, leaves);
     chunks.stream()
         .mapToLong(chunk -> getChunkRange(chunk.getMeta_data()).start())
@@ -80,15 +110,12 @@ final class ChunkFetcher {
     }
     Function<Range, ChunkInput> inputs =
         fetchRanges(selections.stream().flatMap(selection -> selection.ranges().stream()).toList());
-    for (int i = 0; i < leaves.size(); i++) {
-      Selection selection = selections.get(i);
-      leaves
-          .get(i)
-          .startChunk(
-              chunks.get(i).getMeta_data().getCodec(),
-              selection.ranges().stream().map(inputs).toList());
-      leaves.get(i).skipRecords(startRow - selection.firstRow());
-    }
+    return selections.stream()
+        .map(
+            selection ->
+                new FetchedChunk(
+                    selection.ranges().stream().map(inputs).toList(), selection.firstRow()))
+        .toList();
   }
 
   /** Starts to fetch the first of the row groups that follow, as many as fit the memory limit. */

@@ -87,6 +87,24 @@ public final class ParquetReader implements FileReader {
   }
 
   @Override
+  public void prefetchFirstRows() {
+    long row = locator.locateRow(request.startOffset());
+    if (row >= batchEndRow) {
+      return;
+    }
+    RowGroup rowGroup = advanceRowGroup(row);
+    long firstRow = locator.getFirstRow(rowGroupIndex);
+    try {
+      if (mayMatch(rowGroup)) {
+        fetcher.prefetchRows(
+            rowGroup, row - firstRow, countBatchRows(rowGroup), binder.getLeaves());
+      }
+    } catch (IOException | RuntimeException e) {
+      throw file.createReadError("row group " + rowGroupIndex, e);
+    }
+  }
+
+  @Override
   public long getRetainedBytes() {
     long byteCount = spilledRows == null ? 0 : TARGET_PAGE_BYTES;
     for (LeafReader leaf : binder.getLeaves()) {
@@ -121,11 +139,7 @@ public final class ParquetReader implements FileReader {
    */
   private boolean seekRow(long startRow, long endRow) throws IOException {
     for (long row = startRow; row < endRow; row = nextRow) {
-      while (locator.getFirstRow(rowGroupIndex + 1) <= row) {
-        rowGroupIndex++;
-        isRowGroupOpen = false;
-      }
-      RowGroup rowGroup = file.getRowGroups().get(rowGroupIndex);
+      RowGroup rowGroup = advanceRowGroup(row);
       if (isRowGroupOpen) {
         skipRows(row - nextRow);
       } else if (mayMatch(rowGroup)) {
@@ -138,6 +152,19 @@ public final class ParquetReader implements FileReader {
       return true;
     }
     return false;
+  }
+
+  private RowGroup advanceRowGroup(long row) {
+    while (locator.getFirstRow(rowGroupIndex + 1) <= row) {
+      rowGroupIndex++;
+      isRowGroupOpen = false;
+    }
+    return file.getRowGroups().get(rowGroupIndex);
+  }
+
+  /** Returns the rows of the current row group that precede the end of the batch. */
+  private long countBatchRows(RowGroup rowGroup) {
+    return Math.min(batchEndRow - locator.getFirstRow(rowGroupIndex), rowGroup.getNum_rows());
   }
 
   private void skipRows(long rowCount) throws IOException {
@@ -154,7 +181,7 @@ public final class ParquetReader implements FileReader {
 
   private void openRowGroup(RowGroup rowGroup, long row) throws IOException {
     long firstRow = locator.getFirstRow(rowGroupIndex);
-    long endRow = Math.min(batchEndRow - firstRow, rowGroup.getNum_rows());
+    long endRow = countBatchRows(rowGroup);
     long byteCount = 0;
     for (LeafReader leaf : binder.getLeaves()) {
       ColumnMetaData chunk = rowGroup.getColumns().get(leaf.getField().leafIndex()).getMeta_data();
