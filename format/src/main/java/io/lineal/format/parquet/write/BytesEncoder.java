@@ -8,7 +8,9 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.type.DataType;
 import io.lineal.format.parquet.encoding.HybridEncoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +27,16 @@ final class BytesEncoder implements ValueEncoder {
   /** An input dictionary with more entries per row than this is not worth a translation table. */
   private static final int MAX_TRANSLATED_ENTRIES_PER_ROW = 16;
 
-  private final ChunkLimits limits;
+  private static final int PART_OVERHEAD_BYTES = 80;
+
+  private final int maxPageBytes;
+  private final DictionaryReservation reservation;
   private final BytesBounds bounds;
-  private final ByteWriter plainValues = new ByteWriter();
+
+  /** The input columns of a plain page, which are then copied once, straight into its content. */
+  private final List<BytesColumn> plainParts = new ArrayList<>();
+
+  private long plainBytes;
   private BytesDictionary dictionary = new BytesDictionary();
   private boolean usesDictionary = true;
 
@@ -36,7 +45,6 @@ final class BytesEncoder implements ValueEncoder {
 
   private int[] ids = new int[HybridEncoder.PADDING];
   private int idCount;
-  private long reservedBytes;
 
   private @Nullable BytesColumn translatedEntries;
 
@@ -44,7 +52,8 @@ final class BytesEncoder implements ValueEncoder {
   private int[] translatedIds = new int[0];
 
   BytesEncoder(DataType type, ChunkLimits limits) {
-    this.limits = limits;
+    maxPageBytes = limits.pageBytes();
+    reservation = new DictionaryReservation(limits.dictionaryBudget());
     bounds = new BytesBounds(type);
   }
 
@@ -52,7 +61,10 @@ final class BytesEncoder implements ValueEncoder {
   public void addValues(Column column) {
     int count = column.rowCount();
     if (!usesDictionary) {
-      writePlain((BytesColumn) column.flatten(), plainValues);
+      BytesColumn values = (BytesColumn) column.flatten();
+      bounds.addValues(values);
+      plainParts.add(values);
+      plainBytes += values.getRetainedBytes() + PART_OVERHEAD_BYTES;
       return;
     }
     ids = Buffers.ensureCapacity(ids, idCount + count + HybridEncoder.PADDING);
@@ -73,16 +85,17 @@ final class BytesEncoder implements ValueEncoder {
   public boolean isPageFull() {
     return usesDictionary
         ? dictionary.getByteCount() > MAX_DICTIONARY_BYTES
-            || !tryReserveDictionary()
+            || !reservation.tryGrow(dictionary.getRetainedBytes())
             || (long) idCount * dictionary.getMaximumLength() > MAX_EXPANDED_PAGE_BYTES
-        : plainValues.getSize() >= limits.pageBytes();
+        : plainBytes >= maxPageBytes;
   }
 
   @Override
   public Encoding writePage(ByteWriter output) {
     if (!usesDictionary) {
-      output.writeBytes(plainValues.getBytes(), 0, plainValues.getSize());
-      plainValues.setSize(0);
+      plainParts.forEach(part -> writePlain(part, output));
+      plainParts.clear();
+      plainBytes = 0;
       return Encoding.PLAIN;
     }
     int count = idCount;
@@ -90,15 +103,15 @@ final class BytesEncoder implements ValueEncoder {
     int size = dictionary.getSize();
     if (size - acceptedEntries.rowCount() <= MAX_NEW_ENTRY_SHARE * count
         && dictionary.getByteCount() <= MAX_DICTIONARY_BYTES
-        && tryReserveDictionary()) {
+        && reservation.tryGrow(dictionary.getRetainedBytes())) {
       acceptedEntries = dictionary.getEntries();
       return ValueEncoder.writeIds(ids, count, size, output);
     }
-    writePlain(dictionary.getEntries().gatherRows(ids, 0, count), output);
+    BytesColumn values = dictionary.getEntries().gatherRows(ids, 0, count);
+    bounds.addValues(values);
+    writePlain(values, output);
     usesDictionary = false;
-    limits
-        .dictionaryBudget()
-        .release(Math.max(reservedBytes - acceptedEntries.getRetainedBytes(), 0));
+    reservation.shrinkTo(acceptedEntries.getRetainedBytes());
     dictionary = new BytesDictionary();
     ids = new int[0];
     translatedEntries = null;
@@ -108,6 +121,7 @@ final class BytesEncoder implements ValueEncoder {
 
   @Override
   public int writeDictionary(ByteWriter output) {
+    bounds.addValues(acceptedEntries);
     writePlain(acceptedEntries, output);
     return acceptedEntries.rowCount();
   }
@@ -120,18 +134,9 @@ final class BytesEncoder implements ValueEncoder {
 
   @Override
   public long getRetainedBytes() {
-    return plainValues.getBytes().length
+    return plainBytes
         + Math.max(dictionary.getRetainedBytes(), acceptedEntries.getRetainedBytes())
         + 4L * (ids.length + translatedIds.length);
-  }
-
-  private boolean tryReserveDictionary() {
-    long byteCount = dictionary.getRetainedBytes();
-    if (byteCount > reservedBytes
-        && limits.dictionaryBudget().tryReserve(byteCount - reservedBytes)) {
-      reservedBytes = byteCount;
-    }
-    return byteCount <= reservedBytes;
   }
 
   private boolean prepareTranslation(DictionaryColumn column) {
@@ -167,8 +172,7 @@ final class BytesEncoder implements ValueEncoder {
     return dictionary.addValue(values.bytes(), values.offsets()[row], values.offsets()[row + 1]);
   }
 
-  private void writePlain(BytesColumn values, ByteWriter output) {
-    bounds.addValues(values);
+  private static void writePlain(BytesColumn values, ByteWriter output) {
     int count = values.rowCount();
     byte[] source = values.bytes();
     int[] offsets = values.offsets();

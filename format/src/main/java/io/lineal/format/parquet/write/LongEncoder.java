@@ -27,7 +27,7 @@ final class LongEncoder implements ValueEncoder {
 
   private static final int EARLY_PAGE_COUNT = 8;
 
-  private final ChunkLimits limits;
+  private final DictionaryReservation reservation;
   private final Type physicalType;
   private final int valueBytes;
   private long[] values = new long[0];
@@ -44,10 +44,9 @@ final class LongEncoder implements ValueEncoder {
   private long[] dictionaryKeys = new long[0];
   private int dictionarySize;
   private int dictionaryPageCount;
-  private long reservedBytes;
 
   LongEncoder(LeafColumn column, ChunkLimits limits) {
-    this.limits = limits;
+    reservation = new DictionaryReservation(limits.dictionaryBudget());
     bounds = new NumberBounds(column.type());
     physicalType = column.element().getType();
     valueBytes =
@@ -136,11 +135,10 @@ final class LongEncoder implements ValueEncoder {
     double allowance = dictionaryPageCount++ < EARLY_PAGE_COUNT ? EARLY_DICTIONARY_ALLOWANCE : 1;
     if (pageBytes > allowance * directBytesPerValue * count
         || size > MAX_DICTIONARY_BYTES / valueBytes
-        || !limits.dictionaryBudget().tryReserve(table.getRetainedBytes() - reservedBytes)) {
-      limits.dictionaryBudget().release(reservedBytes - (long) Long.BYTES * dictionarySize);
+        || !reservation.tryGrow(table.getRetainedBytes())) {
+      reservation.shrinkTo((long) Long.BYTES * dictionarySize);
       return false;
     }
-    reservedBytes = table.getRetainedBytes();
     dictionarySize = size;
     dictionaryKeys = table.getKeys();
     return true;
