@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
@@ -101,6 +102,33 @@ class ShuffleRoundTripTest {
       try (ShuffleInput input = fixture.openInput(node, new TaskRange(0, 1), null, List.of(0, 1))) {
         assertThat(fixture.readRows(input, 0, List.of(0, 1)))
             .isEqualTo(fixture.getExpectedRows(_ -> true, List.of(0, 1)));
+      }
+    }
+  }
+
+  @Test
+  void emitsAConstantOnlyIfAllRunsHaveItAndNoNull() {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, DataType.BIGINT);
+    List<Integer> columns = List.of(0, 1, 2);
+    try (ShuffleFixture fixture = new ShuffleFixture(directory, types, 2, 1)) {
+      ShuffleNode node = fixture.startNode();
+      for (int task = 0; task < 2; task++) {
+        Column[] page = {
+          new LongColumn(2, new long[] {7, 7}, null),
+          new LongColumn(2, new long[] {task, task}, null),
+          JavaValues.createColumn(
+              DataType.BIGINT, Arrays.asList(7L, task == 0 ? Long.valueOf(7) : null))
+        };
+        fixture.writeSegment(
+            node, new TaskRange(task, task + 1), MEMORY_BYTES, List.of(new Page(2, page)), _ -> 0);
+      }
+      try (ShuffleInput input = fixture.openInput(node, new TaskRange(0, 2), null, columns)) {
+        assertThat(fixture.readRows(input, 0, columns))
+            .isEqualTo(fixture.getExpectedRows(_ -> true, columns));
+      }
+      try (ShuffleInput input = fixture.openInput(node, new TaskRange(0, 2), null, columns)) {
+        assertThat(Objects.requireNonNull(input.readPage(0)).getColumn(0))
+            .isInstanceOf(ConstantColumn.class);
       }
     }
   }

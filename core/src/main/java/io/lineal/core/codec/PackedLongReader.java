@@ -37,6 +37,11 @@ public final class PackedLongReader {
     return width == 0;
   }
 
+  /** Returns the value of all rows if they are {@link #isConstant constant}. */
+  public long getBase() {
+    return base;
+  }
+
   public void skipValues(int count) {
     bitPosition += (long) count * width;
   }

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.encoding;
 
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.shuffle.memory.BlockArena;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -7,6 +8,7 @@ import java.util.stream.IntStream;
 /** One long per row of a run, in one sequence per bucket. */
 public final class BucketedLongs {
   private final LongSequence[] sequences;
+  private final Prefetcher prefetcher = new Prefetcher();
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
@@ -36,7 +38,7 @@ public final class BucketedLongs {
     if (min == max) {
       Arrays.fill(target, 0, getCount(bucket), min);
     } else {
-      sequences[bucket].scatterLongs(positions, target);
+      sequences[bucket].scatterLongs(positions, target, prefetcher);
     }
     return target;
   }

@@ -1,6 +1,7 @@
 package io.lineal.shuffle.encoding;
 
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.shuffle.memory.BlockArena;
 import io.lineal.shuffle.memory.ByteRange;
 import java.util.ArrayList;
@@ -56,12 +57,18 @@ final class LongSequence {
   }
 
   /** Writes value {@code i} to {@code target[positions[i]]}. */
-  void scatterLongs(int[] positions, long[] target) {
+  void scatterLongs(int[] positions, long[] target, Prefetcher prefetcher) {
+    List<ByteRange> ranges = new ArrayList<>(fullRanges);
+    if (position > rangeStart) {
+      ranges.add(new ByteRange(bytes, rangeStart, position - rangeStart));
+    }
+    for (ByteRange range : ranges) {
+      prefetcher.prefetchBytes(range.bytes(), range.offset(), range.offset() + range.length());
+    }
     int index = 0;
-    for (ByteRange range : fullRanges) {
+    for (ByteRange range : ranges) {
       index = scatterSpans(range, positions, index, target);
     }
-    scatterSpans(new ByteRange(bytes, rangeStart, position - rangeStart), positions, index, target);
   }
 
   /** Values are accessed as whole words, so a range ends with one word of padding. */

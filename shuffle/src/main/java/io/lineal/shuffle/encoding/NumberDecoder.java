@@ -4,6 +4,7 @@ import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import java.nio.ByteBuffer;
@@ -69,12 +70,32 @@ final class NumberDecoder implements ColumnDecoder {
   @Override
   public Column readRows(RowSelection selection) {
     int rowCount = selection.getTotalRowCount();
+    if (isConstant(selection)) {
+      long[] value = {readers[0][selection.getRun(0)].getBase()};
+      for (int i = 0; i < selection.getSize(); i++) {
+        skipRows(selection.getRun(i), selection.getRowCount(i));
+      }
+      return new ConstantColumn(rowCount, new LongColumn(1, value, null));
+    }
     long[] first = readWords(readers[0], selection);
     if (readers.length == 1) {
       return new LongColumn(rowCount, first, readNulls(selection, first, first));
     }
     long[] second = readWords(readers[1], selection);
     return new Int128Column(rowCount, first, second, readNulls(selection, first, second));
+  }
+
+  /** Returns whether all rows have one value of one word, and none is NULL. */
+  private boolean isConstant(RowSelection selection) {
+    long value = readers[0][selection.getRun(0)].getBase();
+    for (int i = 0; i < selection.getSize(); i++) {
+      int run = selection.getRun(i);
+      PackedLongReader reader = readers[0][run];
+      if (!reader.isConstant() || reader.getBase() != value || nextNullRows[run] != NO_NULL) {
+        return false;
+      }
+    }
+    return readers.length == 1;
   }
 
   private static long[] readWords(PackedLongReader[] runReaders, RowSelection selection) {

@@ -164,17 +164,16 @@ final class StringDecoder implements ColumnDecoder {
   private BytesColumn readStrings(RowSelection selection) {
     int rowCount = selection.getTotalRowCount();
     int[] offsets = new int[rowCount + 1];
+    readNumbers(selection);
     output.setSize(0);
     int start = 0;
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
       int end = start + selection.getRowCount(i);
-      numberReaders[run].readLongs(numbers, start, end - start);
       Header header = headers[run];
       if (header.symbols() != null) {
         appendCompressed(header.symbols(), byteReaders[run], start, end, offsets);
       } else if (header.pattern() != null) {
-        readFields(fieldReaders[run], start, end);
         appendFormatted(header.pattern(), byteReaders[run], start, end, offsets);
       } else if (header.mergedIds() != null) {
         appendEntries(header.mergedIds(), start, end, offsets);
@@ -184,6 +183,23 @@ final class StringDecoder implements ColumnDecoder {
       start = end;
     }
     return new BytesColumn(rowCount, output.toByteArray(), offsets, findNulls(rowCount));
+  }
+
+  /** Reads the ids or length codes, and the fields of the runs that have a pattern. */
+  private void readNumbers(RowSelection selection) {
+    int start = 0;
+    for (int i = 0; i < selection.getSize(); i++) {
+      int run = selection.getRun(i);
+      numberReaders[run].readLongs(numbers, start, selection.getRowCount(i));
+      for (int field = 0; field < fieldReaders[run].length; field++) {
+        fieldReaders[run][field].readLongs(fields[field], start, selection.getRowCount(i));
+      }
+      start += selection.getRowCount(i);
+    }
+    // One call for all runs suits vector loops. The rows of other runs give unused results.
+    for (long[] field : fields) {
+      DigitFields.formatFields(field, 0, start);
+    }
   }
 
   private void appendCompressed(
@@ -198,13 +214,6 @@ final class StringDecoder implements ColumnDecoder {
     for (int row = start; row < end; row++) {
       codeOffset += getLength(row);
       offsets[row + 1] = decodedOffsets[codeOffset];
-    }
-  }
-
-  private void readFields(PackedLongReader[] readers, int start, int end) {
-    for (int field = 0; field < readers.length; field++) {
-      readers[field].readLongs(fields[field], start, end - start);
-      DigitFields.formatFields(fields[field], start, end);
     }
   }
 

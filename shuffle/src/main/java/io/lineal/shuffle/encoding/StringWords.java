@@ -84,15 +84,17 @@ final class StringWords {
 
   /** Writes the rows {@code start .. end)}, and overwrites {@code lengthCodes}. */
   void writeChunk(long[][] sorted, int start, int end, long[] lengthCodes, ByteWriter output) {
-    long byteCount = computeLengthCodes(sorted[1], start, end, lengthCodes);
     for (int word = FIRST_FIELD_WORD; word < sorted.length; word++) {
       PackedLongWriter.writeLongs(sorted[word], start, end, output);
     }
-    PackedLongWriter.writeLongs(lengthCodes, 0, end - start, output);
-    if (byteCount > 0) {
-      byte[] target = output.reserveBytes(byteCount);
-      output.setSize(copyStrings(sorted[0], sorted[1], start, end, target, output.getSize()));
+    if (!hasStoredStrings(sorted[1], start, end)) {
+      PackedLongWriter.writeLongs(sorted[1], start, end, output);
+      return;
     }
+    long byteCount = computeLengthCodes(sorted[1], start, end, lengthCodes);
+    PackedLongWriter.writeLongs(lengthCodes, 0, end - start, output);
+    byte[] target = output.reserveBytes(byteCount);
+    output.setSize(copyStrings(sorted[0], sorted[1], start, end, target, output.getSize()));
   }
 
   private void parseBlock(StringPattern parser, long[][] target, int offset) {
@@ -142,6 +144,15 @@ final class StringWords {
     lows[row] = arena.storeBytes(block.bytes, start, length);
     externalByteCount += length;
     return (long) length << Byte.SIZE | EXTERNAL;
+  }
+
+  /** Returns false if each row is NULL or matches the pattern, so that its word is its code. */
+  private static boolean hasStoredStrings(long[] highs, int start, int end) {
+    long bits = 0;
+    for (int i = start; i < end; i++) {
+      bits |= highs[i];
+    }
+    return (bits & ~StringEncoding.MATCH_CODE) != 0;
   }
 
   /** Returns the sum of the lengths. */
