@@ -101,8 +101,19 @@ The figures are medians of 11 or 15 passes in ns per row; only the two of one li
 The output grew from 27.81 to 27.92 bytes per row. The first two lines were timed with the prefix encoding below.
 The earlier two-pass lookup had failed; this one also compares the keys without a branch.
 
+In the job itself (25 million clicks in one process on 4 cores of a loaded machine, sampled, without page faults), alternating with
+the release's writer in the same build, the writer took 8.4, 8.6 and 7.9 CPU s against 9.7, 10.2 and 8.9: **14% less, where we had aimed for a third.**
+That includes two changes that were too small to time alone: plain strings are copied once instead of twice, and a file's compressed pages
+are appended to 1 MiB blocks, which the collector does not copy. zstd is now 43% of the writer and 53% of the reader, which did not get faster.
+
 What did not pay:
 
+- **Dictionary lookups as rows arrive**, while the values are in the cache. The table was then evicted four times as often: the writer's
+  time outside zstd rose from 1.27 to 1.39 times zstd's (means of three jobs).
+- **Pages of 65,536 rows**, for the opposite effect: 1.39 against 1.27.
+- **Reading plain strings in one pass**, compacted within the page: 197 against 203 ns per row, and no difference in the job.
+- **Our own match finder for zstd**, through its external sequence API. Not built: we estimated 2% of the job, for an experimental API
+  and a parser that suits only strings with constant parts.
 - **Delta encoding's subtraction on equal indexes**, so that C2 could vectorize it: 11.6 against 12.0 ns.
 - **Remembering a failed dictionary.** A trial costs one page of the 33 in a chunk, and most batches write one chunk. Not built.
 - **Other zstd parameters for URLs.** Level 1 takes 78 ns for 5.89 bytes, and 72 ns with the small table. Level -3 takes 64 ns for 9.5 bytes, which

@@ -97,7 +97,8 @@ The readers, their samplers and the value parsers were read line by line for val
 | UTF-16 without a byte order mark | Zero bytes in every value | An error that asks for the encoding |
 | `2024-1-1 5` as a `DATE`, `01234` as a JSON number, an unpaired JSON surrogate | The hour or zero was dropped; `?` | Errors; U+FFFD |
 
-Most have one cause: a rule was applied to the sample, and the scan then used a more lenient parser.
+Several have one cause: a rule was applied to the sample, and the scan then used a more lenient parser. The new checks slowed
+reading clicks from CSV by 2% in the best of 25 passes and by 7% in the median.
 
 A tool then rewrote one CSV and one JSON Lines sample in 125 ways in which people and spreadsheets save files. None gave a wrong
 value, before or after the fixes. Seven are refused with the cause. Numbers with a Unicode minus, brackets, units or full-width digits
