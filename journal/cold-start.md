@@ -43,6 +43,23 @@ the cluster would have warmed the same code, but left them in the user's history
 
 The work is moved, not saved. So a replacement worker and `run --workers` skip it, and so do the benchmarks that compare with a peer.
 
+## The client's start
+
+`run --coordinator` took about 1 s longer than its job on a loaded machine: 0.05 s in the launcher, 0.2 s to load the cache's 11,500
+classes, 0.2 s in picocli, 0.3 s to build Jackson's codecs, and the rest in HTTP and the exit. Medians of 13 alternating runs, in seconds
+beyond the job's own time:
+
+| Client | Overhead |
+| --- | --- |
+| Before | 1.06, 0.99 (two series) |
+| No huge pages, no replay of the cache's profiles, no relocation of the cache | 1.17; the JVM's start alone fell from 0.22 to 0.16 |
+| The same, and the codecs built on two threads while picocli parses | 1.00 |
+| The same, and reflection without method handles | 1.01 |
+| The same, and only the C1 compiler | 0.89, 0.88 |
+| The same, with a second cache that loads classes on demand and can hold picocli's | 0.77 |
+
+The launcher applies all but the native reflection and the second cache, which would add 69 MB and its creation to each installation.
+
 ## Not improved
 
 - picocli's classes are compiled for Java 5, which the cache excludes. Loading them and building the command model takes about 0.1 s of every command.

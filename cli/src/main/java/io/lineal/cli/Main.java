@@ -13,6 +13,7 @@ import io.lineal.cli.command.RunCommand;
 import io.lineal.cli.command.TableCommand;
 import io.lineal.cli.command.VerifyCommand;
 import io.lineal.cli.command.WorkerCommand;
+import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.Converters;
 import io.lineal.protocol.Addresses;
@@ -69,6 +70,7 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    ClientOptions.preloadClient(arguments);
     Logging.configureLogging(Level.WARNING);
     Termination.exitProcess(executeCommand(arguments));
   }

@@ -47,6 +47,15 @@ public final class Serialization {
    * each at its first message, which delays a process's first job; see journal/cold-start.md.
    */
   public static void preloadBinaryCodecs(Class<?>... roots) {
+    preloadCodecs(BINARY, roots);
+  }
+
+  /** Like {@link #preloadBinaryCodecs}, for JSON. */
+  public static void preloadJsonCodecs(Class<?>... roots) {
+    preloadCodecs(JSON, roots);
+  }
+
+  private static void preloadCodecs(ObjectMapper mapper, Class<?>... roots) {
     Set<Type> visited = new HashSet<>();
     Deque<Type> pending = new ArrayDeque<>(List.of(roots));
     while (!pending.isEmpty()) {
@@ -55,8 +64,8 @@ public final class Serialization {
         pending.addAll(List.of(generic.getActualTypeArguments()));
       } else if (next instanceof Class<?> type && visited.add(type)) {
         if (type.isRecord()) {
-          BINARY.writerFor(type);
-          BINARY.readerFor(type);
+          mapper.readerFor(type);
+          mapper.writerFor(type);
           Arrays.stream(type.getRecordComponents())
               .forEach(component -> pending.add(component.getGenericType()));
         } else if (type.isSealed()) {

@@ -1,22 +1,29 @@
 package io.lineal.cli.option;
 
 import io.lineal.cli.launch.LocalCredentials;
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
 import io.lineal.client.LinealClient;
+import io.lineal.client.Readiness;
+import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How to reach a running cluster. */
 public final class ClientOptions {
+  private static final String COORDINATOR_OPTION = "--coordinator";
+
   @Option(
-      names = "--coordinator",
+      names = COORDINATOR_OPTION,
       paramLabel = "URL",
       description = "A coordinator of a running cluster, or several with commas between them.")
   @Nullable String urls;
@@ -29,6 +36,22 @@ public final class ClientOptions {
   Duration retryTimeout = Duration.ZERO;
 
   @Mixin SecurityOptions security = new SecurityOptions();
+
+  /**
+   * Prepares a client on other threads while this one parses {@code arguments}, if they name a
+   * coordinator; see journal/cold-start.md.
+   */
+  public static void preloadClient(String[] arguments) {
+    if (Stream.of(arguments)
+        .anyMatch(argument -> argument.split("=", -1)[0].equals(COORDINATOR_OPTION))) {
+      Thread.Builder threads = Thread.ofPlatform().name("warmup").daemon();
+      threads.start(
+          () ->
+              Serialization.preloadJsonCodecs(
+                  LocalCredentials.class, Readiness.class, JobRequest.class));
+      threads.start(() -> Serialization.preloadJsonCodecs(JobStatus.class));
+    }
+  }
 
   public boolean hasCoordinator() {
     return urls != null;
