@@ -50,3 +50,28 @@ were native zstd calls, whose Java callers run too rarely to reach C2.
 
 Tier 4 thresholds of 100,000 invocations were tried again with the cache trained under them. They saved
 1.4 s of compilation per worker and added about 2.5 s in C1 code, so they are not set.
+
+## A second attempt, which found no gain
+
+With the start-up cache, a worker compiles about 5,000 methods with C1 and 1,100 with C2. Fewer than 100 are deoptimized, and no
+method takes more than 3% of C2's time. The cache replays its training run: a method that was compiled there is compiled at its first
+calls, without profiling. A quarter of C2's time goes to on-stack copies of loops that it also compiles normally, and a third to libraries.
+
+The loaded machine's speed varied by a factor of two, so the table gives profile samples per 100 samples in C2 code and zstd. 25 million clicks,
+one run each; the defaults' sum ranged from 41 to 43 in six runs.
+
+| Option | C1 and C2 threads | Interpreted, C1 code and runtime calls | Sum |
+| --- | --- | --- | --- |
+| Defaults | 27.8 | 13.4 | 41.1 |
+| Tier 4 thresholds 8 to 20 times higher, in training only | 29.3 | 15.6 | 44.9 |
+| Tier 4 thresholds 3 to 7 times higher, in training and in use | 26.0 | 18.8 | 44.8 |
+| Tier 3 and 4 thresholds 10 to 20 times higher, in both | 16.5 | 24.9 | 41.5 |
+| The same, and invocations reported before loop iterations, to avoid on-stack copies | 14.0 | 30.5 | 44.6 |
+| That order alone | 28.1 | 15.6 | 43.7 |
+| High thresholds without on-stack replacement | 11.5 | 82.0 | 93.5 |
+| Thresholds 10 times higher for libraries only, and native reflection (two runs) | 25.5, 26.5 | 15.6, 18.3 | 41.0, 44.8 |
+| `Unsafe` in place of `VarHandle` for unaligned access | 30.5 | 14.3 | 44.8 |
+
+Halving the compilers' time is easy, but the job then spends as much in slower code. Most of that is in methods that run once per
+page and allocate its arrays, which C1 clears slowly. Excluding the class-generation and introspection packages from C2 cut its time in a job
+of 100,000 clicks from 3.0 to 2.7 s, and did not shorten the job. What would remove the cost is a cache of compiled code, which JDK 25 does not have.
