@@ -31,6 +31,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | --- | --- |
 | [shuffle-layout](shuffle-layout.md) | One segment format for 1 to 60,000 partitions |
 | [shuffle-strings](shuffle-strings.md) | Compressing short strings in small pages |
+| [shuffle-memory-traffic](shuffle-memory-traffic.md) | Cache misses in sorting and decoding |
 | [shuffle-recovery](shuffle-recovery.md) | Reading past dead, paused and damaged sources |
 | [transport](transport.md) | Connections, authentication and TLS |
 | [parquet-codec](parquet-codec.md) | Why Lineal has its own Parquet reader and writer |

@@ -37,6 +37,14 @@ unique. `RetainedRowSet` keeps the input pages, hashes only the fixed-width colu
 candidates row by row. It counts those comparisons and gives way to the table above one per eight rows,
 so weak columns or many duplicates cost a bounded amount.
 
+Its insertion and comparisons later became separate loops: one without branches that claims first slots, and one per column
+over all candidates. In the main job's profile (25 million clicks, simultaneous runs) that took it from 1.66 to 1.43 s, since
+the slots had left the cache. With a loop that only loads them first, four further runs gave 1.15 to 1.28 s. A table of half
+the size gave 1.34 s against 1.27.
+
+**Sparse outer joins.** If under half of a page's probe rows match, a fixed-width build column is a dictionary of the matched
+values and one NULL. Assembling the output fell from 1.31 to 0.41 s in the same runs.
+
 **Dense join keys.** A bit set with a popcount rank needs 1.5 bits per value of the range, where an
 array of ids needs 32, so it also covers filtered tables and sparse order keys. Operator time over the
 22 TPC-H queries at scale factor 10 fell from 25.2 to 19.3 CPU s.

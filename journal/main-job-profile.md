@@ -30,6 +30,5 @@ took 11.7 to 14.4 s, a spread larger than the miss.
 ## What remains
 
 The same job in one process took 158 and 161 CPU s, against 181 to 196 in four, because it compiles each
-method once and moves nothing through sockets. Not tried: passing compressed URLs through the deduplication
-stage without encoding them again (about 6 s), and handing a filter's selection to the shuffle writer in place
-of gathered copies (about 2 s).
+method once and moves nothing through sockets.
+[shuffle-memory-traffic.md](shuffle-memory-traffic.md) has the later work on the shuffle.

@@ -33,9 +33,10 @@ Each run chooses per column:
 
 1. A dictionary, while the distinct values are few. Readers merge the dictionaries of all runs, so
    operators get one dictionary for a whole batch.
-2. A symbol table, if it codes the sample in at most 14 bytes per string. The codes then fit in two
+2. A [pattern](#patterns), if 96% of the sample match one.
+3. A symbol table, if it codes the sample in at most 14 bytes per string. The codes then fit in two
    words and are sorted like numbers. The sample is the dictionary that just overflowed.
-3. Otherwise zstd 1 per page. It beats the symbol table on size for all three such data sets, and
+4. Otherwise zstd 1 per page. It beats the symbol table on size for all three such data sets, and
    on time for two. LZ4 is 40% faster on text, but its output is 46 to 84% larger.
 
 ## What was tried
@@ -58,3 +59,24 @@ The wrong guess was that the encoder is bound by the latency of its dependent lo
 dependency doubled the instruction count, and the core had no spare issue slots for that. A second
 guess, that the virtual machine disables speculative store bypass, was refuted by a small test: a
 loop with data-dependent store addresses ran only 24% slower than one without.
+
+## Patterns
+
+The symbol table still took 78 ns per URL in the job, and no variant of its loop was much faster. Most of its lookups code
+digits. Strings that a program formats, such as identifiers, paths, addresses and dates, are often the same text around
+a few numbers, so a run now looks for such a pattern in its sample first. Comparing the text and parsing up to 7 digits
+at once needs no table and no unpredictable branch, and the numbers are bit-packed like any other. A leading 1 preserves
+leading zeros, for about one bit per field. A string that does not match is stored plain, and with zstd if there are many.
+
+| Measurement | Symbol table | Pattern |
+| --- | --- | --- |
+| Bytes per click row in `ShuffleBenchmark` | 31.7 | 30.3 |
+| Shuffled bytes of `long_string_keys.sql`, 25 million clicks | 607 MB | 416 MB |
+| Shuffled bytes of `distinct_counts.sql` | 508 MB | 462 MB |
+
+The times are in [shuffle-memory-traffic.md](shuffle-memory-traffic.md). Reading was 18% slower at first, and as fast as
+before once C2 vectorized the conversion to digits and the loop over a pattern's parts had no range checks.
+
+This helps only a column with one dominant pattern. The benchmarks' URLs and user agents are generated from one each;
+those of real traffic mostly are not, and keep the symbol table or zstd. A field takes the bits of its page's largest value,
+so one with mostly short and a few long numbers can be larger than its symbols. That case was not measured.
