@@ -17,8 +17,8 @@ To check the test, the match marks of multi-pass joins were dropped and unsafe s
 
 | Test | Commit | Result |
 | --- | --- | --- |
-| `SpillDifferentialTest`, 256 MiB workers | Before b25a9d4 | 34 of 36 equal. Workers died in two jobs, which failed; the likely cause, a heap of 128 MiB, was not confirmed |
-| `SpillDifferentialTest` | b25a9d4, 48246f9, 5ce4a0c | 24, 48 and 72 queries, all equal |
+| `SpillDifferentialTest`, 256 MiB workers | ef32367 | 34 of 36 equal. Two jobs failed because their workers ran out of heap; see below |
+| `SpillDifferentialTest` | b25a9d4, 48246f9, 5ce4a0c, 6a3211f | 24, 48, 72 and 48 queries, all equal |
 | `DifferentialTest`, 4,000 seeds | 2f2e780 | 3,979 equal, 21 skipped |
 
 ## Findings
@@ -33,7 +33,7 @@ Random queries found no wrong answer. Reading found five, all in the planner, an
 | A `RANGE` frame on a `DECIMAL(38, 18)` key | Adding the offset rounded the key to 17 places, which merged distinct keys | The key keeps its scale; an overflow is an error |
 | A `RANGE` frame on a `FLOAT` key | The offset was added in double precision | Single precision |
 
-Two suspected defects were confirmed by reading. Their tests came with the fixes, and were not run on the old code.
+Two suspected defects were real. The worker's tests for both fail when the fixes are reverted.
 
 | Case | Fault | Fix |
 | --- | --- | --- |
@@ -50,6 +50,7 @@ Two suspected defects were confirmed by reading. Their tests came with the fixes
 | `sum` beside `count(DISTINCT ...)` | A subtotal can overflow, which is an error |
 | `try_cast` of a map with an invalid key; `grouping(alias)` | Errors |
 | `DECIMAL(38, 18)` compared with `DECIMAL(38, 0)` | Rounds to their common type |
+| 64 MiB of heap per core | Wide rows can end the worker. A heap dump showed no leak, but about 21 MiB of buffers per slot beside its operators: Parquet chunks and pages, compression and spilling |
 | A `BROADCAST` hint on a table that exceeds memory | Correct, but every task reads the table again |
 
 ## Structure
