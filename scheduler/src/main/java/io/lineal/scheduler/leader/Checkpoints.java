@@ -70,8 +70,20 @@ final class Checkpoints {
     for (StageRun run : job.getRuns()) {
       // An unneeded deterministic stage serves only repairs, which lineage covers.
       if (run.needed || !run.stage.isDeterministic()) {
-        run.attempt.getSegments().forEach(segment -> copyIfRequired(run, segment));
+        run.attempt.getSegments().forEach(segment -> copyOldSegment(run, segment));
       }
+    }
+  }
+
+  /**
+   * These copies wait for each other, which would make the store look slow if it got all of them.
+   */
+  private void copyOldSegment(StageRun run, Segment segment) {
+    copyIfRequired(run, segment);
+    Worker holder = run.locations.findHolder(segment);
+    if (holder != null && context.copySpeeds.peers.hasSamples()) {
+      startMeasurement(
+          segment.id(), segment.sizes(), holder, holder.getPendingCopies().contains(segment.id()));
     }
   }
 
@@ -119,7 +131,6 @@ final class Checkpoints {
         segment.id(), segment.sizes(), writer, writer.getPendingCopies().contains(segment.id()));
   }
 
-  /** Only new segments are timed. Copies of older ones come in bulk, and wait for each other. */
   private void startMeasurement(
       BatchId segment, PartitionSizes sizes, Worker writer, boolean uploading) {
     if (uploading) {

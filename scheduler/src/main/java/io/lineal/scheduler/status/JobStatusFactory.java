@@ -106,7 +106,7 @@ public final class JobStatusFactory {
         activity.runningTaskCount(),
         stage.getAttemptNumber(),
         stage.getRecomputedTaskCount(),
-        attempt != null && attempt.getCheckpointedTaskCount() > 0,
+        attempt != null && 2L * attempt.getCheckpointedTaskCount() > attempt.getAcceptedTaskCount(),
         attempt != null ? attempt.getRowCount() : 0,
         attempt != null ? attempt.getMetrics().outputBytes() : 0,
         metrics.shuffleReadBytes(),

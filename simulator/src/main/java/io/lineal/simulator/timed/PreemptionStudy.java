@@ -23,15 +23,17 @@ public final class PreemptionStudy {
       List.of(
           new Policy("never", SchedulerConfig.DEFAULT, Map.of("checkpoint", "never")),
           new Policy("auto", SchedulerConfig.DEFAULT, Map.of()),
-          new Policy("auto, store only", SchedulerConfig.DEFAULT, Map.of("checkpoint.target", "store")),
-new Policy("all stages, store", SchedulerConfig.DEFAULT, Map.of("checkpoint", "always")),
+          new Policy(
+              "auto, store only", SchedulerConfig.DEFAULT, Map.of("checkpoint.target", "store")),
+          new Policy("all stages, store", SchedulerConfig.DEFAULT, Map.of("checkpoint", "always")),
           new Policy(
               "all stages, peers",
               SchedulerConfig.DEFAULT,
               Map.of("checkpoint", "always", "checkpoint.target", "peer")),
           new Policy(
               "random stage, store",
-              SchedulerConfig.DEFAULT.withAllStagesLossCount(Double.POSITIVE_INFINITY), Map.of("checkpoint.target", "store")),
+              SchedulerConfig.DEFAULT.withAllStagesLossCount(Double.POSITIVE_INFINITY),
+              Map.of("checkpoint.target", "store")),
           new Policy(
               "auto, no restore",
               SchedulerConfig.DEFAULT.withMinRestoreSlotCount(Integer.MAX_VALUE),
