@@ -66,8 +66,8 @@ job on 100 million clicks said otherwise. The machine's load varied, so times ar
 | 262,144 | 1.45 | 0.83 | 0.40 | 2.68 |
 
 These are single runs, and the middle one had transparent huge pages off. Much of the difference is the first touch of
-memory, which took 1.0 to 1.4 CPU seconds per GB on this VM, against 0.15 for memory that had just been freed. Runs now have half a
-million rows, and more only with many partitions or readers.
+memory, which took 1.0 to 1.4 CPU seconds per GB on this VM, against 0.15 for memory that had just been freed. Runs then had half a
+million rows, and more only with many partitions or readers. With a [smaller buffer](shuffle-memory-traffic.md), a million is faster again.
 
 ## What did not help
 

@@ -37,6 +37,7 @@ job was profiled in two simultaneous processes. Times are ns per click row; each
 | Vectorize digit parsing; traverse a pattern as a linked list | -4% | -10% | |
 | Prefetch a bucket before sorting it | -2% | | |
 | Emit a number that is constant in all runs as a constant column | | | Decoding numbers 1.5 to 1.35 s, and 1.3 to 1.2 s |
+| Runs of a million rows, not half a million | | | The shuffle: 16.3, 16.7 and 18.7 s to 16.0, 16.4 and 18.1 s |
 
 On an otherwise idle machine, with 100 million clicks on 4 x 4 cores, the first three changes (`b611f31` to `f1581ac`) took
 the job from 199.7, 205.7, 194.7 and 192.9 CPU seconds to 193.7, 196.9, 179.3 and 181.6, in alternating runs. The host
@@ -53,7 +54,7 @@ and both loops still take 0.9 to 1.4 ns per value in the cache and 1.2 to 2.2 ns
 
 | Attempt | Result |
 | --- | --- |
-| 8, 32 or 64 buckets | Writing changed by +1%, -2% and -3%. More buckets make the spans of small input pages too short |
+| 8, 32 or 64 buckets | Writing changed by +1%, -2% and -3%. At 60,000 partitions, where input pages are small, 32 buckets were 5% slower than 16 |
 | One loop per byte width, so that C2 removes the range checks | About -5%, within that run's noise, for eight more loops to compile |
 | Prefetching the buffer before appending to it | No change |
 | Unpacking a bucket in order and then gathering, in place of the scatter | 2.0 to 2.4 ns per value against 1.7 to 2.2 |

@@ -16,7 +16,7 @@ record RunGeometry(int readerCount, int partitionCount) {
   private static final int MIN_HEADER_BYTES = 256;
   private static final int RUN_ROWS_PER_READER = 2048;
   private static final int RUN_ROWS_PER_PARTITION = 16;
-  private static final int MIN_RUN_ROWS = 1 << 19;
+  private static final int MIN_RUN_ROWS = 1 << 20;
   private static final int MAX_RUN_ROWS = 1 << 23;
 
   /**
