@@ -13,7 +13,7 @@
 #
 # Hosts have commas between them. The first store holds the job log; the others share tables and
 # checkpoints. BENCHMARK_NAME separates clusters that share stores, and JOB_FILE replaces the main job.
-# A store answers 503 to a request beyond STORE_CONCURRENCY (default 2000).
+# A store throttles the requests beyond STORE_CONCURRENCY (default 2000).
 set -euo pipefail
 home=$(realpath "$(dirname "$0")/../..")
 lineal=$home/bin/lineal
