@@ -87,4 +87,4 @@ The main job decides, so the size stays. And the size was the wrong explanation:
 | Default | 1.31 s | 5.2 s | 145, 382 ms | 15.5 s | 33 s |
 | Pre-touched | 0.09 s | 0.2 s | 117, 299 ms | 14.2 s | 58 s |
 
-It is off by default, because it added 25 to 30 s to the start of four 7 GB workers, which `run --workers` and every replacement of a preempted worker would pay. Turn it on for a long-lived cluster that serves short queries: `LINEAL_JAVA_OPTIONS=-XX:+AlwaysPreTouch`.
+[G1 has since replaced](garbage-collection.md) the collector of these runs. Pre-touching is off by default, because it added 25 to 30 s to the start of four 7 GB workers, which `run --workers` and every replacement of a preempted worker would pay. Turn it on for a long-lived cluster that serves short queries: `LINEAL_JAVA_OPTIONS=-XX:+AlwaysPreTouch`.

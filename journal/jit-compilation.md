@@ -49,9 +49,9 @@ A second finding misled at first: 10 s of samples had a C1 or interpreted frame 
 were native zstd calls, whose Java callers run too rarely to reach C2.
 
 Tier 4 thresholds of 100,000 invocations were tried again with the cache trained under them. They saved
-1.4 s of compilation per worker and added about 2.5 s in C1 code, so they are not set.
+1.4 s of compilation per worker and added about 2.5 s in C1 code, so they were not set then.
 
-## A second attempt, which found no gain
+## Compilation thresholds
 
 With the start-up cache, a worker compiles about 5,000 methods with C1 and 1,100 with C2. Fewer than 100 are deoptimized, and no
 method takes more than 3% of C2's time. The cache replays its training run: a method that was compiled there is compiled at its first
@@ -74,4 +74,28 @@ one run each; the defaults' sum ranged from 41 to 43 in six runs.
 
 Halving the compilers' time is easy, but the job then spends as much in slower code. Most of that is in methods that run once per
 page and allocate its arrays, which C1 clears slowly. Excluding the class-generation and introspection packages from C2 cut its time in a job
-of 100,000 clicks from 3.0 to 2.7 s, and did not shorten the job. What would remove the cost is a cache of compiled code, which JDK 25 does not have.
+of 100,000 clicks from 3.0 to 2.7 s, and did not shorten the job.
+
+That looked like no gain, but only a worker of 4 cores had been measured. Compilation costs the same in every JVM, while the time
+in slower code grows with the JVM's share of the rows. A one-core worker with 6 million clicks, like a replacement under preemption,
+spends more time compiling than in compiled code:
+
+| Thresholds, in training and in use | Sum, 4 workers of 1 core | Sum, 1 worker of 4 cores |
+| --- | --- | --- |
+| Defaults | 192 | 55 |
+| Tier 3 ten times higher; tier 4 at 100,000 calls or 300,000 iterations | 152 | 60 |
+| The same, with shorter delays for methods that were not hot in training | 161 | 59 |
+| **The same, with tier 4 at 20,000 calls** | **152** | **57** |
+
+These are from a later commit with faster loops. The launcher sets the last row. Job CPU seconds against the defaults, in
+simultaneous pairs, with one worker of 4 cores and the coordinator:
+
+| Job | Defaults | Chosen |
+| --- | --- | --- |
+| Main job, 25 million clicks | 58.6, 59.0 | 55.9, 58.4 |
+| `sessions.sql` | 33.7, 34.9 | 30.8, 31.3 |
+| `distinct_counts.sql` | 33.9, 33.2 | 34.0, 30.9 |
+| Main job, 100,000 clicks (medians of 6) | 8.2 | 7.5 |
+
+A cold run on 2 cores did not gain: medians of 2.7 and 3.1 s, with a best run of 1.8 s for both. What would remove the remaining
+cost is a cache of compiled code, which JDK 25 does not have.
