@@ -80,6 +80,13 @@ public final class FaultTestCommand implements Callable<Integer> {
   StoreKind storeKind = StoreKind.FILE;
 
   @Option(
+      names = "--store-delay",
+      paramLabel = "DURATION",
+      description =
+          "Delays each 64 KiB between a worker and MinIO, so that checkpoints go to peers.")
+  Duration storeDelay = Duration.ZERO;
+
+  @Option(
       names = "--rest-catalog",
       description = "The local cluster commits through an Iceberg REST catalog.")
   boolean restCatalog;

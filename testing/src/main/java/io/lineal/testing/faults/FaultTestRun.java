@@ -78,6 +78,7 @@ final class FaultTestRun {
                 options.directory, stateUri, minio, options.workerCount, options.workerHeap);
         RestCatalogServer catalog = options.restCatalog ? new RestCatalogServer(rootUri) : null;
         FaultyProxy catalogProxy = catalog == null ? null : new FaultyProxy(catalog.getUrl())) {
+      cluster.setStoreDelay(options.storeDelay);
       Warehouse warehouse =
           new Warehouse(
               Uris.resolveUri(rootUri, RestCatalogServer.NAMESPACE),

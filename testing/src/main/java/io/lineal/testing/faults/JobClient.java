@@ -33,6 +33,8 @@ final class JobClient {
           Map.of(),
           Map.of(),
           Map.of(),
+          Map.of(),
+          Map.of("checkpoint.target", "peer"),
           Map.of("checkpoint", "always"),
           Map.of("checkpoint", "never"),
           Map.of("checkpoint", "always", "checkpoint.target", "peer"));
@@ -97,7 +99,10 @@ final class JobClient {
             status.errorCode(),
             status.errorMessage(),
             status.outputs().stream().map(JobStatus.Output::table).toList(),
-            countRecoveries(status)));
+            countRecoveries(status),
+            status.timeline().stream()
+                .map(event -> event.kind() + ": " + event.message())
+                .toList()));
     if (random.nextInt(100) < RESUBMITTED_PERCENT) {
       submitJob(marker, request, deadlineMillis);
     }

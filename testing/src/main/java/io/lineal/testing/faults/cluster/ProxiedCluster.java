@@ -74,6 +74,12 @@ public final class ProxiedCluster implements AutoCloseable {
     return new LinealClient(urls, token);
   }
 
+  /** Delays each 64 KiB between a worker and MinIO. */
+  public void setStoreDelay(Duration delay) {
+    workers.forEach(
+        worker -> worker.getProxies(Link.STORE).forEach(proxy -> proxy.setChunkDelay(delay)));
+  }
+
   public List<String> listWorkerFiles() {
     return workers.stream()
         .flatMap(worker -> Disks.listFiles(worker.getDataDirectory()).stream())

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,7 @@ final class TcpProxy implements Closeable {
   private final InetSocketAddress target;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final AtomicInteger blockCount = new AtomicInteger();
+  private volatile Duration chunkDelay = Duration.ZERO;
 
   TcpProxy(InetSocketAddress address, InetSocketAddress target) throws IOException {
     this.target = target;
@@ -39,6 +41,11 @@ final class TcpProxy implements Closeable {
   /** Delivers the delayed data, as TCP does when a partition heals. */
   void unblockTraffic() {
     blockCount.decrementAndGet();
+  }
+
+  /** Delays each chunk of up to 64 KiB, which also bounds the bandwidth of a connection. */
+  void setChunkDelay(Duration delay) {
+    chunkDelay = delay;
   }
 
   void resetConnections() {
@@ -83,6 +90,9 @@ final class TcpProxy implements Closeable {
     try {
       destination.setTcpNoDelay(true);
       for (int length = 0; length >= 0; length = source.getInputStream().read(buffer)) {
+        if (length > 0) {
+          Thread.sleep(chunkDelay);
+        }
         waitUntilUnblocked();
         destination.getOutputStream().write(buffer, 0, length);
       }

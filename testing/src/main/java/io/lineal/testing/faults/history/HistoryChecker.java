@@ -3,7 +3,10 @@ package io.lineal.testing.faults.history;
 import com.google.errorprone.annotations.FormatMethod;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.testing.faults.cluster.FaultKind;
 import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryEvent.Fault;
+import io.lineal.testing.faults.workload.Workload;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryChecker {
   /** The time from the end of a job until its unpublished files must be gone. */
   public static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final long MAX_FAULT_DELAY_MILLIS = 1000;
 
   /** The workloads are valid, so any other code blames the wrong cause. */
   private static final Set<ErrorCode> FAULT_ERROR_CODES =
@@ -39,6 +44,7 @@ public final class HistoryChecker {
     for (Submission submission : history.getSubmissions()) {
       checker.checkOutcome(submission);
       checker.checkAttempts(submission);
+      checker.checkRecoveries(submission);
     }
     for (TableRead read : checker.reads) {
       read.jobRows().forEach(rows -> checker.checkRows(read, rows));
@@ -102,6 +108,40 @@ public final class HistoryChecker {
         && FAULT_ERROR_CODES.contains(outcome.errorCode())
         && outcome.errorMessage() != null
         && !outcome.errorMessage().isBlank();
+  }
+
+  /** A retry or rollback also repairs the result of a bug, so each needs a fault as its cause. */
+  private void checkRecoveries(Submission job) {
+    Outcome outcome = history.findOutcome(job.marker());
+    if (outcome == null) {
+      return;
+    }
+    boolean isMislabelled = job.workload().equals(Workload.MISLABELLED_FUNCTION.name());
+    boolean mayRollBack =
+        isMislabelled
+            || !"always".equals(job.settings().get("checkpoint"))
+            || "peer".equals(job.settings().get("checkpoint.target"))
+            || hasFault(job, outcome, FaultKind.DAMAGE_CHECKPOINTS);
+    for (String entry : outcome.timeline()) {
+      if (entry.contains("has another fingerprint") && !isMislabelled) {
+        addViolation("P2: a deterministic task of job %d changed: %s", job.marker(), entry);
+      } else if (entry.startsWith("ROLLBACK") && !mayRollBack) {
+        addViolation("P1: job %d lost a checkpointed segment: %s", job.marker(), entry);
+      } else if (entry.contains("with INTERNAL")
+          && !hasFault(job, outcome, FaultKind.DAMAGE_WORKER_FILES)) {
+        addViolation("P4: job %d had an internal error: %s", job.marker(), entry);
+      }
+    }
+  }
+
+  /** A fault is recorded before it acts. */
+  private boolean hasFault(Submission job, Outcome outcome, FaultKind kind) {
+    return history.getEvents(Fault.class).stream()
+        .anyMatch(
+            fault ->
+                fault.kind().equals(kind.name())
+                    && fault.timeMillis() > job.timeMillis() - MAX_FAULT_DELAY_MILLIS
+                    && fault.timeMillis() < outcome.timeMillis());
   }
 
   /** All reads of all outputs of a job must show the same attempt and the same random values. */

@@ -26,7 +26,12 @@ public sealed interface HistoryEvent {
 
   record CancelRequest(long timeMillis, long marker) implements HistoryEvent {}
 
-  /** The terminal status of a job; {@code recoveryCounts} shows whether faults affected it. */
+  /**
+   * The terminal status of a job.
+   *
+   * @param recoveryCounts shows whether faults affected the job
+   * @param timeline the entries that the job's last leader made, as {@code KIND: message}
+   */
   record Outcome(
       long timeMillis,
       long marker,
@@ -34,7 +39,8 @@ public sealed interface HistoryEvent {
       @Nullable ErrorCode errorCode,
       @Nullable String errorMessage,
       List<String> publishedTables,
-      Map<String, Long> recoveryCounts)
+      Map<String, Long> recoveryCounts,
+      List<String> timeline)
       implements HistoryEvent {}
 
   /**

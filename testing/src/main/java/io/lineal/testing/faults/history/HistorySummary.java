@@ -23,7 +23,7 @@ public final class HistorySummary {
       String mode =
           job.settings().getOrDefault("checkpoint", "auto")
               + " to "
-              + job.settings().getOrDefault("checkpoint.target", "store");
+              + job.settings().getOrDefault("checkpoint.target", "auto");
       statesByMode
           .computeIfAbsent(mode, _ -> new TreeMap<>())
           .merge(outcome.state(), 1, Integer::sum);

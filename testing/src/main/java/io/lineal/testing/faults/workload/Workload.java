@@ -161,7 +161,35 @@ public enum Workload {
       SELECT c.campaign_id, COUNT(*) AS pair_count, COUNT(DISTINCT o.order_id) AS order_count, SUM(o.revenue) AS revenue
       FROM clicks c FULL JOIN orders o ON c.visitor_id = o.visitor_id
       WHERE DELAY_ROW(COALESCE(c.click_id, 1) + COALESCE(o.order_id, 1))
-      GROUP BY c.campaign_id"""));
+      GROUP BY c.campaign_id""")),
+
+  /** Every encoding of the shuffle, with string keys, from input files of unequal sizes. */
+  ENCODINGS(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+          SELECT v.*, s.visit_count, s.max_title,
+                 COUNT(*) OVER (PARTITION BY v.address) AS address_count
+          FROM visits v LEFT JOIN (
+            SELECT session_key, COUNT(*) AS visit_count, MAX(title) AS max_title
+            FROM visits WHERE visit_id % 3 = 0 GROUP BY session_key) s
+          ON v.session_key = s.session_key
+          WHERE DELAY_ROW(v.visit_id + COALESCE(s.visit_count, 0))""")),
+
+  /** A random stage that is large enough for {@code checkpoint=auto} to choose its target. */
+  LARGE_RANDOM_STAGE(
+      """
+      CREATE TEMPORARY VIEW drawn AS
+      SELECT *, undeclared_salt(visit_id) AS salt, STAGE_ATTEMPT_ID() AS attempt_tag FROM visits;
+      """,
+      new Output(
+          Kind.TAGGED,
+          """
+          SELECT a.*, b.digest AS joined_digest, b.attempt_tag AS joined_attempt_tag
+          FROM drawn a LEFT JOIN drawn b ON a.visit_id = b.visit_id AND a.salt = b.salt
+          WHERE DELAY_ROW(a.visit_id + COALESCE(b.salt, 0))""",
+          "SELECT *, digest AS joined_digest FROM visits"));
 
   /** How an output is written, and whether it has attempt tags. */
   public enum Kind {

@@ -21,18 +21,23 @@ import java.util.UUID;
 
 /** The input tables and user functions of a run in its store, and the expected outputs. */
 public final class WorkloadData {
-  private static final Map<String, String> FILE_NAMES_BY_TABLE =
-      Map.of(
-          "clicks",
-          "clicks.parquet",
-          "orders",
-          "orders.parquet",
-          "hot_visitors",
-          "hot_visitors.parquet",
-          "salts",
-          "salts.parquet",
-          "click_urls",
-          "click_urls.csv");
+  /** The file {@code name} has the rows of {@code table} that meet {@code condition}. */
+  private record InputFile(String table, String name, String condition) {}
+
+  /** At the default size, a scan of {@code visits} reads some files ahead and others whole. */
+  private static final List<InputFile> INPUT_FILES =
+      List.of(
+          new InputFile("clicks", "clicks.parquet", "true"),
+          new InputFile("orders", "orders.parquet", "true"),
+          new InputFile("hot_visitors", "hot_visitors.parquet", "true"),
+          new InputFile("salts", "salts.parquet", "true"),
+          new InputFile("click_urls", "click_urls.csv", "true"),
+          new InputFile("visits", "0.parquet", "visit_id % 32 < 7"),
+          new InputFile("visits", "1.parquet", "visit_id % 32 BETWEEN 7 AND 13"),
+          new InputFile("visits", "2.parquet", "visit_id % 32 = 14"),
+          new InputFile("visits", "3.parquet", "false"),
+          new InputFile("visits", "4.parquet", "visit_id % 32 BETWEEN 15 AND 19"),
+          new InputFile("visits", "5.parquet", "visit_id % 32 > 19"));
 
   private final String rootUri;
   private final Map<Workload.Output, JobRows> expectedRows = new HashMap<>();
@@ -51,17 +56,19 @@ public final class WorkloadData {
         "SET VARIABLE seed = %d; SET VARIABLE click_count = %d; %s"
             .formatted(
                 seed, clickCount, new String(readResource("input.sql"), StandardCharsets.UTF_8)));
-    for (Map.Entry<String, String> input : FILE_NAMES_BY_TABLE.entrySet()) {
-      Path file = scratchDirectory.resolve(input.getValue());
+    for (InputFile input : INPUT_FILES) {
+      Path file = scratchDirectory.resolve(input.name());
       String option =
-          input.getValue().endsWith(".csv")
+          input.name().endsWith(".csv")
               ? "HEADER"
               : "ROW_GROUP_SIZE " + Math.max(2048, clickCount / 32);
       reference.executeScript(
-          "COPY %s TO %s (%s)"
-              .formatted(input.getKey(), ReferenceEngine.quoteLiteral(file), option));
+          "COPY (FROM %s WHERE %s) TO %s (%s)"
+              .formatted(
+                  input.table(), input.condition(), ReferenceEngine.quoteLiteral(file), option));
       store.putObject(
-          getInputUri(input.getValue()), List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
+          getInputUri(input.table() + "/" + input.name()),
+          List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
       Files.delete(file);
     }
     store.putObject(
@@ -98,8 +105,8 @@ public final class WorkloadData {
   }
 
   public JobRequest createRequest(String script, String warehouse, Map<String, String> settings) {
-    Map<String, String> tables = new HashMap<>(FILE_NAMES_BY_TABLE);
-    tables.replaceAll((_, fileName) -> getInputUri(fileName));
+    Map<String, String> tables = new HashMap<>();
+    INPUT_FILES.forEach(input -> tables.put(input.table(), getInputUri(input.table())));
     return new JobRequest(
         script,
         tables,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -167,6 +168,28 @@ class HistoryCheckerTest {
     assertViolation("P4: job 3 [] has no outcome");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "auto, ROLLBACK: task 4 has another fingerprint, P2: a deterministic task of job 3,",
+    "always, ROLLBACK: worker w was lost, P1: job 3 lost a checkpointed segment, DAMAGE_CHECKPOINTS",
+    "auto, BATCH_FAILED: failed with INTERNAL, P4: job 3 had an internal error, DAMAGE_WORKER_FILES"
+  })
+  void rejectsRecoveryThatNoFaultExplains(
+      String mode, String entry, String violation, @Nullable String explainingFault) {
+    events.add(new Submission(5000, 3, "test", Map.of("checkpoint", mode), List.of()));
+    events.add(
+        new Outcome(5010, 3, JobState.SUCCEEDED, null, null, List.of(), Map.of(), List.of(entry)));
+    events.add(new Fault(5005, "KILL_WORKER", List.of()));
+    assertViolation(violation);
+    if (explainingFault != null) {
+      events.add(new Fault(3000, explainingFault, List.of()));
+      events.add(new Fault(5020, explainingFault, List.of()));
+      assertViolation(violation);
+      events.add(new Fault(5005, explainingFault, List.of()));
+      assertThat(HistoryChecker.findViolations(new History(events))).isEmpty();
+    }
+  }
+
   private void addJob(
       long marker, JobState state, @Nullable ErrorCode errorCode, String... publishedTables) {
     events.add(new Submission(100 * marker, marker, "test", Map.of(), List.of(OVERWRITE, APPEND)));
@@ -179,7 +202,8 @@ class HistoryCheckerTest {
             errorCode,
             "cause",
             List.of(publishedTables),
-            Map.of()));
+            Map.of(),
+            List.of()));
   }
 
   private void addRead(String table, JobRows... jobRows) {
