@@ -90,5 +90,47 @@ and copied nothing until its first loss. The estimate now also extrapolates from
 Both are built; `checkpoint.target=peer` selects the second. A peer copy uses two links where a store copy uses one, which
 matters when the network is the limit. A burst of 20 kills among 400 hits two neighbours of the ring in about 62% of cases,
 and the rollback then costs more than all copies saved. On one machine, the store and peers cost the same within the noise
-of a loaded machine: 11.5 s without checkpoints, 11.3 s with the store and 12.3 s with peers, one run each. The store is the
-default. Peers are for a store that is much slower than the workers' links together, where workers die one at a time.
+of a loaded machine: 11.5 s without checkpoints, 11.3 s with the store and 12.3 s with peers, one run each. The store became the
+default of release 0.1.0.
+
+## Measured speeds
+
+On 100 one-core VMs, copies in a slow store cost 60% and copies on peers 5%. On 784, one burst of kills made every later job copy all
+stages to that store. The rule knew neither the store's speed nor that a burst stalls readers only once. The figures below are simulated,
+on 400 workers: *slow links* and *fast links* as above, and a *slow store* of 60 GB/s behind links of 1.25 GB/s. They are ranges over two
+to eight seeds, each after the changes above it.
+
+| Change | Result |
+| --- | --- |
+| Release 0.1.0 | Spread kills: 1.24 to 1.25 on slow links, 1.38 to 1.39 on fast links, 1.98 to 2.08 with the slow store |
+| Peers get a share by the ratio of measured copy times; copysets; outages in place of losses | Slow store 1.29 to 1.34; fast links 1.30 to 1.34, and with bursts 1.14 to 1.18 (was 1.34 to 1.35). Slow links got **worse**: 1.26 to 1.29 |
+| The store's backlog divided by its throughput counts too; stages of negligible size stay in the store | Slow store with bursts 1.22 to 1.23 (was 1.32 to 1.36); slow links 1.25 to 1.27 |
+| Eight probes per wave in place of one segment in 64 | Slow links without faults 1.215 (was 1.228) |
+| The first outage counts as a half, not as none | Fast links 1.26 to 1.31, but 1.39 and 1.51 on two seeds |
+| Nondeterministic segments leave the store only above 1.5 times their computation, not 0.5 | Fast links 1.26 to 1.31 on all eight seeds |
+
+- **Latency alone reacts too late.** The first wave holds half of a stage's bytes and ends at once, so all of it is routed before one slow
+  copy has finished. The backlog is known at the moment of each request. Its divisor, the observed throughput, is a limit only if the store
+  was the bottleneck, so it is used only after the store has been 1.5 times slower than peers.
+- **One copy on a peer is a poor checkpoint for a small stage.** A burst takes both copies of a few segments, and their repair fails every
+  reader. That was the loss on slow links.
+- **Bulk copies mislead.** After a rollback all older segments are copied at once and queue on their workers' links. A store of unlimited
+  speed then looked 30 times slower than the computation, and the job took 2.17 in place of 2.00. Ignoring all bulk copies cost the fast
+  links their early signal (1.33). They are now timed only when peers are measured too.
+- **Copysets.** A burst of 20 among 400 takes a pair of ring neighbours in 62% of cases, three ring neighbours in 4%, and one of 133 fixed
+  sets of three in 1.4%. Deterministic segments are spread over all workers instead: losing both copies costs a small repair, and a fixed
+  neighbour would serve twice the reads after each loss.
+- **The window before the second copy is real.** With the slow store, one seed killed two members of a set 30 s apart and rolled back: 1.42.
+- `checkpoint=always` stays in the store, because users choose it to rule out rollbacks.
+
+On real machines (20 one-core workers, 6 stores, 100 million clicks, a kill every 12 s, replaced after 2 s, commit d71f1db), the job took 24.8
+and 25.8 s without kills or checkpoints, 36.5, 35.9 and 39.4 s by default, and 33.0, 39.7 and 40.0 s with `checkpoint.target=store`. A copy took
+0.3 to 0.6 times the computation to a peer and 1.4 to 1.6 times to the store. **No gain is shown there:** those machines spend 1.3 CPU seconds on
+each 80 MB that they send or receive, so two peer copies cost as much as one slow upload. The rule measures time, not CPU. It has not run on 100 machines.
+
+## Readers that start just after a kill
+
+A worker that vanished 0.1 s into a stage was suspected 1.5 s later. By then all 640 slots had started batches, each of which read all of its
+segments from the store: 285,000 requests and 1,986 s on 40 workers, where other seeds took 1,630 s. The leader now restarts the batches that began
+after the worker's last message, since they have fetched nothing from it and lose at most the suspicion timeout: 1,630 s. The timed model now also
+returns the store requests of a cancelled batch; without that correction the run takes the same time and counts 15,000 requests.

@@ -58,6 +58,33 @@ A replacement worker also delayed the end of every stage, because its first batc
 such a batch 50 ms after its expected end, and the worker gets normal batches once it has run one at normal speed. With a kill
 every 1.5 s on 20 workers, slot use was 85%, 86% and 87% with that change and 83% and 79% without, on a machine too loaded for times.
 
+### Where the time goes
+
+The benchmark now reads each worker thread's CPU time from `/proc`. The guess was right, and it is nearly the whole loss. 100 million clicks
+on an idle 32-core VM, commit 36dce3e, CPU seconds of all workers:
+
+| Cluster and run | Wall s | Kills | Tasks | Compiler | Other: transfers, copies, JVM starts |
+| --- | --- | --- | --- | --- | --- |
+| 40 workers on 32 cores, no checkpoints | 10.0 | 0 | 191 | 27 | 63 |
+| The same, all stages copied | 11.2 | 0 | 204 | 20 | 82 |
+| With kills, first run | 12.8 | 16 | 194 | 72 | 105 |
+| With kills, second run | 14.2 | 18 | 185 | 117 | 116 |
+| Default settings and a failure-free job before each run; 9.4 s without kills | 11.6, 12.6 | 16, 16 | 179, 182 | 62, 72 | 92, 106 |
+| 20 workers on 32 cores; 9.1 s without kills | 10.8, 10.9, 10.5 | 8, 7, 7 | 154, 153, 150 | 44, 57, 52 | 59, 60, 58 |
+
+- With 40 workers, wall time is the CPU time over the cores plus about 1 s, with and without kills. So detection, stalls and tails add nothing
+  measurable. The tasks' time does not rise, and copies cost about 20 CPU s.
+- A replacement costs 5 to 7 CPU s of compilation and start-up, as much as a worker's share of the whole job. That is 1% of a real round of 10
+  minutes, and three to four compressed ones. It shrinks only with more clicks per worker; fewer cores per click change nothing.
+- Replacements of one run still compile during the next, so the runs of a series get slower. `--warm-ups-between-runs 1` removes that, and is off so that
+  the series stays comparable.
+- The benchmark had a fault: before each kill it started a JVM on the job's cores to list the workers. It now reads their state file. With `spread`, it also
+  killed more than 5% per round unless the worker count was a multiple of 20.
+- Not built: giving new workers no batches during short jobs. It would help only where workers share cores, and waste a real machine.
+
+At commit 5d9950b, 20 workers on 20 cores took 11.3, 12.0 and 12.0 s against 9.1 s, with 34 to 55 CPU s in the compiler against 8. Two short series with
+40 workers ran on a contended host and into a time limit: 15.9 s against 11.8 s, and with warm-ups 15.0 and 13.2 s against 11.0 s.
+
 ## The leader's cost
 
 The scheduler alone, without network, encoding or log I/O, for 6 x 60,000 tasks on 1,000 simulated workers with

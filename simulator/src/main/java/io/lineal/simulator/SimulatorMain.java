@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import io.lineal.simulator.engine.EventLoop;
 import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
+import io.lineal.simulator.timed.Calibration;
 import io.lineal.simulator.timed.LeaderBenchmark;
 import io.lineal.simulator.timed.PreemptionStudy;
 import java.util.EnumSet;
@@ -16,6 +17,7 @@ public final class SimulatorMain {
              trace SEED [REMOVED_PROTECTION]
              protections SEED_COUNT THREAD_COUNT
              preemption LINK_BYTES_PER_SECOND STORE_BYTES_PER_SECOND STORE_REQUESTS_PER_SECOND SEED_COUNT
+             calibration
              leader""";
 
   private static final int MAX_PRINTED_FAILURE_COUNT = 10;
@@ -42,6 +44,10 @@ public final class SimulatorMain {
                 Double.parseDouble(arguments[2]),
                 Double.parseDouble(arguments[3]),
                 Integer.parseInt(arguments[4]));
+            yield true;
+          }
+          case "calibration/0" -> {
+            Calibration.printComparison();
             yield true;
           }
           case "leader/0" -> {

@@ -10,11 +10,12 @@ public enum KillPattern {
   /** 3% of the workers per hour, at even intervals. */
   HOURLY;
 
-  int getKillCount(int workerCount) {
-    return this == BURSTS ? Math.ceilDiv(workerCount, 20) : 1;
+  KillSchedule createSchedule(int workerCount) {
+    int killCount = this == BURSTS ? Math.ceilDiv(workerCount, 20) : 1;
+    return new KillSchedule(killCount, getIntervalMillis(workerCount), 60_000, false);
   }
 
-  long getIntervalMillis(int workerCount) {
+  private long getIntervalMillis(int workerCount) {
     return switch (this) {
       case NONE -> Long.MAX_VALUE / 2;
       case BURSTS -> 600_000;

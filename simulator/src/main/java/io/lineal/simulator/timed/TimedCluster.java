@@ -36,7 +36,6 @@ public final class TimedCluster {
   private static final String JOB_ID = "job";
   private static final long MESSAGE_MILLIS = 1;
   private static final long LOG_WRITE_MILLIS = 30;
-  private static final long REPLACEMENT_MILLIS = 60_000;
 
   final EventLoop loop = new EventLoop();
   final SharedSegmentLists segmentLists = new SharedSegmentLists();
@@ -74,14 +73,17 @@ public final class TimedCluster {
 
   /** Runs the job until it ends, or until the timeout, after which its state is not terminal. */
   public Result runJob(Map<String, String> settings, KillPattern kills, long timeoutMillis) {
+    return runJob(settings, kills.createSchedule(hardware.workerCount()), timeoutMillis);
+  }
+
+  Result runJob(Map<String, String> settings, KillSchedule kills, long timeoutMillis) {
     scheduler.becomeLeader(1, 0);
     for (int index = 0; index < hardware.workerCount(); index++) {
       addWorker();
     }
     new PausableExecutor(loop)
         .repeatAction(SchedulerConfig.TICK_INTERVAL_MILLIS, () -> handleEvent(new Event.Tick()));
-    loop.scheduleAction(
-        random.nextLong(kills.getIntervalMillis(hardware.workerCount())), () -> killWorkers(kills));
+    loop.scheduleAction(random.nextLong(kills.intervalMillis()), () -> killWorkers(kills));
     handleEvent(
         new Event.SubmitJob(0, workload.createPlan(settings).createSubmission(JOB_ID, null, 0)));
     loop.runUntil(() -> ended, timeoutMillis);
@@ -105,15 +107,20 @@ public final class TimedCluster {
     return workersByConnection.get(Integer.parseInt(workerId));
   }
 
-  private void killWorkers(KillPattern kills) {
-    for (int index = 0; index < kills.getKillCount(hardware.workerCount()); index++) {
+  private void killWorkers(KillSchedule kills) {
+    for (int index = 0; index < kills.killCount(); index++) {
       TimedWorker killedWorker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
       killedWorker.process.stopForever();
       segmentLists.markDead(killedWorker.getId());
-      loop.scheduleAction(REPLACEMENT_MILLIS, this::addWorker);
+      loop.scheduleAction(kills.replacementMillis(), this::addWorker);
+      if (kills.resetsConnection()) {
+        loop.scheduleAction(
+            MESSAGE_MILLIS,
+            () -> handleEvent(new Event.ConnectionClosed(killedWorker.connectionId)));
+      }
     }
     liveWorkers.forEach(TimedWorker::checkAllInputs);
-    loop.scheduleAction(kills.getIntervalMillis(hardware.workerCount()), () -> killWorkers(kills));
+    loop.scheduleAction(kills.intervalMillis(), () -> killWorkers(kills));
   }
 
   void handleEvent(Event event) {

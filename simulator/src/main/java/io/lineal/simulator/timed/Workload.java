@@ -11,8 +11,13 @@ import java.util.Map;
  * cores, compiled code). journal/checkpoint-policy.md has that run.
  *
  * @param scale the multiple of 100 million clicks
+ * @param cpuFactor the multiple of the measured CPU time per click
  */
-public record Workload(double scale, int taskCount) {
+public record Workload(double scale, int taskCount, double cpuFactor) {
+  public Workload(double scale, int taskCount) {
+    this(scale, taskCount, 1);
+  }
+
   /** The costs of one stage. A consumer reads only its columns, so inputs differ from outputs. */
   record StageCost(
       double cpuSeconds, double scanBytes, double shuffleReadBytes, double outputBytes) {}
@@ -36,7 +41,7 @@ public record Workload(double scale, int taskCount) {
     StageCost cost = MEASURED_COSTS.get(batch.stage().stageId() - 1);
     double share = scale * batch.tasks().getTaskCount() / taskCount;
     return new StageCost(
-        share * cost.cpuSeconds(),
+        share * cpuFactor * cost.cpuSeconds(),
         share * cost.scanBytes(),
         share * cost.shuffleReadBytes(),
         share * cost.outputBytes());
