@@ -41,7 +41,9 @@ job was profiled in two simultaneous processes. Times are ns per click row; each
 
 On an otherwise idle machine, with 100 million clicks on 4 x 4 cores, the first three changes (`b611f31` to `f1581ac`) took
 the job from 199.7, 205.7, 194.7 and 192.9 CPU seconds to 193.7, 196.9, 179.3 and 181.6, in alternating runs. The host
-delayed the first two pairs. Shuffled bytes fell from 6.93 to 6.60 GB.
+delayed the first two pairs. Shuffled bytes fell from 6.93 to 6.60 GB. The paired loops and the last change to patterns, with the
+changes to [DISTINCT and outer joins](hash-tables.md) (`cf18680` to `db9dc4b`), took it from 183.4, 169.9, 158.4 and 157.3 to 169.0,
+160.1, 146.9 and 148.9. That is about 20 s in all, where halving the shuffle and the operators would have been 45.
 
 An [earlier prefetch](shuffle-layout.md#what-did-not-help) read a whole page when the cursor opened it, and gained 3%. A page spans
 several tasks, so most of it had probably left the cache again before it was decoded.

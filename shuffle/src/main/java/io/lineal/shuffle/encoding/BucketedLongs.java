@@ -33,6 +33,15 @@ public final class BucketedLongs {
     return sequences[bucket].getCount();
   }
 
+  /** Returns the count of the largest bucket. */
+  public int getMaxCount() {
+    int count = 0;
+    for (LongSequence sequence : sequences) {
+      count = Math.max(count, sequence.getCount());
+    }
+    return count;
+  }
+
   /** Writes the bucket's value {@code i} to {@code target[positions[i]]}, and returns target. */
   public long[] scatterLongs(int bucket, int[] positions, long[] target) {
     if (min == max) {

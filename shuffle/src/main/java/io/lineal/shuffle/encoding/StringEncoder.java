@@ -22,6 +22,9 @@ final class StringEncoder implements ColumnEncoder {
   /** Smaller samples give poor symbol tables, and are too little data to matter. */
   private static final int MIN_SAMPLE_BYTES = 4 << 10;
 
+  /** Bounds the scratch arrays for fields of rows that the writer has budgeted as one id each. */
+  private static final int MAX_CONVERTED_FIELDS_PER_BUCKET = 1 << 19;
+
   private final BlockArena arena;
   private final SymbolEncoderCache symbols;
   private final StringDictionary dictionary = new StringDictionary();
@@ -159,7 +162,7 @@ final class StringEncoder implements ColumnEncoder {
   private void abandonDictionary() {
     BytesColumn entries = dictionary.getEntries();
     boolean hasSample = dictionary.getByteCount() >= MIN_SAMPLE_BYTES;
-    StringPattern pattern = hasSample ? PatternFinder.findPattern(entries) : null;
+    StringPattern pattern = hasSample ? findPattern(entries) : null;
     SymbolEncoder encoder = hasSample && pattern == null ? symbols.findEncoder(entries) : null;
     StringSequence sequence = new StringSequence(arena, bucketCount, pattern, encoder);
     long[][] words = sequence.storeEntries(entries);
@@ -167,5 +170,13 @@ final class StringEncoder implements ColumnEncoder {
       sequence.appendEntries(words, ids.readInts(bucket), bucket);
     }
     strings = sequence;
+  }
+
+  private @Nullable StringPattern findPattern(BytesColumn entries) {
+    StringPattern pattern = PatternFinder.findPattern(entries);
+    return pattern != null
+            && (long) pattern.getFieldCount() * ids.getMaxCount() <= MAX_CONVERTED_FIELDS_PER_BUCKET
+        ? pattern
+        : null;
   }
 }

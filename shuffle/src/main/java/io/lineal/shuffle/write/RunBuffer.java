@@ -71,11 +71,7 @@ final class RunBuffer {
     for (ColumnEncoder encoder : encoders) {
       bytesPerRow += (long) Long.BYTES * encoder.getWordCount();
     }
-    int maxBucketRowCount = 0;
-    for (int bucket = 0; bucket < buckets.getBucketCount(); bucket++) {
-      maxBucketRowCount = Math.max(maxBucketRowCount, partitions.getCount(bucket));
-    }
-    return 2 * getBufferedBytes() + bytesPerRow * maxBucketRowCount;
+    return 2 * getBufferedBytes() + bytesPerRow * partitions.getMaxCount();
   }
 
   /** Appends the pages to {@code output}, and adds their sizes to {@code partitionBytes}. */
