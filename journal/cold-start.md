@@ -65,6 +65,7 @@ The launcher applies all but the native reflection and the second cache, which w
 - picocli's classes are compiled for Java 5, which the cache excludes. Loading them and building the command model takes about 0.1 s of every command.
 - Adding the HTTP client and server to the cache's training run changed the overhead of `run --coordinator` by less than the noise (0.83 and 0.94 s before, 0.78 and 0.99 s after). `lineal --version` alone takes 0.55 s on that machine.
 - On 4 cores the JIT compilers use 56% of the CPU of such a run.
+- A cold run on 2 cores, at a load average near 30 (median and best of 7 alternating runs): 5.6 and 2.2 s at `f2ecef1`; 4.7 and 1.7 s at `3dba480`; 4.7 and 2.1 s without the replay of profiles; 5.5 and 2.2 s with the compiler threads at nice 10; 3.0 and 1.4 s with C1 alone. C1 alone is not the default, because the launcher cannot know that a job is small, and a large one needs C2.
 
 ## A small query beside the main job
 
@@ -88,3 +89,13 @@ The main job decides, so the size stays. And the size was the wrong explanation:
 | Pre-touched | 0.09 s | 0.2 s | 117, 299 ms | 14.2 s | 58 s |
 
 [G1 has since replaced](garbage-collection.md) the collector of these runs. Pre-touching is off by default, because it added 25 to 30 s to the start of four 7 GB workers, which `run --workers` and every replacement of a preempted worker would pay. Turn it on for a long-lived cluster that serves short queries: `LINEAL_JAVA_OPTIONS=-XX:+AlwaysPreTouch`.
+
+With G1, and with the Parquet writer's pages in blocks that it does not copy, the tail no longer comes mainly from pauses. `benchmarks/run latency --clicks 25000000 --cores 8` at `3dba480`, load average 34, three runs on one cluster:
+
+| Idle p50, p95 (ms) | Beside the main job p50, p95 (ms) | Ratio of p95 |
+| --- | --- | --- |
+| 87, 107 | 182, 241 | 2.3 |
+| 82, 101 | 151, 268 | 2.7 |
+| 76, 89 | 155, 198 | 2.2 |
+
+Each busy sample has only 24 to 32 queries. With 2 workers of 4 cores and the earlier compilation thresholds, three clusters gave 3.9, 4.4 and 2.4 for their first main job, and 2.4, 3.5 and 2.6 for their second. The slow queries then waited for the log's fsync on the shared disk, or for a pause of up to 0.11 s. Keeping the log in memory cut their p95 from 443 and 214 ms to 247 and 170.

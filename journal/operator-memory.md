@@ -31,6 +31,7 @@ The worker's budgets add up to 70% of the heap, and the default old generation i
 `NewRatio=6` it is 86%. On the main job that changed nothing measurable (two runs each, wall and CPU
 seconds): 17.0 / 256 and 12.7 / 188 by default, the first with cold memory; 13.2 / 196 and 12.3 / 181
 with 6; 13.6 / 201 and 12.8 / 188 with 14. Pre-touching the heap gave 12.7 / 188, and started 3 s later.
+[G1](garbage-collection.md), whose generations have no fixed sizes, has since replaced that collector.
 
 ## A broadcast that does not fit
 
