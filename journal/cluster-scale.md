@@ -90,3 +90,20 @@ job, and the job's CPU time fell from 1,588 s to 900, 819, 763 and at last 645 s
 
 So larger slices lose, and the earlier guess that requests are the cost does not hold at this size. Each batch waits for the slowest
 of 100 sources, on processors that differ by a factor of 2 and lose up to 30% to the host, and a stage of 3 s has only four waves to hide that.
+
+## The slowest store
+
+The series was repeated at 03852db with four times the data per worker, to see whether fixed costs were the limit. The ratio rose only
+from 52% to 59%. With rotated names each store held 955 to 1,160 MB of the input, so placement is no longer the cause. But for these equal
+shares the fastest store used its core for 10.4 s and the slowest for 21.6 s, a third of it taken by the host, and the scan lasted 21 s.
+An object has one server, so the slowest of 30 machines sets the pace, where 10 workers depend on the slowest of 3. Only replicated input could avoid that.
+The shuffle stages have the same form, with every worker as a server. More stores would therefore not reach 80%: deduplication alone is at 58%.
+
+The run on 1,000 machines was not repeated, because these changes were too small to approach its target.
+
+## Latency of the store
+
+With 30 to 50 ms added to the stores' replies, 4 workers of 4 cores scanned 100 million clicks in 9.2, 9.1 and 8.8 s, against 5.8 s without.
+Row groups were prefetched within a file, but a slot waited for the footer and first rows of every file. Opening the next file, and a queued
+batch's first file, in the background took the scan to 7.7, 7.7 and 7.4 s. The two series ran one after the other, and the second build
+also had changes to the Parquet writer and the handling of wide files.
