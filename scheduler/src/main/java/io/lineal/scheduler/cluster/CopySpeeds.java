@@ -92,6 +92,10 @@ public final class CopySpeeds {
    */
   private boolean storeSaturated;
 
+  public CopySpeeds(long nowMillis) {
+    idleTimeMillis = nowMillis;
+  }
+
   /**
    * Updates the store's throughput: the best mean of scans and copies since the cluster was idle.
    */

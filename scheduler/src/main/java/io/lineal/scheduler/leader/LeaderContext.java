@@ -24,7 +24,7 @@ final class LeaderContext {
   final Timers timers;
   final WorkerPool workers = new WorkerPool(this::getNowMillis);
   final LossRate lossRate = new LossRate();
-  final CopySpeeds copySpeeds = new CopySpeeds();
+  final CopySpeeds copySpeeds;
   final Map<String, JobRun> jobs = new LinkedHashMap<>();
 
   /** The jobs whose needs, and so whose next steps, must be derived again after this event. */
@@ -38,6 +38,7 @@ final class LeaderContext {
     this.jobTable = jobTable;
     this.outbox = new Outbox(jobTable, config.isEnabled(Protection.WRITE_AHEAD));
     this.timers = new Timers(nowMillis);
+    this.copySpeeds = new CopySpeeds(nowMillis);
   }
 
   long getNowMillis() {
