@@ -16,6 +16,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.task.TaskResults;
+import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.Protection;
@@ -163,6 +164,27 @@ class RollbackTest {
     assertThat(cluster.getCommands(Command.PrepareCommit.class).getLast().files())
         .hasSize(12)
         .allMatch(file -> file.uri().contains("attempt=2"));
+  }
+
+  @Test
+  void enablesCheckpointsWhenADeterministicSegmentIsDamaged() {
+    cluster.submitJob(
+        createChain(12, DETERMINISTIC, DETERMINISTIC).setSetting("checkpoint", "auto"));
+    cluster.completeStagesBelow(2);
+    BatchId segment = cluster.getRecords(LogRecord.BatchAccepted.class).getFirst().report().batch();
+    assertThat(cluster.getRecords(LogRecord.CheckpointingEnabled.class)).isEmpty();
+
+    cluster.sendMessage(
+        2,
+        new WorkerMessage.FetchFailed(
+            cluster.getAssignmentOn(2).getBatch(),
+            segment,
+            "w1",
+            WorkerMessage.FetchError.SEGMENT_DAMAGED));
+
+    assertThat(cluster.getRecords(LogRecord.CheckpointingEnabled.class))
+        .extracting(LogRecord.CheckpointingEnabled::scope)
+        .containsExactly(CheckpointScope.ALL_STAGES);
   }
 
   @Test

@@ -128,6 +128,8 @@ final class BatchFailures {
     } else if (source != null && source.getSegments().contains(segment.id())) {
       reportDamage(run, segment, "on worker " + sourceId);
       run.locations.freeSegments(List.of(segment), source::equals);
+      // The loss rate counts only workers, so a failing disk would cause repairs without end.
+      checkpoints.enableCheckpointing(run.job, "a segment is damaged");
     }
   }
 
