@@ -18,8 +18,9 @@ To check the test, the match marks of multi-pass joins were dropped and unsafe s
 | Test | Commit | Result |
 | --- | --- | --- |
 | `SpillDifferentialTest`, 256 MiB workers | ef32367 | 34 of 36 equal. Two jobs failed because their workers ran out of heap; see below |
-| `SpillDifferentialTest` | b25a9d4, 48246f9, 5ce4a0c, 6a3211f | 24, 48, 72 and 48 queries, all equal |
-| `DifferentialTest`, 4,000 seeds | 2f2e780 | 3,979 equal, 21 skipped |
+| `SpillDifferentialTest` | b25a9d4, 48246f9, 5ce4a0c, 6a3211f, 707cb73 | 24, 48, 72, 48 and 36 queries, all equal |
+| `SpillDifferentialTest`, 500,000 rows | 2742d7e | 36 queries, all equal |
+| `DifferentialTest`, 8,000 seeds | 2f2e780, 2742d7e, 707cb73 | 7,962 equal, 38 skipped |
 
 ## Findings
 
