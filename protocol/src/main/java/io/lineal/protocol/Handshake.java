@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake {
   /** "LNL" and the protocol version. */
-  private static final int MAGIC = 0x4c4e4c01;
+  private static final int MAGIC = 0x4c4e4c02;
 
   private static final int TOKEN_SIZE = 32;
   private static final byte[] CLIENT_ROLE = {'C'};
