@@ -121,6 +121,9 @@ to eight seeds, each after the changes above it.
   sets of three in 1.4%. Deterministic segments are spread over all workers instead: losing both copies costs a small repair, and a fixed
   neighbour would serve twice the reads after each loss.
 - **The window before the second copy is real.** With the slow store, one seed killed two members of a set 30 s apart and rolled back: 1.42.
+- **The second copy has a price.** With `checkpoint.target=peer` on all stages, the job without faults went from 1.42 to 1.78 on slow links and from 1.27 to 1.56 on fast ones.
+- **The simulated clock starts at 0, and a real one does not.** A leader that took over a running job measured throughput since the epoch, and sent nearly all copies to peers.
+  A fault run on real processes found it.
 - `checkpoint=always` stays in the store, because users choose it to rule out rollbacks.
 
 On real machines (20 one-core workers, 6 stores, 100 million clicks, a kill every 12 s, replaced after 2 s, commit d71f1db), the job took 24.8

@@ -85,6 +85,11 @@ on an idle 32-core VM, commit 36dce3e, CPU seconds of all workers:
 At commit 5d9950b, 20 workers on 20 cores took 11.3, 12.0 and 12.0 s against 9.1 s, with 34 to 55 CPU s in the compiler against 8. Two short series with
 40 workers ran on a contended host and into a time limit: 15.9 s against 11.8 s, and with warm-ups 15.0 and 13.2 s against 11.0 s.
 
+**A wrong guess: a longer job would hide the compiler.** 250 million clicks on 40 workers (commit 4f7decd) took 23.6 and 20.6 s without kills, and 42.9, 27.0
+and 36.0 s with 26, 18 and 20: a median of 1.74x. The compiler still used 139 to 159 CPU s. And the workers' CPU time explains only 25, 22 and 24 s of these
+runs, so in two of them the cores were idle for over 10 s. The cause was not found. The suspect is the one disk that takes all 40 workers' segments and
+the checkpoints, which are synced.
+
 ## The leader's cost
 
 The scheduler alone, without network, encoding or log I/O, for 6 x 60,000 tasks on 1,000 simulated workers with
