@@ -53,7 +53,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [main-job-profile](main-job-profile.md) | Where the attribution job's time goes |
 | [spark-compatibility](spark-compatibility.md) | Whole queries compared with Spark |
 | [fault-audit](fault-audit.md) | Client histories under faults, checked against the promises |
-| [release-review](release-review.md) | The code read against its dependencies, and as a newcomer |
+| [release-review](release-review.md) | The code read against its dependencies and as a newcomer; the upgrade from 0.1.0; the docs' commands |
 | [query-review](query-review.md) | Wrong answers in the planner, and spilling queries compared with DuckDB |
 | [checkpoint-policy](checkpoint-policy.md), [batch-size](batch-size.md), [recovery-tuning](recovery-tuning.md) | The scheduler's trade-offs |
 | [cluster-scale](cluster-scale.md) | From 10 to 1,000 machines |

@@ -118,8 +118,43 @@ types and builders, such as `clear` and `build`, keep one-word names.
 `StoredFormatTest` holds a log, history and table of release 0.1.0, cut off between an intent and its publication. Checking
 only that they parse would pass if a renamed field became null, so the test resumes the jobs and compares their rows.
 
+## Upgrading from 0.1.0
+
+The shuffle's page layout changed after 0.1.0, and `StoredFormatTest` has no checkpoint. So a 0.1.0 cluster of two workers was stopped
+during a job with `checkpoint=always`, and a cluster of `707cb73` was started on its state. The main job had 10 million clicks, and each
+output was checked with `examples/attribution_check.sql` and `verify`.
+
+| Job | Stopped | Outcome |
+| --- | --- | --- |
+| Main job | In the first scan | Recomputed; correct |
+| Main job | In the join; in the last stage; there with 2,000 partitions | One rollback each; correct, and no staged file of 0.1.0 stayed |
+| Main job with a hash in place of `RAND()` | In the last stage | Recomputed with equal fingerprints; correct |
+| Main job with `rollback.limit=0` | Near its end | `ROLLBACK_LIMIT_EXCEEDED`; cleanup left no file |
+| A random view that is read on both sides of a `COMMIT` | After the commit | `CONSUMER_ALREADY_COMMITTED`, which names the published snapshot |
+| `DISTINCT` over CSV | In the scan | Recomputed; the expected count and sum |
+| A query; a query that had ended | Part-way; afterwards | The expected row counts |
+
+No job hung. Readers refuse an old frame as they would a corrupt one, so the timeline says `COPY_DAMAGED` and not that the release differs.
+
+Partitioned tables with two commits of 0.1.0 were read, verified, appended to and expired by the new build: on files, on a bucket sharded
+over two MinIO servers, and with only the data on that bucket. Row counts and checksums matched the input, and 0.1.0 verified the new snapshots.
+
+One fault was found, by reading: messages and frames had changed, but the handshake still had version 1. A rolling update, which is the default
+for the workers in `deploy/kubernetes.yaml`, could have mixed the releases. The version is now 2, and on real processes each release's
+coordinator refuses the other's worker. Only the coordinator logs the cause.
+
 ## Documentation
 
-The commands of the README and the examples of `sql.md`, `formats.md` and local table maintenance were run from a fresh clone,
-with 1 million clicks, and so were the release archive and two simulator commands. All worked. Links, anchors and named test
-classes were checked by script. The TLS recipe was run on loopback. The examples that need several machines or a remote catalog were not run in this review.
+The README, the changelog and `docs/` were reread against the commits since 0.1.0, and their commands were run from a fresh clone. A script
+checked links, anchors, paths, and the names of test classes and methods; none was stale.
+
+| Commands | How they ran |
+| --- | --- |
+| README, table maintenance, the examples of `sql.md` and `formats.md`, the user function, the configuration file, the release archive | With 1 million clicks; `demo` unchanged |
+| Several machines, TLS, `curl`, the Java client, sharded buckets | On loopback, with MinIO |
+| Simulator, JMH, the tests of `sql.md`, `bin/fault-test` | With fewer seeds, iterations, queries or jobs |
+| `bin/test`, `benchmarks/run`, `benchmarks/cluster`, the simulator's `preemption` | Not to the end: they are the release's own tests and measurements |
+| The REST catalog's URL, `deploy/` | Not run: they need a catalog service, Docker, Kubernetes or Airflow |
+
+The changelog lacked the upgrade steps and three fixes. Its advice on the garbage collector covered only the parallel one, but any
+other also stops the JVM. `operations.md` still recommended pre-touching the heap, a remedy for the earlier collector.
