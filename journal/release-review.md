@@ -134,7 +134,7 @@ output was checked with `examples/attribution_check.sql` and `verify`.
 | `DISTINCT` over CSV | In the scan | Recomputed; the expected count and sum |
 | A query; a query that had ended | Part-way; afterwards | The expected row counts |
 
-No job hung. Readers refuse an old frame as they would a corrupt one, so the timeline says `COPY_DAMAGED` and not that the release differs.
+No job hung, and the stop in the last stage gave the same result at `061accd`. Readers refuse an old frame as they would a corrupt one, so the timeline says `COPY_DAMAGED` and not that the release differs.
 
 Partitioned tables with two commits of 0.1.0 were read, verified, appended to and expired by the new build: on files, on a bucket sharded
 over two MinIO servers, and with only the data on that bucket. Row counts and checksums matched the input, and 0.1.0 verified the new snapshots.
@@ -152,9 +152,10 @@ checked links, anchors, paths, and the names of test classes and methods; none w
 | --- | --- |
 | README, table maintenance, the examples of `sql.md` and `formats.md`, the user function, the configuration file, the release archive | With 1 million clicks; `demo` unchanged |
 | Several machines, TLS, `curl`, the Java client, sharded buckets | On loopback, with MinIO |
-| Simulator, JMH, the tests of `sql.md`, `bin/fault-test` | With fewer seeds, iterations, queries or jobs |
-| `bin/test`, `benchmarks/run`, `benchmarks/cluster`, the simulator's `preemption` | Not to the end: they are the release's own tests and measurements |
-| The REST catalog's URL, `deploy/` | Not run: they need a catalog service, Docker, Kubernetes or Airflow |
+| Simulator, JMH, the tests of `sql.md`, `bin/fault-test` | With fewer seeds, iterations, queries or jobs. `protections` with 200 seeds and `SpillDifferentialTest` with 2 queries then failed their own checks of coverage |
+| `benchmarks/run` | Once each with 1 million clicks, without Spark, Comet or TPC-H |
+| `bin/test`, `benchmarks/cluster`, the simulator's `preemption` | Left to the release's own tests and measurements |
+| The example of a REST catalog, `bin/fault-test --coordinator`, `deploy/` | Not run: they need a catalog service, several machines, Docker, Kubernetes or Airflow |
 
 The changelog lacked the upgrade steps and three fixes. Its advice on the garbage collector covered only the parallel one, but any
 other also stops the JVM. `operations.md` still recommended pre-touching the heap, a remedy for the earlier collector.
