@@ -123,6 +123,27 @@ class JobLifecycleTest {
   }
 
   @Test
+  void theFirstCleanupPassDoesNotWaitForRepeatedPassesOfOlderJobs() {
+    for (String jobId : List.of("a", "b", "c")) {
+      cluster.submitJob(jobId, createWrite(4, 1));
+    }
+    cluster.handleEvent(new Event.CancelJob(1, "a"));
+    cluster.handleEvent(new Event.CancelJob(2, "b"));
+    cluster.commands.clear();
+
+    cluster.replaceLeader();
+    cluster.handleEvent(new Event.CancelJob(3, "c"));
+    for (boolean succeeded : List.of(false, true)) {
+      cluster.handleEvent(new Event.CleanupFinished("c", succeeded));
+      cluster.pauseLeader(60_000);
+    }
+
+    assertThat(cluster.getCommands(Command.CleanJob.class))
+        .extracting(pass -> pass.job().status().jobId() + (pass.urgent() ? " urgent" : ""))
+        .containsExactly("b", "a", "c urgent", "c urgent", "c");
+  }
+
+  @Test
   void aJobWithoutWorkersFailsWithThatCause() {
     ManualCluster empty = new ManualCluster(0);
     empty.submitJob(createWrite(4, 1).setSetting("progress.timeout_seconds", "5"));

@@ -55,6 +55,8 @@ public final class Leader implements AutoCloseable {
   private final Map<String, CompletableFuture<Boolean>> jobEnds = new HashMap<>();
   private final ExecutorService commitExecutor = Threads.createBoundedExecutor("commit", 16);
   private final ExecutorService cleanupExecutor = Threads.createBoundedExecutor("cleanup", 4);
+  private final ExecutorService repeatedCleanupExecutor =
+      Threads.createBoundedExecutor("repeated-cleanup", 4);
   private final ExecutorService loopExecutor = Threads.createBoundedExecutor("leader", 2);
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
 
@@ -188,7 +190,8 @@ public final class Leader implements AutoCloseable {
   @Override
   public void close() {
     endTerm(new IllegalStateException("The coordinator was closed"));
-    List.of(loopExecutor, commitExecutor, cleanupExecutor).forEach(ExecutorService::close);
+    List.of(loopExecutor, commitExecutor, cleanupExecutor, repeatedCleanupExecutor)
+        .forEach(ExecutorService::close);
   }
 
   private void startLoop(Loop loop) {
@@ -225,7 +228,8 @@ public final class Leader implements AutoCloseable {
               ErrorCode.NOT_LEADER,
               "The term of epoch %d has ended: %s".formatted(epoch, cause),
               cause));
-      List.of(loopExecutor, commitExecutor, cleanupExecutor).forEach(ExecutorService::shutdownNow);
+      List.of(loopExecutor, commitExecutor, cleanupExecutor, repeatedCleanupExecutor)
+          .forEach(ExecutorService::shutdownNow);
     }
   }
 
@@ -240,7 +244,9 @@ public final class Leader implements AutoCloseable {
       case Command.PublishCommit publish ->
           executeTask(commitExecutor, () -> events.postEvent(storeTasks.publishCommit(publish)));
       case Command.CleanJob clean ->
-          executeTask(cleanupExecutor, () -> events.postEvent(storeTasks.finishJob(clean)));
+          executeTask(
+              clean.urgent() ? cleanupExecutor : repeatedCleanupExecutor,
+              () -> events.postEvent(storeTasks.finishJob(clean)));
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
     }
   }

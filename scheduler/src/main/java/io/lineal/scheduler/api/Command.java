@@ -56,6 +56,8 @@ public sealed interface Command {
    * for as long as a paused process may write more.
    *
    * @param deleteResult whether to delete the result directory too
+   * @param urgent whether files are likely to be left, so that the pass must not wait for the
+   *     repeated passes of other jobs
    */
-  record CleanJob(EndedJob job, boolean deleteResult) implements Command {}
+  record CleanJob(EndedJob job, boolean deleteResult, boolean urgent) implements Command {}
 }

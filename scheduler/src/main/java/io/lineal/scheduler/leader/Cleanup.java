@@ -6,6 +6,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.Protection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class Cleanup {
     long intervalMillis;
     long passTimeMillis;
     boolean passRunning;
+    boolean urgent;
     long timerId;
 
     Schedule(EndedJob job) {
@@ -45,16 +47,28 @@ final class Cleanup {
     this.context = context;
   }
 
-  void resumeCleanup(LogRecord.JobEnded record) {
-    if (!context.jobTable.getCleanedJobIds().contains(record.jobId())) {
-      context.outbox.issueNow(new Command.AnnounceJobEnd(record.job()));
-      startCleanup(record, record.lateWritesPossible());
-    }
+  /**
+   * Continues the passes of an earlier leader. The latest jobs go first: they may have had no pass
+   * yet, and this term may end before all jobs of the last hour have had another.
+   */
+  void resumeCleanup() {
+    List<LogRecord.JobEnded> records =
+        context.jobTable.getEndedJobs().stream()
+            .filter(record -> !context.jobTable.getCleanedJobIds().contains(record.jobId()))
+            .toList();
+    records.forEach(record -> context.outbox.issueNow(new Command.AnnounceJobEnd(record.job())));
+    records.reversed().forEach(record -> startSchedule(record, record.lateWritesPossible(), false));
   }
 
   /** Starts a pass now, followed by more if {@code lateWritesPossible}. */
   void startCleanup(LogRecord.JobEnded record, boolean lateWritesPossible) {
+    startSchedule(record, lateWritesPossible, true);
+  }
+
+  private void startSchedule(
+      LogRecord.JobEnded record, boolean lateWritesPossible, boolean urgent) {
     Schedule schedule = schedules.computeIfAbsent(record.jobId(), _ -> new Schedule(record.job()));
+    schedule.urgent = urgent;
     schedule.intervalMillis = FIRST_REPEAT_MILLIS;
     if (lateWritesPossible && context.config.isEnabled(Protection.REPEATED_CLEANUP)) {
       schedule.repeatUntilMillis =
@@ -76,7 +90,9 @@ final class Cleanup {
         .getDurableChannel()
         .issueCommand(
             new Command.CleanJob(
-                schedule.job, schedule.passTimeMillis >= getResultExpiryMillis(schedule.job)));
+                schedule.job,
+                schedule.passTimeMillis >= getResultExpiryMillis(schedule.job),
+                schedule.urgent));
   }
 
   private long getResultExpiryMillis(EndedJob job) {
@@ -91,6 +107,7 @@ final class Cleanup {
       return;
     }
     schedule.passRunning = false;
+    schedule.urgent &= !event.succeeded();
     long resultExpiryMillis = getResultExpiryMillis(schedule.job);
     if (!event.succeeded() || schedule.passTimeMillis < schedule.repeatUntilMillis) {
       schedulePass(schedule, schedule.intervalMillis);

@@ -58,7 +58,7 @@ public final class Leader {
     acceptance = new BatchAcceptance(context, lifecycle, checkpoints, rollbacks);
     failures = new BatchFailures(context, lifecycle, checkpoints, membership, health);
     reviewTimeMillis = nowMillis;
-    jobTable.getEndedJobs().forEach(cleanup::resumeCleanup);
+    cleanup.resumeCleanup();
     jobTable.getRunningJobs().forEach(lifecycle::resumeJob);
     reconciler.reconcileChangedJobs();
   }
