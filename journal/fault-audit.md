@@ -138,3 +138,83 @@ the counts, so the two were checked apart:
 The fixed scheduler meets the original bounds on the original model. The new model alone would have met the time bound too, so a
 second test bounds the requests under bursts of losses by 44,800. It measures 8,000, against 141,000 without the waiting readers
 and 108,000 without the cancellation. These scenarios no longer depend on the retention fix, which has its own test in `RecoveryTest`.
+
+## Second audit
+
+It was done by another model that had written none of the engine, after the rework of the shuffle's format, the choice of
+checkpoint targets, read-ahead, and the move to G1. Commit 1d3c30a is the code as audited; 5c35b2c adds the last fix.
+
+### Promises and their checks
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| One attempt of each random stage, across all outputs | P1 | Attempt tags, sums of random values, self-joins on the salt |
+| A mislabelled function is caught; nothing else is reclassified | P1, architecture | Checksum; **new:** a changed fingerprint in any other job is a violation |
+| `checkpoint=always` prevents rollbacks | Operations | **New:** a rollback needs a damaged checkpoint |
+| Rows equal a single machine's | P2 | Count and checksum against DuckDB |
+| A submission key starts one job | API | Resubmission of a fifth of the jobs |
+| Reads are atomic, never go back, and lose no commit or concurrent append | P3, tables | Every read against every outcome |
+| No file of a failed attempt stays | P3 | Scans every 20 s and at the end, with 60 s allowed |
+| A failure names its cause and its published tables; cancellation is safe | P4 | Codes and outputs against reads; **new:** a retried `INTERNAL` error needs a damaged file |
+| A job outlives its leader and all processes | API | Every job must have an outcome |
+
+Not checked here: P5, which [performance](../docs/performance.md) measures; query results, partitioned tables and standalone
+runs under faults; and, on VMs, the REST catalog.
+
+The old checker saw only final results, so a retry or a rollback would have hidden the bug that caused it. Its input had one file
+per table and one string pattern without exceptions. Two workloads now shuffle every encoding, nested values included, from six
+files of unequal sizes, which S3 scans read ahead. `--store-delay` slows the store so that checkpoints go to peers.
+
+### Runs on one machine
+
+Four runs at a time shared 16 cores, at a load average of up to 100. Each started jobs for 8 minutes (1d3c30a) or 6.5 (5c35b2c).
+
+| Seed | Commit | Store, catalog, emphasis | Jobs | Affected | Faults | Reads | Committed, cancelled, failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 201 | 1d3c30a | File | 180 | 125 | 140 | 1,433 | 162, 18, 0 | 0 |
+| 202 | 1d3c30a | File, REST | 115 | 92 | 230 | 1,269 | 102, 9, 4 | 0 |
+| 203 | 1d3c30a | MinIO | 31 | 30 | 149 | 1,117 | 29, 2, 0 | 0 |
+| 204 | 1d3c30a | MinIO, REST | 42 | 33 | 211 | 1,095 | 39, 2, 0 | **Stopped with one job running** |
+| 205 | 1d3c30a | MinIO, 10 ms per 64 KiB | 78 | 59 | 98 | 824 | 69, 8, 1 | 0 |
+| 206 | 1d3c30a | File; 30% or all of 7 workers, drains, leader kills | 146 | 99 | 61 | 1,211 | 137, 9, 0 | 0 |
+| 207 | 1d3c30a | MinIO; 600,000 clicks on heaps of 200 MB | 41 | 30 | 72 | 632 | 39, 2, 0 | 0 |
+| 208 | 1d3c30a | MinIO; 3,000 clicks, leader and store faults, drains | 190 | 118 | 143 | 1,292 | 174, 15, 1 | **432 late files** |
+| 211 | 5c35b2c | File; 200,000 clicks | 195 | 98 | 83 | 1,392 | 182, 13, 0 | 0 |
+| 212 | 5c35b2c | File, REST; 50,000 clicks | 271 | 124 | 90 | 1,329 | 254, 17, 0 | 0 |
+| 213 | 5c35b2c | MinIO; 100,000 clicks | 77 | 59 | 79 | 943 | 70, 6, 1 | 0 |
+| 214 | 5c35b2c | MinIO, REST; 10,000 clicks | 125 | 78 | 95 | 971 | 116, 9, 0 | 0 |
+| All | | | 1,491 | 945 | 1,451 | 13,508 | 1,373, 110, 7 | |
+
+No read saw a wrong or mixed result. 107 jobs had a rollback, 228 sent copies to peers by measurement, and 80 spilled. The faults
+include 78 kills aimed at 30% of the workers, 21 of all workers and 27 of all processes. With the default checkpoint settings,
+697 of the 698 jobs that were not cancelled committed. Seeds 204 and 208 were not repeated on 5c35b2c.
+
+| Failures | Checkpoint settings | Code | Cause |
+| --- | --- | --- | --- |
+| 2 | Default; target `peer` | `CONSUMER_ALREADY_COMMITTED` | The harness damaged the checkpoint of a stage shared across `COMMIT`, and killed its worker |
+| 3 | `never` | `CONSUMER_ALREADY_COMMITTED` | A shared random stage lost output after `COMMIT` |
+| 2 | `never` | `ROLLBACK_LIMIT_EXCEEDED` | A random stage lost output four times |
+
+### Runs on VMs
+
+17 machines: 10 workers, 2 coordinators, the client, a MinIO for the log, and three for a sharded bucket. From the 30th second
+of the first run, the clocks of a coordinator, two workers and a store were 5 to 7 minutes off. Faults came one at a time, 3 to 4 s apart.
+
+| Seed | Commit | Clicks | Faults | Jobs | Reads | Committed, cancelled, failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 301 | 1d3c30a | 1,000,000 | Power loss of one or all workers, and of both coordinators (first at 4 s); pauses; partitions, also one-way and from the stores | 215 | 865 | 198, 17, 0 | 0 |
+| 302 | 1d3c30a | 10,000 | Power losses, clock steps and partitions of coordinators; stores paused for 17 s | 160 | 639 | 158, 2, 0 | **918 late files** |
+| 302 | 5c35b2c | 10,000 | The same schedule | 159 | 641 | 155, 4, 0 | 0 |
+| 303 | 5c35b2c | 2,000,000 | Power losses of one or all workers, and of both coordinators (first at 2 s); 30% of the workers cut off; one-way partitions; pauses | 55 | 430 | 50, 5, 0 | 0 |
+
+No `put-if-absent-probe` file appeared in a table, and the workers' disks were empty after the last run.
+
+### Findings
+
+| Finding | Fix |
+| --- | --- |
+| **Cleanup starved under frequent failovers.** A new leader queued a pass for every job of the last hour, oldest first, on four threads. With a failover every 20 to 30 s it never reached the latest jobs, whose files stayed for up to 150 s, until the faults stopped. That is within P3, but the delay grew with the job count and had no bound | 5c35b2c: first passes have their own threads, and a new leader resumes with the latest jobs. One queue ordered by age was rejected, because old jobs would never get their last pass on a busy cluster |
+| A leader that took over running jobs measured the store's throughput from 1970. It reported a copy as 31,733,530 times its computation, and sent all copies to peers | fb30393: it measures from its own start |
+| Damaged segments never turned `checkpoint=auto` on, since the loss rate counts only workers. With a third of a worker's files damaged every second, a deterministic job needed 194 repairs and 42 s | 4348bbc: one damaged segment turns on all copies. With the same seed, that job took 6 repairs and 5.6 s |
+| In the same two trials (seed 104), a job with `checkpoint=never` had not ended when the run was stopped, after about 230 s and 100 s. Three spilling jobs failed with `TASK_RETRY_LIMIT_EXCEEDED`, because a damaged spill file counts as `INTERNAL` | Not changed; listed as limits. The retry limit is what ends a job on disks that keep failing |
+| Seed 204: a deterministic job with `checkpoint.target=peer` had run for 7.5 minutes when the run hit its time limit. It had seen 62 losses on five workers and recomputed 2,849 tasks. Only a rollback moves copies to the store, and such a job has none | **Open.** The loss rate was several hundred times that of P5. Repeated repairs should move copies to the store too |
