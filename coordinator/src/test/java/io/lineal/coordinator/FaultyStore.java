@@ -36,9 +36,11 @@ final class FaultyStore {
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
               boolean write = WRITE_METHODS.contains(method.getName());
+              boolean interrupted = false;
               if (write && blockedUris.test(arguments[0].toString())) {
                 blocked.countDown();
                 released.join();
+                interrupted = Thread.interrupted();
               }
               checkAlive();
               try {
@@ -52,6 +54,10 @@ final class FaultyStore {
                 return result;
               } catch (InvocationTargetException e) {
                 throw e.getCause();
+              } finally {
+                if (interrupted) {
+                  Thread.currentThread().interrupt();
+                }
               }
             });
   }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.leader.Leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Uris;
 import io.lineal.worker.Worker;
@@ -60,6 +61,35 @@ class StandaloneTest {
       }
     }
     assertThat(commitOutcomes).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void closingDuringACommitsPreparationLeavesNoFile() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      FaultyStore store = cluster.createStore();
+      store.blockWritesTo("-m0.avro");
+      Coordinator coordinator = cluster.startStandalone(store);
+      cluster.startWorker(cluster.createStore(), coordinator);
+      coordinator.getJobService().submitJob(createRequest(WRITE_SQL));
+      store.awaitBlockedWrite();
+
+      Thread closer = Thread.ofPlatform().start(coordinator::close);
+      while (closer.isAlive() && !isClosingLeader(closer)) {
+        Thread.sleep(10);
+      }
+      store.releaseWrites();
+      closer.join();
+
+      assertThat(cluster.listFiles("warehouse")).isEmpty();
+    }
+  }
+
+  private static boolean isClosingLeader(Thread thread) {
+    return Stream.of(thread.getStackTrace())
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(Leader.class.getName())
+                    && frame.getMethodName().equals("close"));
   }
 
   @Test

@@ -172,8 +172,8 @@ public final class Leader implements AutoCloseable {
   }
 
   /**
-   * Cancels all jobs, and deletes all their files that no commit names. Returns false, and deletes
-   * nothing, if a commit is still unresolved after {@code timeout}.
+   * Cancels all jobs, ends the term, and deletes all their files that no commit names. Returns
+   * false, and deletes nothing, if a commit is still unresolved after {@code timeout}.
    */
   public boolean discardAllJobs(Duration timeout) {
     List<String> jobIds = listRunningJobs().stream().map(JobStatus::jobId).toList();
@@ -181,8 +181,10 @@ public final class Leader implements AutoCloseable {
     if (!jobIds.stream().allMatch(jobId -> awaitJobEnd(jobId, timeout))) {
       return false;
     }
-    runQuery((state, _) -> state.getJobIds().stream().map(state::findEndedJob).toList())
-        .forEach(job -> storeTasks.deleteJobFiles(Objects.requireNonNull(job), true));
+    var jobs = runQuery((state, _) -> state.getJobIds().stream().map(state::findEndedJob).toList());
+    // The preparation of a cancelled commit may still be writing, and no later pass would follow.
+    close();
+    jobs.forEach(job -> storeTasks.deleteJobFiles(Objects.requireNonNull(job), true));
     return true;
   }
 
