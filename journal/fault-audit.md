@@ -218,3 +218,11 @@ No `put-if-absent-probe` file appeared in a table, and the workers' disks were e
 | Damaged segments never turned `checkpoint=auto` on, since the loss rate counts only workers. With a third of a worker's files damaged every second, a deterministic job needed 194 repairs and 42 s | 4348bbc: one damaged segment turns on all copies. With the same seed, that job took 6 repairs and 5.6 s |
 | In the same two trials (seed 104), a job with `checkpoint=never` had not ended when the run was stopped, after about 230 s and 100 s. Three spilling jobs failed with `TASK_RETRY_LIMIT_EXCEEDED`, because a damaged spill file counts as `INTERNAL` | Not changed; listed as limits. The retry limit is what ends a job on disks that keep failing |
 | Seed 204: a deterministic job with `checkpoint.target=peer` had run for 7.5 minutes when the run hit its time limit. It had seen 62 losses on five workers and recomputed 2,849 tasks. Only a rollback moves copies to the store, and such a job has none | **Open.** The loss rate was several hundred times that of P5. Repeated repairs should move copies to the store too |
+
+## A race in the standalone run's last cleanup
+
+After the audit, `StandaloneTest.nextRunCleansUpAfterACrashAtEveryWrite` failed in the full suite with one stray manifest. A run
+that cancels a job, its own or a killed predecessor's, deleted the job's files and only then stopped its threads, so a commit's preparation
+could write in between. A cluster repeats its passes, but a standalone run has no later one. The run now ends its term before it deletes
+(9317a08). `closingDuringACommitsPreparationLeavesNoFile` holds the write until then, and fails without the fix. For that, the tests' blocked writes
+now take effect in an interrupted thread, as those of a paused process do. The older test is unchanged.

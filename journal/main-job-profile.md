@@ -32,3 +32,9 @@ took 11.7 to 14.4 s, a spread larger than the miss.
 The same job in one process took 158 and 161 CPU s, against 181 to 196 in four, because it compiles each
 method once and moves nothing through sockets.
 [shuffle-memory-traffic.md](shuffle-memory-traffic.md) has the later work on the shuffle.
+
+## The second pass
+
+Four areas were optimized separately, and each entry has its changes' own gains: [the shuffle and operators](shuffle-memory-traffic.md), about 20 CPU s;
+[the collector](operator-memory.md), 6 to 15 s; [the Parquet writer](parquet-codec.md), an estimated 5 s; and [the JIT thresholds](jit-compilation.md), 1 to 5%.
+Together they took the job from 197 to 150 CPU s, and from 4.7 to 6.0 times Spark's speed, in two separate side-by-side series.
