@@ -36,5 +36,5 @@ method once and moves nothing through sockets.
 ## The second pass
 
 Four areas were optimized separately, and each entry has its changes' own gains: [the shuffle and operators](shuffle-memory-traffic.md), about 20 CPU s;
-[the collector](operator-memory.md), 6 to 15 s; [the Parquet writer](parquet-codec.md), an estimated 5 s; and [the JIT thresholds](jit-compilation.md), 1 to 5%.
+[the collector](garbage-collection.md), 6 to 15 s; [the Parquet writer](parquet-codec.md), an estimated 5 s; and [the JIT thresholds](jit-compilation.md), 1 to 5%.
 Together they took the job from 197 to 150 CPU s, and from 4.7 to 6.0 times Spark's speed, in two separate side-by-side series.
