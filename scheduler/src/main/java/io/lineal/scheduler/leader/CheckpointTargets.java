@@ -5,6 +5,7 @@ import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.cluster.CopySpeeds;
 import io.lineal.scheduler.cluster.PeerPlacement;
 import io.lineal.scheduler.state.AttemptState;
+import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.status.JobStatusFactory;
 import java.util.Locale;
 
@@ -54,6 +55,9 @@ final class CheckpointTargets {
   }
 
   private static boolean mayUsePeers(JobRun job) {
+    if (hasRecomputedWholeStage(job)) {
+      return false;
+    }
     int rollbackCount = job.state.getRollbackCount();
     long limit = Integer.toUnsignedLong(job.state.getSetting(Settings.ROLLBACK_LIMIT));
     return switch (job.checkpointTarget) {
@@ -64,6 +68,17 @@ final class CheckpointTargets {
           job.checkpointMode == Settings.CheckpointMode.AUTO
               && rollbackCount < Math.min(MAX_ROLLBACK_COUNT, limit - 1);
     };
+  }
+
+  /** A deterministic job has no rollbacks, so its repairs must show that peers are too few. */
+  private static boolean hasRecomputedWholeStage(JobRun job) {
+    for (StageState stage : job.state.getStages()) {
+      AttemptState attempt = stage.findAttempt();
+      if (attempt != null && stage.getRecomputedTaskCount() > attempt.getTaskCount()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the workers, its writer included, that must hold a segment without a checkpoint. */
