@@ -88,6 +88,33 @@ class RecoveryTest {
   }
 
   @Test
+  void deterministicJobCopiesToTheStoreAfterRecomputingMoreThanAWholeStage() {
+    PlanBuilder plan =
+        new PlanBuilder(320)
+            .setSetting("checkpoint", "always")
+            .setSetting("checkpoint.target", "peer");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+
+    for (long firstWorkerId : new long[] {1, 5}) {
+      assertThat(completeProducerAndCountStoreCopies()).isZero();
+      LongStream.range(firstWorkerId, firstWorkerId + 4).forEach(cluster::pauseWorker);
+      cluster.advanceTime(60_000);
+      LongStream.range(0, 4).forEach(_ -> cluster.addWorker());
+    }
+
+    assertThat(completeProducerAndCountStoreCopies()).isPositive();
+    assertThat(cluster.getStage(1).recomputedTaskCount()).isEqualTo(640);
+  }
+
+  private int completeProducerAndCountStoreCopies() {
+    int earlierCount = cluster.getMessages(CoordinatorMessage.CheckpointSegments.class).size();
+    cluster.completeStagesBelow(2);
+    return cluster.getMessages(CoordinatorMessage.CheckpointSegments.class).size() - earlierCount;
+  }
+
+  @Test
   void acceptsARandomBatchOnlyAfterItsCheckpoint() {
     submitTwoStages(RANDOM, "always");
     cluster.completeBatches(_ -> true);
