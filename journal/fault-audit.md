@@ -187,7 +187,7 @@ Four runs at a time shared 16 cores, at a load average of up to 100. Each starte
 
 No read saw a wrong or mixed result. 107 jobs had a rollback, 228 sent copies to peers by measurement, and 80 spilled. The faults
 include 78 kills aimed at 30% of the workers, 21 of all workers and 27 of all processes. With the default checkpoint settings,
-697 of the 698 jobs that were not cancelled committed. Seeds 204 and 208 were not repeated on 5c35b2c.
+697 of the 698 jobs that were not cancelled committed. Seeds 204 and 208 were [repeated later](#repeats-after-the-last-fixes).
 
 | Failures | Checkpoint settings | Code | Cause |
 | --- | --- | --- | --- |
@@ -217,7 +217,7 @@ No `put-if-absent-probe` file appeared in a table, and the workers' disks were e
 | A leader that took over running jobs measured the store's throughput from 1970. It reported a copy as 31,733,530 times its computation, and sent all copies to peers | fb30393: it measures from its own start |
 | Damaged segments never turned `checkpoint=auto` on, since the loss rate counts only workers. With a third of a worker's files damaged every second, a deterministic job needed 194 repairs and 42 s | 4348bbc: one damaged segment turns on all copies. With the same seed, that job took 6 repairs and 5.6 s |
 | In the same two trials (seed 104), a job with `checkpoint=never` had not ended when the run was stopped, after about 230 s and 100 s. Three spilling jobs failed with `TASK_RETRY_LIMIT_EXCEEDED`, because a damaged spill file counts as `INTERNAL` | Not changed; listed as limits. The retry limit is what ends a job on disks that keep failing |
-| Seed 204: a deterministic job with `checkpoint.target=peer` had run for 7.5 minutes when the run hit its time limit. It had seen 62 losses on five workers and recomputed 2,849 tasks. Only a rollback moves copies to the store, and such a job has none | **Open.** The loss rate was several hundred times that of P5. Repeated repairs should move copies to the store too |
+| Seed 204: a deterministic job with `checkpoint.target=peer` had run for 7.5 minutes when the run hit its time limit. It had seen 62 losses on five workers and recomputed 2,849 tasks. Only a rollback moves copies to the store, and such a job has none | The loss rate was several hundred times that of P5. A job that has recomputed a whole stage now copies to the store (50fbd79) |
 
 ## A race in the standalone run's last cleanup
 
@@ -226,3 +226,17 @@ that cancels a job, its own or a killed predecessor's, deleted the job's files a
 could write in between. A cluster repeats its passes, but a standalone run has no later one. The run now ends its term before it deletes
 (9317a08). `closingDuringACommitsPreparationLeavesNoFile` holds the write until then, and fails without the fix. For that, the tests' blocked writes
 now take effect in an interrupted thread, as those of a paused process do. The older test is unchanged.
+
+## Repeats after the last fixes
+
+The author of these fixes ran the audit's harness and checker, unchanged, on one machine.
+
+| Seed | Commit | Jobs | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| 208 | 9317a08 | 236 | 147 | 0 |
+| 215: as 205, for 5 minutes | 1ac50b5 | 30 | 110 | 0 |
+| 204 | 50fbd79 | 43 | 161 | Every job ended, but **one failed with a wrong cause** |
+
+That job failed with `CORRUPT_INPUT` on a sound file. The read had met a closed connection pool, as in a worker that is stopping, and the
+Parquet reader takes any untyped exception for corruption. The S3 store now reports a closed pool as `STORE_UNAVAILABLE`, which is retried
+(`S3StoreTest.closedStoreIsUnavailable`).

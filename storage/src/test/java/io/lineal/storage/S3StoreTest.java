@@ -193,6 +193,16 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
+  void closedStoreIsUnavailable() {
+    String uri = root + "/key";
+    store.putObject(uri, wrapText("x"));
+    directStore.close();
+
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE, () -> store.readRange(uri, null, 0, ByteBuffer.allocate(1)));
+  }
+
+  @Test
   void listsKeysThatXmlCannotRepresent() {
     String uri = root + "/a\u0001b.csv";
     store.putObject(uri, wrapText("x"));

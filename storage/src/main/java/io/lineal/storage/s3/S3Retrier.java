@@ -51,6 +51,12 @@ final class S3Retrier {
       metrics.recordRequest(operation);
       try {
         return request.sendRequest();
+      } catch (IllegalStateException e) {
+        // A stopping process has closed the connection pool, which says nothing about the object.
+        throw new LinealException(
+            ErrorCode.STORE_UNAVAILABLE,
+            "S3 %s of %s failed: %s".formatted(operation, location, e.getMessage()),
+            e);
       } catch (SdkException | IOException | UncheckedIOException e) {
         ErrorCode code = classifyFailure(e);
         if (code != ErrorCode.STORE_UNAVAILABLE
