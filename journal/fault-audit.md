@@ -240,3 +240,5 @@ The author of these fixes ran the audit's harness and checker, unchanged, on one
 That job failed with `CORRUPT_INPUT` on a sound file. The read had met a closed connection pool, as in a worker that is stopping, and the
 Parquet reader takes any untyped exception for corruption. The S3 store now reports a closed pool as `STORE_UNAVAILABLE`, which is retried
 (`S3StoreTest.closedStoreIsUnavailable`).
+
+With that fix (9f0a00e), seed 204 ran for 5 minutes in place of 8, on 8 cores in place of 4: 126 jobs, 92 faults, no failed job and no violation.
