@@ -6,12 +6,12 @@ import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,14 +89,7 @@ public final class PartitionSplitter {
             case LongColumn longs -> longs.values()[left] == longs.values()[right];
             case Int128Column wide ->
                 wide.high()[left] == wide.high()[right] && wide.low()[left] == wide.low()[right];
-            case BytesColumn text ->
-                Arrays.equals(
-                    text.bytes(),
-                    text.offsets()[left],
-                    text.offsets()[left + 1],
-                    text.bytes(),
-                    text.offsets()[right],
-                    text.offsets()[right + 1]);
+            case BytesColumn text -> ValueOrder.compareStrings(text, left, text, right) == 0;
             default ->
                 throw new IllegalArgumentException(
                     "A partition column cannot be a " + column.getClass());
