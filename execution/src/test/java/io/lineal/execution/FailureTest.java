@@ -13,11 +13,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@link TestStage} also checks that a failed batch leaves no memory, input or file behind. */
 class FailureTest {
@@ -66,18 +69,38 @@ class FailureTest {
             LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
   }
 
-  @Test
-  void truncatedSpillFileFailsTheBatch() {
-    TestStage stage =
-        new TestStage(directory).setBudget(0).setCancellationCheck(this::truncateFirstRun);
-
-    assertThatThrownBy(() -> stage.run(SORT)).hasMessageContaining("Cannot read spill file");
+  enum Damage {
+    TRUNCATE,
+    ZERO,
+    OVERWRITE,
+    DELETE
   }
 
-  private void truncateFirstRun() {
+  @ParameterizedTest
+  @EnumSource
+  void damagedSpillFileIsDiskFailed(Damage damage) {
+    TestStage stage =
+        new TestStage(directory).setBudget(0).setCancellationCheck(() -> damageFirstRun(damage));
+
+    assertThatThrownBy(() -> stage.run(SORT))
+        .hasMessageContaining("Cannot read spill file")
+        .isInstanceOfSatisfying(
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FAILED));
+  }
+
+  private void damageFirstRun(Damage damage) {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.filter(path -> path.endsWith("spill-0")).toList()) {
-        Files.write(path, new byte[1]);
+        byte[] bytes = Files.readAllBytes(path);
+        switch (damage) {
+          case TRUNCATE -> Files.write(path, Arrays.copyOf(bytes, bytes.length / 2));
+          case ZERO -> Files.write(path, new byte[bytes.length]);
+          case OVERWRITE -> {
+            Arrays.fill(bytes, bytes.length / 2, bytes.length / 2 + 4, (byte) 0x5a);
+            Files.write(path, bytes);
+          }
+          case DELETE -> Files.delete(path);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

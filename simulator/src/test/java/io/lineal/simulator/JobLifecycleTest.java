@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +169,54 @@ class JobLifecycleTest {
     }
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(expectedError);
+  }
+
+  @Test
+  void aFailedDiskCostsOnlyTime() {
+    cluster.submitJob(createWrite(6000, 3L << 30));
+
+    for (int round = 0; round < 10; round++) {
+      failDisks(assignment -> assignment.workerId() == 1);
+    }
+    cluster.completeBatches(assignment -> assignment.workerId() != 1);
+    while (!cluster.assignments.isEmpty()) {
+      failDisks(assignment -> assignment.workerId() == 1);
+      cluster.completeBatches(assignment -> assignment.workerId() != 1);
+    }
+    cluster.completeCommit();
+
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aRetryAfterADiskFailureWaitsForAnotherWorker() {
+    cluster.submitJob(createWrite(6000, 3L << 30));
+
+    failDisks(assignment -> assignment.workerId() == 1);
+
+    assertThat(cluster.assignments)
+        .isNotEmpty()
+        .noneMatch(assignment -> assignment.workerId() == 1);
+  }
+
+  @Test
+  void aJobFailsWithThatCauseWhenAllDisksHaveFailed() {
+    cluster.submitJob(createWrite(1, 1));
+
+    for (int round = 0; round < 10; round++) {
+      failDisks(_ -> true);
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.TASK_RETRY_LIMIT_EXCEEDED);
+    assertThat(cluster.getStatus().errorMessage()).contains("DISK_FAILED", "every worker");
+  }
+
+  /** Fails the matching batches, and lets their workers' backoff pass. */
+  private void failDisks(Predicate<Assignment> filter) {
+    for (Assignment assignment : cluster.assignments.stream().filter(filter).toList()) {
+      cluster.reportFailure(assignment, ErrorCode.DISK_FAILED);
+    }
+    cluster.advanceTime(1000);
   }
 
   @Test

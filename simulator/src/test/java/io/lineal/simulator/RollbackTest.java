@@ -319,6 +319,66 @@ class RollbackTest {
   }
 
   @Test
+  void endsAJobWithoutCheckpointsWhoseSegmentsKeepBeingDamaged() {
+    cluster.submitJob(
+        createChain(12, DETERMINISTIC, DETERMINISTIC)
+            .setSetting("checkpoint", "never")
+            .setSetting("progress.timeout_seconds", "20"));
+    cluster.completeStagesBelow(2);
+    Assignment reader = cluster.assignments.getFirst();
+    for (int second = 0; second < 21; second++) {
+      LogRecord.BatchAccepted accepted =
+          cluster.getRecords(LogRecord.BatchAccepted.class).get(second);
+      cluster.sendMessage(
+          reader.workerId(),
+          new WorkerMessage.FetchFailed(
+              reader.getBatch(),
+              accepted.report().batch(),
+              accepted.workerId(),
+              WorkerMessage.FetchError.SEGMENT_DAMAGED));
+      reportRepairSteps(1 + second);
+      cluster.completeStagesBelow(2);
+      cluster.advanceTime(1000);
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+    assertThat(cluster.getStatus().errorMessage()).contains("lost or damaged output of stages [1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneAdvancingRepairMayOutlastTheProgressTimeout(boolean longBatches) {
+    cluster.submitJob(
+        createChain(200, DETERMINISTIC, DETERMINISTIC).setSetting("progress.timeout_seconds", "3"));
+    cluster.completeStagesBelow(2);
+    for (long workerId = 1; workerId <= 2; workerId++) {
+      cluster.disconnectWorker(workerId);
+    }
+
+    for (int round = 0; round < 4; round++) {
+      cluster.advanceTime(2000);
+      if (longBatches) {
+        reportRepairSteps(1 + round);
+      } else {
+        cluster.reportSuccess(
+            cluster.findAssignment(assignment -> assignment.getStageId() == 1).orElseThrow());
+      }
+    }
+
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.RUNNING);
+  }
+
+  private void reportRepairSteps(long stepCount) {
+    for (Assignment assignment : List.copyOf(cluster.assignments)) {
+      if (assignment.getStageId() == 1) {
+        cluster.sendMessage(
+            assignment.workerId(),
+            new WorkerMessage.BatchAdvanced(assignment.getBatch(), stepCount));
+      }
+    }
+  }
+
+  @Test
   void chargesOneOutageOnceF13() {
     ManualCluster large = new ManualCluster(10);
     large.submitJob(createChain(200, RANDOM, DETERMINISTIC).setSetting("rollback.limit", "1"));

@@ -1,6 +1,7 @@
 package io.lineal.execution.runtime;
 
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.PageCodec;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
@@ -91,10 +92,10 @@ public final class SpillFile implements PageFile {
           throw new EOFException("the file ends before byte " + (offset + length));
         }
       }
-    } catch (IOException e) {
-      throw createFailure(ErrorCode.INTERNAL, "read", e, "Check the worker's disk.");
+      return PageCodec.decodePage(buffer.getBytes(), 0, length);
+    } catch (IOException | CorruptFrameException e) {
+      throw createFailure(ErrorCode.DISK_FAILED, "read", e, "Check the worker's disk.");
     }
-    return PageCodec.decodePage(buffer.getBytes(), 0, length);
   }
 
   /** Returns the pages from the beginning. */
@@ -125,7 +126,7 @@ public final class SpillFile implements PageFile {
         Files.deleteIfExists(path);
       }
     } catch (IOException e) {
-      throw createFailure(ErrorCode.INTERNAL, "delete", e, "Check the worker's disk.");
+      throw createFailure(ErrorCode.DISK_FAILED, "delete", e, "Check the worker's disk.");
     }
   }
 
@@ -149,7 +150,7 @@ public final class SpillFile implements PageFile {
 
   /** Cancellation can interrupt the thread, which fails the I/O; it is then reported as such. */
   private LinealException createFailure(
-      ErrorCode code, String verb, IOException cause, String remedy) {
+      ErrorCode code, String verb, Exception cause, String remedy) {
     context.checkCancelled();
     return new LinealException(
         code, "Cannot %s spill file %s: %s. %s".formatted(verb, path, cause, remedy), cause);

@@ -169,8 +169,8 @@ public final class WorkerPool {
         && worker.registrationMillis - firstRegistrationMillis > SIMULTANEOUS_START_MILLIS;
   }
 
-  public @Nullable Worker findImmediateWorker() {
-    return immediateWorkers.isEmpty() ? null : immediateWorkers.iterator().next();
+  public @Nullable Worker findImmediateWorker(Predicate<Worker> filter) {
+    return immediateWorkers.stream().filter(filter).findFirst().orElse(null);
   }
 
   public PeerPlacement getPlacement() {

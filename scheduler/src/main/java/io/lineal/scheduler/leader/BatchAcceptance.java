@@ -127,10 +127,12 @@ final class BatchAcceptance {
     run.addMeasurement(worker, tasks, report.metrics());
     run.failureCounts.resetCounts(tasks);
     run.crashCounts.resetCounts(tasks);
+    run.diskFailures.recordSuccess(worker);
     if (replaced == null) {
       job.markProgress();
     } else {
       run.locations.splitSegment(replaced, tasks);
+      job.recordRepair(run, repair -> repair.recordMissingTasks(run.getMissingTaskCount()));
     }
     if (run.stage.isShuffle()) {
       Segment segment = Objects.requireNonNull(run.attempt.findSegment(tasks.start()));

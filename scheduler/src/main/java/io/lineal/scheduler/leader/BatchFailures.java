@@ -67,6 +67,12 @@ final class BatchFailures {
       case SEGMENT_UNAVAILABLE ->
           health.recordFetchFailure(worker, execution.findUnreachableWorkerId());
       case DISK_FULL -> SegmentRetention.evictSegments(context, checkpoints, worker);
+      case DISK_FAILED -> {
+        run.diskFailures.recordFailure(worker, batch.tasks());
+        if (run.diskFailures.containsAllWorkers(context.workers.getWorkers())) {
+          countFailure(run, batch.tasks(), code, description);
+        }
+      }
       case STORE_UNAVAILABLE -> {}
       default -> countFailure(run, batch.tasks(), code, description);
     }
@@ -83,9 +89,12 @@ final class BatchFailures {
   private void countFailure(StageRun run, TaskRange tasks, ErrorCode code, String description) {
     if (run.failureCounts.incrementCounts(tasks) >= MAX_FAILURE_COUNT) {
       String remedy =
-          code == ErrorCode.OUT_OF_MEMORY
-              ? "Give the workers more memory per core, or raise shuffle.partitions."
-              : "The worker's log has the stack trace.";
+          switch (code) {
+            case OUT_OF_MEMORY ->
+                "Give the workers more memory per core, or raise shuffle.partitions.";
+            case DISK_FAILED -> "The disk of every worker has failed in this stage.";
+            default -> "The worker's log has the stack trace.";
+          };
       lifecycle.stopJob(
           run.job,
           ErrorCode.TASK_RETRY_LIMIT_EXCEEDED,

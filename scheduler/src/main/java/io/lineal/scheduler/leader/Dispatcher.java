@@ -41,6 +41,11 @@ final class Dispatcher {
     if (queued == null || run == null || !run.job.runnableStages.contains(run)) {
       return false;
     }
+    Worker idleWorker =
+        context.workers.findLeastLoadedWorker(worker -> !run.diskFailures.containsWorker(worker));
+    if (idleWorker == null || !idleWorker.hasFreeSlot()) {
+      return false;
+    }
     run.claims.releaseClaim(queued);
     run.claims.cancelExecution(queued);
     return true;
@@ -71,12 +76,14 @@ final class Dispatcher {
   }
 
   private boolean tryAssignNextBatch(StageRun run) {
-    Worker worker = context.workers.findLeastLoadedWorker(_ -> true);
+    Worker worker = context.workers.findLeastLoadedWorker(run::mayAssignTo);
     if (worker == null) {
       return false;
     }
     Worker immediateWorker =
-        !worker.hasFreeSlot() && isUrgent(run) ? context.workers.findImmediateWorker() : null;
+        !worker.hasFreeSlot() && isUrgent(run)
+            ? context.workers.findImmediateWorker(run::mayAssignTo)
+            : null;
     if (immediateWorker != null) {
       assignBatch(run, run.selectBatch(immediateWorker), immediateWorker, true);
     } else if (worker.hasFreeSlot() || (worker.hasQueueCapacity() && mayQueue(run))) {

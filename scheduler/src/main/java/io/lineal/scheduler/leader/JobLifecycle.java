@@ -109,9 +109,7 @@ final class JobLifecycle {
     context.outbox.getDurableChannel().issueCommand(new Command.Reply(event.requestId(), jobId));
   }
 
-  /**
-   * Fails a job in which no new task has advanced for its timeout. Repairs are not progress (F12).
-   */
+  /** Fails a job that has only waited or repeated work for its timeout (F12). */
   void checkProgress(JobRun job) {
     int timeoutSeconds = job.state.getSetting(Settings.PROGRESS_TIMEOUT);
     if (context.getNowMillis() - job.lastProgressMillis >= timeoutSeconds * 1000L
@@ -135,10 +133,16 @@ final class JobLifecycle {
     if (context.workers.getConnectedWorkerCount() == 0) {
       return "no worker is registered. Start workers, and check that they can reach the coordinator.";
     }
+    List<Integer> repairedStageIds = job.getRepairedStageIds();
+    if (!repairedStageIds.isEmpty()) {
+      return "the job only recomputed lost or damaged output of stages "
+          + repairedStageIds
+          + (job.lastError == null ? "" : ", and the last error was that " + job.lastError)
+          + ". Replace the workers that the timeline names, or use checkpoint=always.";
+    }
     return job.lastError != null
         ? "the last error was that " + job.lastError + ". Remove that cause, and run the job again."
-        : "a task is blocked, or output is lost faster than it is recomputed. Raise the timeout,"
-            + " raise shuffle.partitions, or use checkpoint=always.";
+        : "a task is blocked, or workers are lost before their batches end. Raise the timeout or shuffle.partitions.";
   }
 
   /** Ends a job with an error, or as soon as its intent is resolved (F30). */

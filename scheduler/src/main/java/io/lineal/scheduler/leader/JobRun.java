@@ -14,10 +14,12 @@ import io.lineal.scheduler.status.StageActivity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about a running job beyond its durable state. */
@@ -60,6 +62,9 @@ final class JobRun {
   private final BatchMetrics[] discardedMetrics;
   private final int[] speculativeBatchCounts;
   private final Map<TimelineKind, Integer> timelineCounts = new EnumMap<>(TimelineKind.class);
+
+  /** The repairs since the job last processed new rows. */
+  private final Map<StageRun, StageProgress> repairs = new HashMap<>();
 
   JobRun(LeaderContext context, DurableJob state) {
     this.context = context;
@@ -117,6 +122,23 @@ final class JobRun {
   void markProgress() {
     lastProgressMillis = context.getNowMillis();
     lastError = null;
+    repairs.clear();
+  }
+
+  /**
+   * Restarts the progress timeout if a stage's repair is further than at any time since the job
+   * last processed new rows. So one repair may take any time, and repeated ones cannot keep the job
+   * alive.
+   */
+  void recordRepair(StageRun run, Predicate<StageProgress> advance) {
+    if (advance.test(repairs.computeIfAbsent(run, _ -> new StageProgress()))) {
+      lastProgressMillis = context.getNowMillis();
+    }
+  }
+
+  /** Returns the stages that were repaired since the job last processed new rows. */
+  List<Integer> getRepairedStageIds() {
+    return repairs.keySet().stream().map(run -> run.stage.getId()).sorted().toList();
   }
 
   /** Emits a record that all later commands of the job wait for. */

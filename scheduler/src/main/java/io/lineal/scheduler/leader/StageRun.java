@@ -12,10 +12,8 @@ import io.lineal.scheduler.cluster.Worker;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.state.StageState;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +37,7 @@ final class StageRun {
   final SegmentPublisher publisher;
   final RetryCounts failureCounts;
   final RetryCounts crashCounts;
+  final DiskFailures diskFailures = new DiskFailures();
 
   /** The workers that may cache the attempt's operators. */
   final Set<Worker> executingWorkers = new LinkedHashSet<>();
@@ -60,8 +59,7 @@ final class StageRun {
   /** The recently joined workers that have run one of its batches at about the mean speed. */
   private final Set<Worker> warmWorkers = new HashSet<>();
 
-  /** The most steps that any execution of a long batch has reported, by its first task. */
-  private final Map<Integer, Long> maxStepCounts = new HashMap<>();
+  private final StageProgress newTaskProgress = new StageProgress();
 
   private int restoreCount;
 
@@ -140,13 +138,22 @@ final class StageRun {
     return weights.getTotalWeight() <= SMALL_STAGE_BYTES;
   }
 
-  /** Repeated work is not progress, so repairs and retries cannot keep a job alive (F12). */
   void recordAdvance(TaskRange tasks, long stepCount) {
-    if (attempt.findSegment(tasks.start()) == null
-        && stepCount > maxStepCounts.getOrDefault(tasks.start(), 0L)) {
-      maxStepCounts.put(tasks.start(), stepCount);
+    if (attempt.findSegment(tasks.start()) != null) {
+      job.recordRepair(this, repair -> repair.recordSteps(tasks, stepCount, getMissingTaskCount()));
+    } else if (newTaskProgress.recordSteps(tasks, stepCount, 0)) {
       job.markProgress();
     }
+  }
+
+  /**
+   * Returns whether the worker may get the next batch. After its disk has failed a batch, the retry
+   * waits for another worker, because the failure has just made this one the least loaded.
+   */
+  boolean mayAssignTo(Worker worker) {
+    return !diskFailures.hasPendingRetry(worker, claims.pending)
+        || context.workers.findLeastLoadedWorker(other -> !diskFailures.containsWorker(other))
+            == null;
   }
 
   int getMissingTaskCount() {

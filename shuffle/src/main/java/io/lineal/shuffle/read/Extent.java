@@ -1,11 +1,13 @@
 package io.lineal.shuffle.read;
 
+import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.Frames;
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.SegmentFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /** Adjacent verified pages that a reader has fetched. */
@@ -41,9 +43,12 @@ sealed interface Extent {
         file.readBytes(offset + position, ByteBuffer.wrap(frame));
         Frames.verifyFrame(frame, 0, frame.length);
         return new ByteRange(frame, 0, frame.length);
-      } catch (IOException e) {
-        throw new UncheckedIOException(
-            "Cannot read fetched shuffle pages from the worker's disk", e);
+      } catch (IOException | CorruptFrameException e) {
+        throw new LinealException(
+            ErrorCode.DISK_FAILED,
+            "Cannot read spilled shuffle input at offset %d: %s. Check the worker's disk"
+                .formatted(offset + position, e),
+            e);
       }
     }
   }
