@@ -16,6 +16,7 @@ import io.lineal.cli.command.WorkerCommand;
 import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.Converters;
+import io.lineal.core.Release;
 import io.lineal.protocol.Addresses;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -65,7 +66,7 @@ public final class Main {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"Lineal " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"Lineal " + Release.VERSION};
     }
   }
 

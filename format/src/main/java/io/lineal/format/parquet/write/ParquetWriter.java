@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.Release;
 import io.lineal.core.column.Page;
 import io.lineal.core.table.DataFile;
 import io.lineal.format.parquet.write.ChunkWriter.WrittenChunk;
@@ -21,7 +22,7 @@ public final class ParquetWriter {
   private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
   /** parquet-java ignores string statistics unless the writer's name has this form. */
-  private static final String CREATED_BY = "lineal version 0.1.0 (build release)";
+  private static final String CREATED_BY = "lineal version " + Release.VERSION + " (build release)";
 
   private static final int MAX_ROW_GROUP_ROWS = 1 << 20;
   private static final int MAX_ROW_GROUP_BYTES = 64 << 20;
