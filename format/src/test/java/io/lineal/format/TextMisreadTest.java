@@ -4,6 +4,7 @@ import static io.lineal.format.TestFiles.assertFailure;
 import static io.lineal.format.TestFiles.createRow;
 import static io.lineal.format.TestFiles.planScan;
 import static io.lineal.format.TestFiles.readRows;
+import static io.lineal.format.TestFiles.selectColumns;
 import static io.lineal.format.TestFiles.writeBytes;
 import static io.lineal.format.TestFiles.writeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +94,65 @@ class TextMisreadTest {
         .containsExactly(createRow(1234L, 1.234, 0.5));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a\tb\nx\t1,234\n",
+        "a|b\nx|1,234\nx|980\n",
+        "a\tb\nx\t1.234\nx\t980\n",
+        "a\tb\n1,5\t1.234\n",
+        "a,b\n\"1,5\",\"1,234\"\n",
+        "a;b\n01067;1,234\n",
+        "a;b;c\n1,2;1.234;0.5\n"
+      })
+  void failsOnNumberWhoseSeparatorNoValueSettles(String text) {
+    assertFailure(
+        () -> planCsv(text, Map.of()), ErrorCode.INVALID_ARGUMENT, "'b'", "decimal_separator");
+    for (String separator : List.of(".", ",")) {
+      Object expected = text.contains("1" + separator + "234") ? (Object) 1.234 : (Object) 1234L;
+      assertThat(readRows(planCsv(text, Map.of("decimal_separator", separator))).getFirst().get(1))
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1,234|1,234,567|1234",
+        "1,234|0.5|1234",
+        "1,234|2,05|1.234",
+        "1.234|1.234,5|1234",
+        "1.234|0.125|1.234",
+        "48.137|11.500|48.137"
+      })
+  void takesTheSeparatorOfATabSeparatedColumnFromItsOtherValues(
+      String first, String second, double expected) {
+    TableScan scan = planCsv("a\tb\nx\t%s\nx\t%s\n".formatted(first, second), Map.of());
+
+    assertThat(((Number) readRows(scan).getFirst().get(1)).doubleValue()).isEqualTo(expected);
+  }
+
+  @Test
+  void readsPossibleListsAsNumbersOnlyInADeclaredColumn() {
+    String text = "a\tb\nx\t1,234\nx\t2,5\n";
+
+    assertThat(readRows(planCsv(text, Map.of())))
+        .containsExactly(createRow("x", "1,234"), createRow("x", "2,5"));
+    assertThat(readRows(planCsv(text, Map.of("schema", "a STRING, b DOUBLE"))))
+        .containsExactly(createRow("x", 1.234), createRow("x", 2.5));
+  }
+
+  @Test
+  void failsOnNumberWhoseSeparatorTheSampleDidNotShow() {
+    String text = "a;b\n" + "x;980\n".repeat(1000) + "x;%s\n" + "x;980\n".repeat(3000);
+    Map<String, String> options = Map.of("schema", "a STRING, b DOUBLE", "sample_bytes", "300");
+    TableScan scan = planCsv(text.formatted("1.234"), options);
+
+    assertFailure(() -> readRows(scan), ErrorCode.CORRUPT_INPUT, "line 1002", "decimal_separator");
+    assertThat(readRows(planCsv(text.formatted("0.125"), options))).contains(createRow("x", 0.125));
+  }
+
   @Test
   void refusesToPreferCommasToAnotherDelimiterThatFitsAsWell() {
     String text = "a;1,5\nb;2,5\n";
@@ -142,6 +204,42 @@ class TextMisreadTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"city,n", "\uFEFF\"city\",\"n\"", "City , N "})
+  void failsOnRepeatedHeaderOutsideTheSample(String header) {
+    assertRowIsRefused("Oslo,2\n" + header + "\nBern,3\n", "repeats its header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Total,2", "\"Grand total:\",2\r\n,\r\n\r\n", ",TOTAL\n"})
+  void failsOnTotalsRowOutsideTheSample(String row) {
+    assertRowIsRefused("Oslo,2\n" + row, "row of totals");
+  }
+
+  @Test
+  void failsOnTotalsRowBeforeMoreThanAWindowOfBlankRows() {
+    String rows = "Oslo,2\nTotal,2\n" + ",\n".repeat(400_000);
+
+    assertFailure(
+        () -> readRows(planUnsampledFile(rows, Map.of())), ErrorCode.CORRUPT_INPUT, "line 3,");
+    assertThat(readRows(planUnsampledFile(rows + "Bern,3\n", Map.of()))).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Total,2\nOslo,2\nTotal,3\n",
+        "Oslo,2\nTotal,2\nBern,3\n",
+        "city,2\nOslo,n\ncity,n1\n"
+      })
+  void readsDataThatResemblesTotalsOrTheHeaderAtEverySplit(String rows) {
+    TableScan scan = planUnsampledFile(rows, Map.of());
+
+    for (int taskCount = 1; taskCount < 50; taskCount++) {
+      assertThat(readRows(scan, taskCount, 1)).hasSize(4);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "Sales, January\n\na,b,c\n1,x ,2\n",
@@ -177,6 +275,37 @@ class TextMisreadTest {
   void readsUnpairedJsonSurrogateAsReplacementCharacter() {
     assertThat(readRows(planJson("{\"s\":\"a\\ud83d\\ud83d\\ude00\"}\n")))
         .containsExactly(createRow("a\uFFFD😀"));
+  }
+
+  /** Expects a failure at the second of {@code rows}, for every split of their file. */
+  private void assertRowIsRefused(String rows, String reason) {
+    for (Map<String, String> options :
+        List.of(Map.<String, String>of(), Map.of("schema", "city STRING, n INT"))) {
+      TableScan scan = planUnsampledFile(rows, options);
+      IntStream.range(1, 60)
+          .forEach(
+              taskCount ->
+                  assertFailure(
+                      () -> readRows(scan, taskCount, 1),
+                      ErrorCode.CORRUPT_INPUT,
+                      "b.csv, line 3,",
+                      reason,
+                      "check_rows=false"));
+    }
+    assertThat(readRows(planUnsampledFile(rows, Map.of("check_rows", "false"))))
+        .hasSize(1 + (int) rows.lines().filter(line -> line.length() > 1).count());
+  }
+
+  /** Returns a scan of only the STRING column, so that no conversion fails on {@code rows}. */
+  private TableScan planUnsampledFile(String rows, Map<String, String> options) {
+    Map<String, String> allOptions = new HashMap<>(options);
+    allOptions.put("sample_files", "1");
+    return selectColumns(
+        planScan(
+            allOptions,
+            writeText(directory.resolve("a.csv"), "city,n\nRome,1\n"),
+            writeText(directory.resolve("b.csv"), "city,n\n" + rows)),
+        0);
   }
 
   private TableScan planOutsideSample(String usual, String odd, Map<String, String> options) {

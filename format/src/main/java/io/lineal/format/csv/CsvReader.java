@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class CsvReader {
   private final TextInput input;
   private final CsvRecords records;
+  private final RowChecker checker;
   private final List<Field> fields;
 
   /** The converter of each of {@code fields}; null if the file does not have the column. */
@@ -37,6 +38,7 @@ public final class CsvReader {
     CsvLayout layout = LayoutDetector.detectLayout(input, options);
     this.input = input;
     records = new CsvRecords(input, layout, options);
+    checker = new RowChecker(input, layout, records, options);
     fields = request.columns().stream().map(request.scan().schema()::get).toList();
     names = matchNames(input, layout, options, request.scan().schema());
     List<Field> fileFields = names.stream().map(name -> new Field(name, DataType.STRING)).toList();
@@ -110,6 +112,7 @@ public final class CsvReader {
   }
 
   private Page buildPage(int rowCount) {
+    checker.checkRows(rowCount);
     for (int field : unknownFields) {
       checkEmpty(field, rowCount);
     }

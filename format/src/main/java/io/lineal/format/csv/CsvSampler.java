@@ -18,18 +18,14 @@ import io.lineal.format.schema.TableSample;
 import io.lineal.format.schema.TypeWidening;
 import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextSampling;
-import io.lineal.format.text.ValueFormats;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Infers the schema and the spellings of CSV files from samples of their rows. */
 public final class CsvSampler {
@@ -46,9 +42,6 @@ public final class CsvSampler {
           .mapToObj(columns::get);
     }
   }
-
-  private static final Pattern TOTALS_LABEL =
-      Pattern.compile("\\s*(?:grand )?totals?:?\\s*", Pattern.CASE_INSENSITIVE);
 
   private final ReadOptions options;
   private final List<FileRows> samples;
@@ -75,6 +68,7 @@ public final class CsvSampler {
               ? CsvReader.matchNames(input, layout, options, List.of())
               : layout.names();
       CsvRecords records = new CsvRecords(input, layout, options);
+      RowChecker checker = new RowChecker(input, layout, records, options);
       List<CsvColumn> columns =
           IntStream.range(0, names.size())
               .mapToObj(i -> new CsvColumn(new Field(names.get(i), DataType.STRING), i, options))
@@ -88,6 +82,7 @@ public final class CsvSampler {
               options,
               byteCount,
               rowCount -> {
+                checker.checkRows(rowCount);
                 for (int i = 0; i < columns.size(); i++) {
                   builders
                       .get(i)
@@ -114,12 +109,8 @@ public final class CsvSampler {
       }
     }
     List<Field> declared = options.findSchema();
-    if (declared == null) {
-      samples.forEach(CsvSampler::checkTotalsRow);
-      samples.forEach(CsvSampler::checkRepeatedHeader);
-    }
     List<Field> fields = declared != null ? declared : listColumns();
-    List<@Nullable String> numberFormats = listNumberFormats(fields);
+    NumberFormatDetector numberFormats = detectNumberFormats(fields);
     List<Field> schema = new ArrayList<>();
     for (Field field : fields) {
       TypeDetector detector = createDetector(field);
@@ -131,6 +122,12 @@ public final class CsvSampler {
       }
       if (detector.hasUnknownDateOrder(spelling)) {
         detected.put(ReadOptions.UNKNOWN_DATE_ORDER_PREFIX + field.name(), "true");
+      }
+      if (field.type().isNumeric()
+          && spelling.format() == null
+          && options.findFormat(field.name(), field.type()) == null
+          && numberFormats.hasUnknownSeparator(detector)) {
+        detected.put(ReadOptions.UNKNOWN_SEPARATOR_PREFIX + field.name(), "true");
       }
     }
     return new TableSample(
@@ -174,46 +171,16 @@ public final class CsvSampler {
     return new TypeDetector(field.name(), collectValues(field.name()), options);
   }
 
-  private List<@Nullable String> listNumberFormats(List<Field> fields) {
-    String declared = options.values().get("decimal_separator");
-    String separator = declared != null ? declared : detectDecimalSeparator(fields);
-    return switch (separator) {
-      case "," -> Arrays.asList(ValueFormats.DECIMAL_COMMA, null);
-      case "." -> Arrays.asList(null, ValueFormats.GROUPED_DECIMAL_POINT);
-      case "" ->
-          Arrays.asList(null, ValueFormats.DECIMAL_COMMA, ValueFormats.GROUPED_DECIMAL_POINT);
-      default ->
-          throw new LinealException(
-              ErrorCode.INVALID_ARGUMENT,
-              "Invalid value '"
-                  + separator
-                  + "' for option decimal_separator; expected '.' or ','");
-    };
-  }
-
-  /**
-   * Returns the separator that some column shows, or an empty string. Elsewhere than in files with
-   * semicolons, a value such as 1,2 is more often a list than a number.
-   */
-  private String detectDecimalSeparator(List<Field> fields) {
-    if (samples.stream().anyMatch(sample -> sample.layout().dialect().delimiter() != ';')) {
-      return ".";
-    }
-    String separator = "";
-    for (Field field : fields) {
-      if (field.type().isNumeric() || !options.hasDeclaredSchema()) {
-        TypeDetector detector = createDetector(field);
-        boolean fitsComma = detector.hasNumberFormat(Arrays.asList(ValueFormats.DECIMAL_COMMA));
-        if (fitsComma
-            != detector.hasNumberFormat(Arrays.asList(null, ValueFormats.GROUPED_DECIMAL_POINT))) {
-          if (fitsComma) {
-            return ",";
-          }
-          separator = ".";
-        }
-      }
-    }
-    return separator;
+  private NumberFormatDetector detectNumberFormats(List<Field> fields) {
+    return new NumberFormatDetector(
+        samples.stream()
+            .map(sample -> sample.layout().dialect().delimiter())
+            .collect(Collectors.toSet()),
+        fields.stream()
+            .filter(field -> field.type().isNumeric() || !options.hasDeclaredSchema())
+            .map(this::createDetector)
+            .toList(),
+        options);
   }
 
   private List<BytesColumn> collectValues(String name) {
@@ -237,44 +204,5 @@ public final class CsvSampler {
             .toList();
     return new FileSummary(
         sample.uri(), schema, sample.extent().storedBytes(), rowCount, statistics);
-  }
-
-  /** Reading a spreadsheet's row of totals as data would double every sum. */
-  private static void checkTotalsRow(FileRows sample) {
-    BytesColumn labels = sample.columns().getFirst();
-    int lastRow = labels.rowCount() - 1;
-    IntPredicate isLabel = row -> TOTALS_LABEL.matcher(labels.getString(row)).matches();
-    if (lastRow > 0 && isLabel.test(lastRow) && IntStream.range(0, lastRow).noneMatch(isLabel)) {
-      throw new LinealException(
-          ErrorCode.CORRUPT_INPUT,
-          "The last row of %s starts with '%s' and looks like a row of totals. Remove it, or declare the option schema to read it as data"
-              .formatted(sample.uri(), labels.getString(lastRow)));
-    }
-  }
-
-  /** The header of a second, appended file would count as a row and make every column a STRING. */
-  private static void checkRepeatedHeader(FileRows sample) {
-    List<String> names = sample.names();
-    boolean isCheckable = sample.layout().hasHeader() && names.size() > 1;
-    for (int row = 0; isCheckable && row < sample.columns().getFirst().rowCount(); row++) {
-      int column = 0;
-      while (column < names.size() && hasName(sample, row, column)) {
-        column++;
-      }
-      if (column == names.size()) {
-        throw new LinealException(
-            ErrorCode.CORRUPT_INPUT,
-            "%s repeats its header %s in a later row. Remove that row, or declare the option schema to read it as data"
-                .formatted(sample.uri(), names));
-      }
-    }
-  }
-
-  private static boolean hasName(FileRows sample, int row, int column) {
-    String cell = sample.columns().get(column).getString(row).replace("\uFEFF", "").strip();
-    return sample
-        .names()
-        .get(column)
-        .equals(cell.isEmpty() ? CsvLayout.createDefaultName(column) : cell);
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.format.csv;
 
 import io.lineal.format.text.ByteSearch;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Finds the fields of records in a {@link TextInput} window, and collects their byte ranges. */
@@ -108,6 +109,11 @@ final class CsvTokenizer {
     return Arrays.copyOf(value, length);
   }
 
+  /** Returns a field's value as text, without surrounding white space. */
+  String decodeCell(byte[] bytes, int field) {
+    return new String(decodeField(bytes, field), StandardCharsets.UTF_8).strip();
+  }
+
   private int parseUnquotedField(byte[] bytes, int start) {
     int end = fieldEnds.findNext(bytes, start);
     int valueEnd = end;
@@ -146,7 +152,7 @@ final class CsvTokenizer {
             && (next == dialect.quote() || next == dialect.escape());
   }
 
-  private int skipSpaces(byte[] bytes, int start) {
+  int skipSpaces(byte[] bytes, int start) {
     int position = start;
     while (bytes[position] == ' ' && dialect.delimiter() != ' ') {
       position++;

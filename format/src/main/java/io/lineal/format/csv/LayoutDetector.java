@@ -154,9 +154,7 @@ final class LayoutDetector {
       } else {
         List<String> cells =
             IntStream.range(0, tokenizer.getFieldCount())
-                .mapToObj(
-                    i ->
-                        new String(tokenizer.decodeField(bytes, i), StandardCharsets.UTF_8).strip())
+                .mapToObj(i -> tokenizer.decodeCell(bytes, i))
                 .toList();
         rows.add(new Row(start, end, cells, followsBlankRow));
         followsBlankRow = false;

@@ -15,8 +15,10 @@ import io.lineal.format.text.ValueFormats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the type and the spelling that fit all sampled values of a CSV column. */
@@ -56,22 +58,38 @@ final class TypeDetector {
   }
 
   /** Returns the first value that is not NULL in a typed column, or null if there is none. */
-  @Nullable String findExample() {
+  private @Nullable String findExample() {
+    return streamValues().findFirst().map(String::strip).orElse(null);
+  }
+
+  boolean hasValue(Predicate<String> predicate) {
+    return streamValues().anyMatch(predicate);
+  }
+
+  /** Returns whether a value contains a point or a comma. */
+  boolean hasSeparator() {
+    for (BytesColumn part : parts) {
+      for (int i = 0; i < part.offsets()[part.rowCount()]; i++) {
+        if (part.bytes()[i] == '.' || part.bytes()[i] == ',') {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private Stream<String> streamValues() {
     return parts.stream()
         .flatMap(part -> IntStream.range(0, part.rowCount()).mapToObj(part::getString))
-        .filter(text -> !CsvColumn.isNullMarker(text))
-        .findFirst()
-        .map(String::strip)
-        .orElse(null);
+        .filter(text -> !CsvColumn.isNullMarker(text));
   }
 
   /**
    * Returns the spelling of the values.
    *
    * @param declaredType null to infer the type too
-   * @param numberFormats the number formats to try, in order; null stands for the default one
    */
-  Spelling detectSpelling(@Nullable DataType declaredType, List<@Nullable String> numberFormats) {
+  Spelling detectSpelling(@Nullable DataType declaredType, NumberFormatDetector numberFormats) {
     Spelling fallback =
         new Spelling(Objects.requireNonNullElse(declaredType, DataType.STRING), null);
     String example = findExample();
@@ -115,13 +133,13 @@ final class TypeDetector {
   }
 
   private List<@Nullable String> listFormats(
-      DataType type, String example, List<@Nullable String> numberFormats) {
+      DataType type, String example, NumberFormatDetector numberFormats) {
     List<@Nullable String> formats = new ArrayList<>();
     String declared = options.findFormat(name, type);
     if (declared != null) {
       formats.add(type.isNumeric() == ValueFormats.isNumberFormat(declared) ? declared : null);
     } else if (type.isNumeric()) {
-      formats.addAll(numberFormats);
+      formats.addAll(numberFormats.listFormats(this));
     } else {
       formats.add(null);
       boolean isDate = type.kind() == TypeKind.DATE;

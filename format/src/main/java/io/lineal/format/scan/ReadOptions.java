@@ -29,6 +29,9 @@ public record ReadOptions(Map<String, String> values) {
   /** Set by the sampler for a column whose sampled dates all have equal day and month. */
   public static final String UNKNOWN_DATE_ORDER_PREFIX = "sample.unknown_date_order.";
 
+  /** Set by the sampler for a numeric column whose decimal separator the sample does not show. */
+  public static final String UNKNOWN_SEPARATOR_PREFIX = "sample.unknown_separator.";
+
   /** Set by the sampler if it, and not the user, has set the option header. */
   public static final String DETECTED_HEADER = "sample.detected_header";
 
@@ -47,7 +50,8 @@ public record ReadOptions(Map<String, String> values) {
           "trim",
           "null_value",
           "decimal_separator",
-          "skip_empty_rows");
+          "skip_empty_rows",
+          "check_rows");
   private static final long MAX_SAMPLE_BYTES = 256 << 20;
 
   /** Throws INVALID_ARGUMENT for an option that {@code format} does not have. */
@@ -137,6 +141,10 @@ public record ReadOptions(Map<String, String> values) {
 
   public boolean hasUnknownDateOrder(String columnName) {
     return values.containsKey(UNKNOWN_DATE_ORDER_PREFIX + columnName);
+  }
+
+  public boolean hasUnknownSeparator(String columnName) {
+    return values.containsKey(UNKNOWN_SEPARATOR_PREFIX + columnName);
   }
 
   public @Nullable Boolean findFlag(String name) {

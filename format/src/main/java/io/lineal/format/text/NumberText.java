@@ -3,6 +3,7 @@ package io.lineal.format.text;
 import io.lineal.core.type.TypeKind;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 
 /** Recognizes text that the parsers of numbers accept, although they would change its meaning. */
 public final class NumberText {
@@ -13,6 +14,8 @@ public final class NumberText {
   private static final int MAX_FINITE_DIGITS = 38;
 
   private static final int MIN_PHONE_DIGITS = 8;
+
+  private static final Pattern GROUPED_INTEGER = Pattern.compile(" *[+-]?[1-9]\\d{0,2}\\.\\d{3}");
 
   private NumberText() {}
 
@@ -51,6 +54,17 @@ public final class NumberText {
     BigDecimal exact = new BigDecimal(text);
     return exact.compareTo(new BigDecimal(rounded)) != 0
         && exact.compareTo(BigDecimal.valueOf(rounded)) != 0;
+  }
+
+  /** Returns whether the text's point can also separate thousands, as in 1.234. */
+  static boolean mayBeGroupedInteger(byte[] bytes, int start, int textEnd) {
+    int end = textEnd;
+    while (start < end && bytes[end - 1] == ' ') {
+      end--;
+    }
+    return end - start > 4
+        && bytes[end - 4] == '.'
+        && GROUPED_INTEGER.matcher(decodeText(bytes, start, end)).matches();
   }
 
   /** Returns false for Java's syntax, such as 30d or 0x1p3, and for a value that overflows. */

@@ -34,6 +34,11 @@ public final class ValueFormats {
       return new PatternParser(format, type.kind(), options.getTimeZone(), true);
     }
     ValueParser parser = createParser(type, format, options.getTimeZone());
+    if (options.hasUnknownSeparator(columnName)) {
+      return (bytes, start, end, builder) ->
+          !NumberText.mayBeGroupedInteger(bytes, start, end)
+              && parser.appendValue(bytes, start, end, builder);
+    }
     TypeKind kind = type.kind();
     return type.isNumeric() && !options.hasDeclaredSchema()
         ? (bytes, start, end, builder) ->
@@ -86,6 +91,10 @@ public final class ValueFormats {
       String quotedText, String columnName, DataType type, ReadOptions options) {
     if (options.hasUnknownDateOrder(columnName)) {
       return "%s in column '%s' is not a valid %s, or its day and month can be in either order, which the sample did not show. Set the option date_format, such as date_format=d/M/yyyy"
+          .formatted(quotedText, columnName, type);
+    }
+    if (options.hasUnknownSeparator(columnName)) {
+      return "%s in column '%s' is not a valid %s, or depends on the decimal separator, which the sample did not show. Correct the value, or set the option decimal_separator"
           .formatted(quotedText, columnName, type);
     }
     String format = options.findFormat(columnName, type);
