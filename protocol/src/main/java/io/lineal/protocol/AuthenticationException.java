@@ -2,9 +2,17 @@ package io.lineal.protocol;
 
 import java.io.IOException;
 
-/** The peer has another secret or protocol version, so a retry cannot succeed. */
+/** The peer has another secret or protocol version, or does not answer the handshake. */
 public final class AuthenticationException extends IOException {
-  AuthenticationException(String message) {
-    super(message);
+  private final String reason;
+
+  AuthenticationException(String peerName, String reason) {
+    super(peerName + " " + reason);
+    this.reason = reason;
+  }
+
+  /** Returns the message without the peer's address. */
+  String getReason() {
+    return reason;
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.protocol;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -13,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Each proof covers the TLS session's exported key, so it is useless in any other session.
  */
 final class Handshake {
+  static final int VERSION = 2;
+
   /** "LNL" and the protocol version. */
-  private static final int MAGIC = 0x4c4e4c02;
+  private static final int MAGIC = 0x4c4e4c00 | VERSION;
 
   private static final int TOKEN_SIZE = 32;
   private static final byte[] CLIENT_ROLE = {'C'};
@@ -37,20 +40,25 @@ final class Handshake {
 
   void authenticateAsClient() throws IOException {
     byte[] clientNonce = sendNonce();
-    byte[] serverNonce = receiveNonce();
+    byte[] serverNonce = receiveNonce(readServerMagic());
     output.write(computeProof(CLIENT_ROLE, clientNonce, serverNonce));
     output.flush();
     if (!input.readBoolean()) {
       throw new AuthenticationException(
-          peerName + " refused the worker secret; all processes of a cluster need the same one");
+          peerName, "refused the worker secret; all processes of a cluster need the same one");
     }
     if (!MessageDigest.isEqual(readToken(), computeProof(SERVER_ROLE, clientNonce, serverNonce))) {
-      throw new AuthenticationException(peerName + " does not know the worker secret");
+      throw new AuthenticationException(peerName, "does not know the worker secret");
     }
   }
 
   void authenticateAsServer() throws IOException {
-    byte[] clientNonce = receiveNonce();
+    int clientMagic = input.readInt();
+    if (isOtherVersion(clientMagic)) {
+      // The answer lets the client name both versions too.
+      sendNonce();
+    }
+    byte[] clientNonce = receiveNonce(clientMagic);
     byte[] serverNonce = sendNonce();
     boolean accepted =
         MessageDigest.isEqual(readToken(), computeProof(CLIENT_ROLE, clientNonce, serverNonce));
@@ -60,7 +68,7 @@ final class Handshake {
     }
     output.flush();
     if (!accepted) {
-      throw new AuthenticationException(peerName + " presented a missing or wrong worker secret");
+      throw new AuthenticationException(peerName, "presented a missing or wrong worker secret");
     }
   }
 
@@ -73,12 +81,33 @@ final class Handshake {
     return nonce;
   }
 
-  private byte[] receiveNonce() throws IOException {
-    int magic = input.readInt();
+  private int readServerMagic() throws IOException {
+    try {
+      return input.readInt();
+    } catch (EOFException e) {
+      throw new AuthenticationException(
+          peerName,
+          "closed the connection without answering the handshake; it may be stopping, or have an older protocol, and this process has version "
+              + VERSION);
+    }
+  }
+
+  private static boolean isOtherVersion(int magic) {
+    return magic != MAGIC && magic >>> 8 == MAGIC >>> 8;
+  }
+
+  private byte[] receiveNonce(int magic) throws IOException {
+    if (isOtherVersion(magic)) {
+      throw new AuthenticationException(
+          peerName,
+          "has protocol version %d, but this process has version %d; run the same Lineal release on all processes"
+              .formatted(magic & 0xff, VERSION));
+    }
     if (magic != MAGIC) {
       throw new AuthenticationException(
-          "%s sent header %08x, expected %08x; check the port, the Lineal version and that TLS is on at both ends or neither"
-              .formatted(peerName, magic, MAGIC));
+          peerName,
+          "sent header %08x, expected %08x; check the port, and that TLS is on at both ends or neither"
+              .formatted(magic, MAGIC));
     }
     return readToken();
   }

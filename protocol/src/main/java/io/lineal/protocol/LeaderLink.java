@@ -77,18 +77,19 @@ public final class LeaderLink<T> implements Closeable {
 
   private void followCoordinator(InetSocketAddress address) {
     long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
-    boolean refusalLogged = false;
+    String loggedRefusal = null;
     while (!closed) {
       try (Connection connection = Connection.connectTo(address, security, CONNECT_TIMEOUT);
           MessageChannel channel = new MessageChannel(connection, Thread.ofPlatform().daemon())) {
-        refusalLogged = false;
+        loggedRefusal = null;
         if (startSession(channel.receiveMessage(LeaderAnnouncement.class).epoch(), channel)) {
           retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
           runSession(channel);
         }
       } catch (AuthenticationException | SSLHandshakeException e) {
-        LOG.log(refusalLogged ? Level.DEBUG : Level.ERROR, "Cannot join: " + e.getMessage());
-        refusalLogged = true;
+        String refusal = "Cannot join: " + e.getMessage();
+        LOG.log(refusal.equals(loggedRefusal) ? Level.DEBUG : Level.ERROR, refusal);
+        loggedRefusal = refusal;
       } catch (JacksonException | RuntimeException e) {
         LOG.log(Level.ERROR, "Cannot process a message from " + address, e);
       } catch (IOException e) {

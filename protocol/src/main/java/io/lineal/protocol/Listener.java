@@ -34,6 +34,7 @@ public final class Listener implements Closeable {
   private final Handler handler;
   private final ThreadFactory threadFactory;
   private final Set<SocketChannel> channels = ConcurrentHashMap.newKeySet();
+  private final RefusalLog refusals = new RefusalLog();
 
   private Listener(
       ServerSocketChannel server,
@@ -126,7 +127,7 @@ public final class Listener implements Closeable {
             Connection.authenticatePeer(channel, security, HANDSHAKE_TIMEOUT, false));
       }
     } catch (AuthenticationException e) {
-      LOG.log(Level.WARNING, "Refused a connection: " + e.getMessage());
+      refusals.logRefusal(channel.socket().getInetAddress(), e);
     } catch (IOException | InterruptedException e) {
       LOG.log(Level.DEBUG, () -> "Connection to " + address + " ended: " + e);
     } catch (RuntimeException e) {
