@@ -11,6 +11,7 @@ import io.lineal.shuffle.network.ShuffleClient;
 import io.lineal.shuffle.network.ShuffleServer;
 import io.lineal.shuffle.segment.LocalSegments;
 import io.lineal.storage.Store;
+import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A running worker: a shuffle server, slots for batches, and a link to the current leader. */
 public final class Worker implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Worker.class.getName());
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
   private final WorkerConfig config;
@@ -42,7 +44,7 @@ public final class Worker implements AutoCloseable {
     LocalSegments segments =
         new LocalSegments(DataDirectory.createDirectory(config.dataDirectory(), workerId));
     server = new ShuffleServer(workerId, config.bindAddress(), config.security(), segments);
-    MemoryPlan memory = new MemoryPlan(config.memoryBytes(), config.coreCount());
+    MemoryPlan memory = new MemoryPlan(config.memoryBytes(), config.getSlotCount());
     resources =
         new WorkerResources(
             store, segments, new ShuffleClient(config.security()), memory, new CpuClock());
@@ -59,6 +61,12 @@ public final class Worker implements AutoCloseable {
    */
   public static Worker startWorker(WorkerConfig config, Store store) {
     Thread.ofPlatform().name("warmup").daemon().start(Worker::preloadLibraries);
+    if (config.getSlotCount() < config.coreCount()) {
+      LOG.log(
+          Level.WARNING,
+          "Using %d of %d cores, because the heap has only %d MiB"
+              .formatted(config.getSlotCount(), config.coreCount(), config.memoryBytes() >> 20));
+    }
     Worker worker = new Worker(config, store);
     worker.link.startConnecting();
     return worker;

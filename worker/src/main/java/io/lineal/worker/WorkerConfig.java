@@ -32,19 +32,33 @@ public record WorkerConfig(
   /** Fits in the shortest common preemption notice, which is 30 seconds. */
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(25);
 
-  private static final long MIN_BYTES_PER_CORE = 16 << 20;
+  private static final long MIN_MEMORY_BYTES = 64 << 20;
+
+  /**
+   * Keeps a slot's 21 MiB of unaccounted buffers within the part of the heap that has no budget.
+   */
+  private static final long MIN_BYTES_PER_SLOT = 96 << 20;
 
   public WorkerConfig {
     if (coordinators.isEmpty()) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "A worker needs the address of at least one coordinator");
     }
-    if (coreCount < 1 || memoryBytes / coreCount < MIN_BYTES_PER_CORE) {
+    if (coreCount < 1 || memoryBytes < MIN_MEMORY_BYTES) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "A worker needs at least 1 core and 16 MiB of memory per core, but has %d cores and %d MiB"
-              .formatted(coreCount, memoryBytes >> 20));
+          "A worker needs at least 1 core and %d MiB of heap, but has %d cores and %d MiB"
+              .formatted(MIN_MEMORY_BYTES >> 20, coreCount, memoryBytes >> 20));
     }
+  }
+
+  /** Returns the number of batches that run at once: one per core, if the heap suffices. */
+  public static int computeSlotCount(int coreCount, long heapBytes) {
+    return Math.clamp(heapBytes / MIN_BYTES_PER_SLOT, 1, coreCount);
+  }
+
+  int getSlotCount() {
+    return computeSlotCount(coreCount, memoryBytes);
   }
 
   /** Returns the settings of a worker that serves only on the loopback interface. */

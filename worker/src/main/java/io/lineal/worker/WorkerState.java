@@ -63,14 +63,14 @@ final class WorkerState {
     this.shutdownListener = shutdownListener;
     slots =
         new SlotPool(
-            config.coreCount(),
+            config.getSlotCount(),
             resources.memory().getFetchBudget(),
             this::releaseSlot,
             this::finishBatch);
     peerCopies = new PeerCopies(resources);
     checkpoints =
         new CheckpointQueue(
-            Math.max(MIN_UPLOAD_COUNT, config.coreCount() / 2),
+            Math.max(MIN_UPLOAD_COUNT, config.getSlotCount() / 2),
             resources.segments(),
             this::sendMessage);
   }
@@ -91,7 +91,7 @@ final class WorkerState {
         new WorkerMessage.Register(
             address,
             ProcessHandle.current().pid(),
-            config.coreCount(),
+            config.getSlotCount(),
             config.memoryBytes(),
             highestEpoch,
             draining,

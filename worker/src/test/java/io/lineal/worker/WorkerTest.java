@@ -321,8 +321,24 @@ class WorkerTest {
     assertThatThrownBy(
             () ->
                 WorkerConfig.createLocal(
-                    List.of(leader.getAddress()), directory, 8, 64 << 20, TransportSecurity.NONE))
-        .hasMessageContaining("8 cores and 64 MiB");
+                    List.of(leader.getAddress()), directory, 8, 32 << 20, TransportSecurity.NONE))
+        .hasMessageContaining("8 cores and 32 MiB");
+  }
+
+  @Test
+  void registersOnlyTheSlotsThatItsHeapSupports() throws InterruptedException {
+    try (FakeLeader other = new FakeLeader();
+        Worker _ =
+            Worker.startWorker(
+                WorkerConfig.createLocal(
+                    List.of(other.getAddress()),
+                    directory.resolve("small"),
+                    8,
+                    256 << 20,
+                    TransportSecurity.NONE),
+                createGatedStore())) {
+      assertThat(other.becomeLeader(1).slotCount()).isEqualTo(2);
+    }
   }
 
   private static JobPlan createPlan(Settings settings) {

@@ -47,7 +47,8 @@ public final class WorkerCommand implements Callable<Integer> {
       names = "--cores",
       paramLabel = "C",
       converter = Converters.Count.class,
-      description = "The number of batches that run at once; by default all cores.")
+      description =
+          "The number of batches that run at once, at most one per 96 MiB of heap; by default all cores.")
   @Nullable Integer coreCount;
 
   @Option(

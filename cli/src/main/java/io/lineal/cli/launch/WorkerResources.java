@@ -1,6 +1,7 @@
 package io.lineal.cli.launch;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.lineal.worker.WorkerConfig;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,16 @@ public record WorkerResources(int workerCount, int coreCount, long memoryBytes) 
   }
 
   public int getSlotCount() {
-    return workerCount * coreCount;
+    return workerCount * WorkerConfig.computeSlotCount(coreCount, getHeapBytes());
   }
 
   /** Leaves a part of the memory for compiled code, class data and native buffers. */
+  private long getHeapBytes() {
+    return memoryBytes - Math.max(MIN_NON_HEAP_BYTES, memoryBytes / 8);
+  }
+
   List<String> getJvmOptions() {
-    long heapMebibytes = (memoryBytes - Math.max(MIN_NON_HEAP_BYTES, memoryBytes / 8)) >> 20;
+    long heapMebibytes = getHeapBytes() >> 20;
     return List.of(
         "-Xms" + heapMebibytes + "m",
         "-Xmx" + heapMebibytes + "m",
