@@ -4,6 +4,7 @@ import static io.lineal.format.TestFiles.STORE;
 import static io.lineal.format.TestFiles.convertFiles;
 import static io.lineal.format.TestFiles.createParquetScan;
 import static io.lineal.format.TestFiles.planScan;
+import static io.lineal.format.TestFiles.readRows;
 import static io.lineal.format.TestFiles.readTask;
 import static io.lineal.format.TestFiles.readTasks;
 import static io.lineal.format.TestFiles.writeTable;
@@ -97,8 +98,9 @@ class WideTableTest {
     assertThat(deletedFileCount).isPositive().isEqualTo(createdFileCount);
   }
 
-  @Test
-  void readsRowGroupsOfLargePagesWithinItsLimit() {
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "t", "[t] AS list", "MAP {'key': {'inner': t}} AS map"})
+  void readsRowGroupsOfLargePagesWithinItsLimit(String selectList) {
     List<String> columns =
         IntStream.range(0, 100)
             .mapToObj(i -> "hash(range, %d)::DOUBLE AS c%d".formatted(i, i))
@@ -107,7 +109,8 @@ class WideTableTest {
         planScan(
             writeWithDuckDb(
                 directory.resolve("t.parquet"),
-                "SELECT %s FROM range(60000)".formatted(String.join(",", columns)),
+                "SELECT %s FROM (SELECT %s FROM range(60000)) t"
+                    .formatted(selectList, String.join(",", columns)),
                 "ROW_GROUP_SIZE 30720"));
     long limitBytes = 12 << 20;
     long rowCount = 0;
@@ -127,6 +130,33 @@ class WideTableTest {
 
     assertThat(rowCount).isEqualTo(60_000);
     assertThat(deletedFileCount).isEqualTo(2);
+  }
+
+  @Test
+  void reassemblesNestedFieldsThatTheSchemaReordersAddsOrOmits() {
+    Path path =
+        writeWithDuckDb(
+            directory.resolve("t.parquet"),
+            """
+            SELECT CASE WHEN range % 5 > 0 THEN {
+              'a': range,
+              'b': CASE WHEN range % 3 > 0 THEN {'x': 1, 'y': 2} END,
+              'm': CASE WHEN range % 7 > 0 THEN MAP {'k': {'p': range(range % 4), 'q': 'v' || range}, 'n': NULL} END,
+              'omitted': 1} END AS s
+            FROM range(9000)""",
+            "FORMAT parquet");
+    TableScan scan =
+        planScan(
+            Map.of(
+                "schema",
+                "absent INT, s STRUCT<m: MAP<STRING, STRUCT<q: STRING, added: INT, p: ARRAY<BIGINT>>>, b: STRUCT<z: INT>, a: BIGINT>"),
+            path);
+    ScanMemory memory = new ScanMemory(1, MemoryPageFile::new, new MemoryBudget(0));
+
+    try (TaskInput input = FileScans.open(STORE, scan, 1, new TaskRange(0, 1), memory)) {
+      assertThat(readTask(input, 0, scan.schema())).hasSize(9000).isEqualTo(readRows(scan));
+    }
+    assertThat(deletedFileCount).isOne();
   }
 
   @Test

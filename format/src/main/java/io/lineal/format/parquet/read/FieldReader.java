@@ -5,10 +5,12 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.format.parquet.encoding.MalformedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles a column from the leaves below a field. */
 interface FieldReader {
@@ -17,6 +19,23 @@ interface FieldReader {
 
   /** Returns the levels that one of the leaves saw in the last read. */
   Levels getLevels();
+
+  /** Returns a type with the layout of the columns that are read. */
+  DataType getType();
+
+  /** Returns one reader per leaf, in order, each of which omits all other fields of its structs. */
+  default List<FieldReader> splitByLeaf() {
+    return List.of(this);
+  }
+
+  default int countLeaves() {
+    return 1;
+  }
+
+  /** Joins the columns that the readers of {@link #splitByLeaf} have read from the same records. */
+  default Column mergeColumns(List<Column> parts) {
+    return parts.getFirst();
+  }
 
   /** Reads a list. */
   record ListReader(FileField field, FieldReader element) implements FieldReader {
@@ -31,6 +50,32 @@ interface FieldReader {
     @Override
     public Levels getLevels() {
       return element.getLevels();
+    }
+
+    @Override
+    public DataType getType() {
+      return DataType.createArray(element.getType());
+    }
+
+    @Override
+    public List<FieldReader> splitByLeaf() {
+      return element.splitByLeaf().stream()
+          .<FieldReader>map(part -> new ListReader(field, part))
+          .toList();
+    }
+
+    @Override
+    public int countLeaves() {
+      return element.countLeaves();
+    }
+
+    @Override
+    public Column mergeColumns(List<Column> parts) {
+      ArrayColumn first = (ArrayColumn) parts.getFirst();
+      Column elements =
+          element.mergeColumns(
+              parts.stream().map(part -> ((ArrayColumn) part).elements()).toList());
+      return new ArrayColumn(first.rowCount(), elements, first.offsets(), first.nulls());
     }
   }
 
@@ -48,6 +93,52 @@ interface FieldReader {
       for (FieldReader reader : stored) {
         storedColumns.add(reader.readColumn(recordCount));
       }
+      return createStruct(
+          storedColumns, getLevels().findNulls(field, storedColumns.getFirst().rowCount()));
+    }
+
+    @Override
+    public Levels getLevels() {
+      return stored.getFirst().getLevels();
+    }
+
+    @Override
+    public DataType getType() {
+      return type;
+    }
+
+    @Override
+    public List<FieldReader> splitByLeaf() {
+      List<FieldReader> readers = new ArrayList<>();
+      for (FieldReader reader : stored) {
+        for (FieldReader part : reader.splitByLeaf()) {
+          DataType partType = DataType.createStruct(List.of(new Field("part", part.getType())));
+          readers.add(new StructReader(field, partType, List.of(part), new int[] {0}));
+        }
+      }
+      return readers;
+    }
+
+    @Override
+    public int countLeaves() {
+      return stored.stream().mapToInt(FieldReader::countLeaves).sum();
+    }
+
+    @Override
+    public Column mergeColumns(List<Column> parts) {
+      List<Column> fields =
+          parts.stream().map(part -> ((StructColumn) part).fields().getFirst()).toList();
+      List<Column> storedColumns = new ArrayList<>();
+      int start = 0;
+      for (FieldReader reader : stored) {
+        int end = start + reader.countLeaves();
+        storedColumns.add(reader.mergeColumns(fields.subList(start, end)));
+        start = end;
+      }
+      return createStruct(storedColumns, ((StructColumn) parts.getFirst()).nulls());
+    }
+
+    private Column createStruct(List<Column> storedColumns, boolean @Nullable [] nulls) {
       int rowCount = storedColumns.getFirst().rowCount();
       if (storedColumns.stream().anyMatch(column -> column.rowCount() != rowCount)) {
         throw new MalformedDataException(
@@ -60,12 +151,7 @@ interface FieldReader {
                 ? ConstantColumn.createNulls(type.children().get(i).type(), rowCount)
                 : storedColumns.get(storedIndexes[i]));
       }
-      return new StructColumn(rowCount, columns, getLevels().findNulls(field, rowCount));
-    }
-
-    @Override
-    public Levels getLevels() {
-      return stored.getFirst().getLevels();
+      return new StructColumn(rowCount, columns, nulls);
     }
   }
 
@@ -81,6 +167,11 @@ interface FieldReader {
     @Override
     public Levels getLevels() {
       return source.getLevels();
+    }
+
+    @Override
+    public DataType getType() {
+      return type;
     }
   }
 }

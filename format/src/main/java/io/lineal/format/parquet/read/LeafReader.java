@@ -59,6 +59,11 @@ final class LeafReader implements FieldReader {
     return field;
   }
 
+  @Override
+  public DataType getType() {
+    return type;
+  }
+
   long getRetainedBytes() {
     return pages.getRetainedBytes()
         + (dictionary == null ? 0 : dictionary.getRetainedBytes())

@@ -13,7 +13,9 @@ import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
 import io.lineal.format.scan.ScanMemory;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -119,10 +121,10 @@ public final class ParquetReader implements FileReader {
     deleteSpilledRows();
   }
 
-  /** A single column cannot be divided; it fails the batch before it ends the whole worker. */
+  /** A single leaf cannot be divided; it fails the batch before it ends the whole worker. */
   private void checkMemory() {
     long byteCount = getRetainedBytes();
-    if (byteCount > memory.limitBytes() && !isSpilling && readers.length > 1) {
+    if (byteCount > memory.limitBytes() && !isSpilling && binder.getLeaves().size() > 1) {
       throw new MemoryLimitException();
     }
     long limitBytes = Runtime.getRuntime().maxMemory() / 2;
@@ -215,13 +217,18 @@ public final class ParquetReader implements FileReader {
     deleteSpilledRows();
     SpilledRows rows = new SpilledRows(memory.spillFiles().get());
     spilledRows = rows;
-    for (int i = 0; i < readers.length; i++) {
-      List<LeafReader> leaves = binder.getLeaves().subList(firstLeaves[i], firstLeaves[i + 1]);
+    List<FieldReader> leafPaths =
+        Arrays.stream(readers)
+            .filter(Objects::nonNull)
+            .flatMap(reader -> reader.splitByLeaf().stream())
+            .toList();
+    for (int i = 0; i < leafPaths.size(); i++) {
+      List<LeafReader> leaves = List.of(binder.getLeaves().get(i));
       fetcher.startRowGroup(rowGroup, startRow, endRow, leaves);
-      rows.startColumn(getColumn(i).type());
+      rows.startColumn(leafPaths.get(i).getType());
       for (long row = startRow; row < endRow; ) {
-        int rowCount = limitRows(endRow - row, leaves, TARGET_PAGE_BYTES / readers.length);
-        rows.appendPart(readColumn(i, rowCount));
+        int rowCount = limitRows(endRow - row, leaves, TARGET_PAGE_BYTES / leafPaths.size());
+        rows.appendPart(leafPaths.get(i).readColumn(rowCount));
         row += rowCount;
       }
       leaves.forEach(LeafReader::releaseBuffers);
@@ -238,19 +245,18 @@ public final class ParquetReader implements FileReader {
 
   private Page readRows(long endRow) throws IOException {
     long remaining = Math.min(endRow, locator.getFirstRow(rowGroupIndex + 1)) - nextRow;
-    Page page;
-    if (spilledRows != null) {
-      page = spilledRows.readPage((int) Math.min(remaining, pageRowLimit));
-    } else {
-      int rowCount = limitRows(remaining, binder.getLeaves(), TARGET_PAGE_BYTES);
-      Column[] columns = new Column[readers.length];
-      for (int i = 0; i < columns.length; i++) {
-        columns[i] = readColumn(i, rowCount);
-      }
-      page = new Page(rowCount, columns);
+    Page spilled =
+        spilledRows == null ? null : spilledRows.readPage((int) Math.min(remaining, pageRowLimit));
+    int rowCount =
+        spilled != null
+            ? spilled.rowCount()
+            : limitRows(remaining, binder.getLeaves(), TARGET_PAGE_BYTES);
+    Column[] columns = new Column[readers.length];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = readColumn(i, rowCount, spilled);
     }
-    nextRow += page.rowCount();
-    return page;
+    nextRow += rowCount;
+    return new Page(rowCount, columns);
   }
 
   private int limitRows(long rowCount, List<LeafReader> leaves, long leafBytes) throws IOException {
@@ -261,11 +267,16 @@ public final class ParquetReader implements FileReader {
     return limit;
   }
 
-  private Column readColumn(int index, int rowCount) throws IOException {
+  /** {@code spilled} has one column per leaf; if it is null, the leaves are decoded now. */
+  private Column readColumn(int index, int rowCount, @Nullable Page spilled) throws IOException {
     FieldReader reader = readers[index];
-    return reader == null
-        ? ConstantColumn.createNulls(getColumn(index).type(), rowCount)
-        : reader.readColumn(rowCount);
+    if (reader == null) {
+      return ConstantColumn.createNulls(getColumn(index).type(), rowCount);
+    }
+    return spilled == null
+        ? reader.readColumn(rowCount)
+        : reader.mergeColumns(
+            Arrays.asList(spilled.columns()).subList(firstLeaves[index], firstLeaves[index + 1]));
   }
 
   private static int computePageRows(long rowCount, long byteCount) {

@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows of a row group that were decoded one column after the other into a temporary file, because
- * one Parquet page and dictionary of every column do not fit in memory together.
+ * Rows of a row group that were decoded one leaf after the other into a temporary file, because one
+ * Parquet page and dictionary of every leaf do not fit in memory together.
  */
 final class SpilledRows {
   private final class Cursor {
