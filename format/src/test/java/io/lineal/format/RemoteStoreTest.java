@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -100,6 +101,38 @@ class RemoteStoreTest {
 
     assertFailure(
         () -> readFirstColumn(new RecordingStore(), scan), ErrorCode.INPUT_CHANGED, "t.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"parquet,parquet", "csv,csv", "csv,csv.gz", "json,jsonl", "json,jsonl.zst"})
+  void reportsUntypedFailureOfAnyRequestAsUnavailable(String format, String extension) {
+    TableScan local =
+        planScan(
+            writeWithDuckDb(
+                directory.resolve("t." + extension),
+                "SELECT (hash(range) >> 1)::BIGINT AS id FROM range(300000)",
+                "FORMAT " + format));
+
+    for (TableScan scan : List.of(local, moveToRemoteStore(local))) {
+      RecordingStore reliable = new RecordingStore();
+      assertThat(readFirstColumn(reliable, scan)).hasSize(300_000);
+      for (int index = 0; index < reliable.getReadLengths().size(); index++) {
+        AtomicInteger remainingCount = new AtomicInteger(index);
+        Store stopping =
+            new RecordingStore() {
+              @Override
+              public void readRange(String uri, String version, long offset, ByteBuffer target) {
+                if (remainingCount.getAndDecrement() <= 0) {
+                  throw new IllegalStateException("The pool is closed");
+                }
+                super.readRange(uri, version, offset, target);
+              }
+            };
+
+        assertFailure(
+            () -> readFirstColumn(stopping, scan), ErrorCode.STORE_UNAVAILABLE, "pool is closed");
+      }
+    }
   }
 
   @Test

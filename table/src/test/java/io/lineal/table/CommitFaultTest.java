@@ -4,6 +4,7 @@ import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -13,11 +14,13 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
+import io.lineal.table.iceberg.IcebergErrors;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,54 @@ class CommitFaultTest {
       assertThat(reliable.openMaintenance().verifySnapshot(null).problems()).isEmpty();
     } while (remainingRequestCount < 0);
     assertThat(faultIndex).isGreaterThan(20);
+  }
+
+  @Test
+  void untypedFailureOfARequestIsNotCorruptMetadata() {
+    TestWarehouse reliable = new TestWarehouse(new MemoryStore(), "s3://bucket");
+    reliable.commitRow(CREATE, "first", 1);
+    TableTarget target = reliable.planWrite(TableTarget.WriteMode.OVERWRITE);
+    DataFile file = reliable.stageFile(target, "job", 2);
+    Store stoppingStore =
+        createProxy(
+            (_, method, arguments) -> {
+              if (!method.getName().startsWith("getServer") && countRequest()) {
+                throw new IllegalStateException("The pool is closed");
+              }
+              return method.invoke(reliable.store, arguments);
+            });
+    TestWarehouse warehouse = new TestWarehouse(stoppingStore, reliable.location);
+    List<Throwable> failures = new ArrayList<>();
+
+    do {
+      remainingRequestCount = failures.size();
+      failures.add(catchThrowable(() -> warehouse.prepareCommit(target, "job", file)));
+    } while (remainingRequestCount < 0);
+
+    // The coordinator retries an exception without a code too.
+    assertThat(failures)
+        .filteredOn(LinealException.class::isInstance)
+        .hasSizeGreaterThan(6)
+        .extracting("code")
+        .containsOnly(ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  /** Iceberg's thread pool stops with the process, and its callers wrap an interrupt. */
+  @Test
+  void abortedMetadataTaskIsNotCorruptMetadata() {
+    for (Exception failure :
+        List.of(
+            new RejectedExecutionException(), new RuntimeException(new InterruptedException()))) {
+      Callable<Object> action =
+          () -> {
+            throw failure;
+          };
+
+      TestWarehouse.assertFailure(
+          ErrorCode.STORE_UNAVAILABLE,
+          "aborted",
+          () -> IcebergErrors.translateErrors("s3://bucket/t", action));
+    }
   }
 
   /** A request that timed out and was repeated can still reach the store, after the cleanup. */

@@ -195,7 +195,10 @@ final class TypeDetector {
             "Column '%s' has values such as '%s' that fit both the formats %s and %s. Choose one with the option %s, or declare the column as STRING with the option schema"
                 .formatted(
                     name,
-                    example,
+                    streamValues()
+                        .filter(text -> text.matches(".*[.,].*"))
+                        .findFirst()
+                        .orElse(example),
                     Objects.requireNonNullElse(spelling.format(), "1234.5"),
                     other,
                     spelling.type().isNumeric()

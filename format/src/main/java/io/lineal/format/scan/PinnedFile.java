@@ -2,6 +2,7 @@ package io.lineal.format.scan;
 
 import io.lineal.core.table.InputFile;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreErrors;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,7 +65,7 @@ public final class PinnedFile {
               BackgroundTasks.startTask(
                   () -> {
                     ByteBuffer content = ByteBuffer.allocate(length);
-                    store.readRange(file.uri(), file.version(), offset, content.duplicate());
+                    fetchRange(offset, content.duplicate());
                     return content;
                   })));
     }
@@ -82,7 +83,7 @@ public final class PinnedFile {
       long position = offset + rest.position();
       Map.Entry<Long, Prefetch> entry = findPrefetch(position);
       if (entry == null) {
-        store.readRange(file.uri(), file.version(), position, rest.slice());
+        fetchRange(position, rest.slice());
         return;
       }
       int start = (int) (position - entry.getKey());
@@ -94,6 +95,11 @@ public final class PinnedFile {
         prefetches.remove(entry.getKey());
       }
     }
+  }
+
+  private void fetchRange(long offset, ByteBuffer target) {
+    StoreErrors.runRequest(
+        file.uri(), () -> store.readRange(file.uri(), file.version(), offset, target));
   }
 
   private Map.@Nullable Entry<Long, Prefetch> findPrefetch(long offset) {

@@ -25,7 +25,6 @@ final class TextFile {
   private long readAheadEnd;
 
   TextFile(PinnedFile file, Charset encoding) {
-
     this.file = file;
     this.encoding = encoding;
     source = openSource(0);

@@ -10,6 +10,7 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreErrors;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
@@ -66,11 +67,7 @@ public final class SnapshotWriter {
         ConsistencyRecord.create(request, snapshotId, listOwnMetadataUris(table, snapshot));
     String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
     byte[] recordContent = record.encodeRecord(recordUri);
-    store.putObject(recordUri, List.of(ByteBuffer.wrap(recordContent)));
-    if (catalog instanceof DirectoryCatalog) {
-      // The commit keeps this object. A delayed duplicate would recreate a deleted probe.
-      ConditionalWrites.verifyRefusal(store, recordUri, recordContent);
-    }
+    StoreErrors.runRequest(recordUri, () -> putRecord(catalog, recordUri, recordContent));
     TableMetadata updated =
         TableChanges.addSnapshot(table, snapshot, record.createSummary(recordUri, recordContent));
     MetadataCatalog.Proposal proposal = catalog.proposeChange(base, updated);
@@ -78,6 +75,14 @@ public final class SnapshotWriter {
         new TableCommit(target.name(), snapshotId, record.rowCount(), recordUri),
         proposal.key(),
         proposal.content());
+  }
+
+  private void putRecord(MetadataCatalog catalog, String uri, byte[] content) {
+    store.putObject(uri, List.of(ByteBuffer.wrap(content)));
+    if (catalog instanceof DirectoryCatalog) {
+      // The commit keeps this object. A delayed duplicate would recreate a deleted probe.
+      ConditionalWrites.verifyRefusal(store, uri, content);
+    }
   }
 
   /** The id names the record, which tests put-if-absent and so must be on the commit's server. */
@@ -204,8 +209,8 @@ public final class SnapshotWriter {
   /** Someone may have deleted the table's directory while the job ran. */
   private void checkFilesExist() {
     Map<String, Long> sizesByUri = new HashMap<>();
-    store
-        .listObjects(JobLayout.getDataDirectory(target, request.jobId()))
+    String directoryUri = JobLayout.getDataDirectory(target, request.jobId());
+    StoreErrors.fetchResult(directoryUri, () -> store.listObjects(directoryUri))
         .forEach(object -> sizesByUri.put(object.uri(), object.size()));
     for (DataFile file : request.files()) {
       if (!Objects.equals(sizesByUri.remove(file.uri()), file.size())) {

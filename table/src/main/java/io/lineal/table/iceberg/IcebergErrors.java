@@ -2,6 +2,7 @@ package io.lineal.table.iceberg;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.format.scan.DecodingErrors;
 import java.util.concurrent.Callable;
 
 /** Gives the unchecked exceptions of the Iceberg and Avro libraries an error code. */
@@ -13,15 +14,8 @@ public final class IcebergErrors {
     try {
       return action.call();
     } catch (Exception e) {
-      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-        if (cause instanceof LinealException failure) {
-          throw failure;
-        }
-      }
-      throw new LinealException(
-          ErrorCode.CORRUPT_INPUT,
-          "The Iceberg metadata of %s is invalid: %s".formatted(location, e),
-          e);
+      throw DecodingErrors.translateFailure(
+          location, "The Iceberg metadata of %s is invalid: %s".formatted(location, e), e);
     }
   }
 

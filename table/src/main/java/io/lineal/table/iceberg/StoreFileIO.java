@@ -2,6 +2,7 @@ package io.lineal.table.iceberg;
 
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives Iceberg access to manifests, each read or written whole in one request. */
 public final class StoreFileIO implements FileIO {
@@ -23,7 +25,8 @@ public final class StoreFileIO implements FileIO {
 
   @Override
   public InputFile newInputFile(String location) {
-    byte[] content = store.readObject(Uris.normalizeUri(location));
+    String uri = Uris.normalizeUri(location);
+    byte[] content = StoreErrors.<byte @Nullable []>fetchResult(uri, () -> store.readObject(uri));
     if (content == null) {
       throw new ObjectChangedException(
           "Table metadata file %s does not exist; its snapshot was expired or the file was deleted"
@@ -101,7 +104,8 @@ public final class StoreFileIO implements FileIO {
     @Override
     public void close() {
       if (!stored) {
-        store.putObject(location, List.of(ByteBuffer.wrap(content.toByteArray())));
+        List<ByteBuffer> buffers = List.of(ByteBuffer.wrap(content.toByteArray()));
+        StoreErrors.runRequest(location, () -> store.putObject(location, buffers));
         stored = true;
       }
     }

@@ -1,9 +1,9 @@
 package io.lineal.format.parquet.read;
 
 import io.lineal.core.codec.LittleEndian;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.format.scan.DecodingErrors;
 import io.lineal.format.scan.PinnedFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -56,16 +56,10 @@ final class ParquetFile {
    * many ways: from the decoders, from array bounds, and from the Thrift and compression libraries.
    */
   LinealException createReadError(String location, Exception failure) {
-    // Thrift wraps what the store throws in the middle of a page header.
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof LinealException known) {
-        return known;
-      }
-    }
     String reason =
         failure instanceof MalformedDataException ? failure.getMessage() : failure.toString();
-    return new LinealException(
-        ErrorCode.CORRUPT_INPUT,
+    return DecodingErrors.translateFailure(
+        file.getUri(),
         "Cannot read Parquet file %s (%s): %s. Restore or remove the file"
             .formatted(file.getUri(), location, reason),
         failure);
