@@ -14,6 +14,7 @@ import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.DictionaryNode;
 import io.lineal.functions.expression.LambdaNode;
 import io.lineal.functions.expression.Node;
+import io.lineal.functions.expression.PrefilterNode;
 import io.lineal.functions.expression.SharedNode;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.CompilationContext;
@@ -118,6 +119,12 @@ final class ExpressionCompiler {
     if (call.function().equals("cast") || call.function().equals("try_cast")) {
       return compileArguments(
           call, call.function().equals("try_cast"), NO_COLUMN, Casts::createNode);
+    }
+    if (call.function().equals("prefilter")) {
+      return compileArguments(call, false, NO_COLUMN, site -> new PrefilterNode(site.getNode(0)));
+    }
+    if (call.function().equals("recheck")) {
+      return compileExpression(call.arguments().getFirst());
     }
     SqlFunction function = functions.apply(call.function());
     SqlFunction.Resolution resolution = function.resolveOverload(call.arguments());

@@ -46,7 +46,12 @@ final class NestedCasts {
       boolean changesKeys =
           target.kind() == TypeKind.MAP
               && !target.getKeyType().equals(site.getType(0).getKeyType());
-      return changesKeys ? MapFunctions.checkKeys(target, result) : result;
+      if (!changesKeys) {
+        return result;
+      }
+      return site.nullOnError()
+          ? MapFunctions.nullifyInvalidMaps(target, result)
+          : MapFunctions.checkKeys(target, result);
     };
   }
 

@@ -4,6 +4,7 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.StructColumnBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -88,18 +89,42 @@ public final class MapFunctions {
     Column keys = NestedFunctions.selectField(maps.elements(), 0);
     ValueSet seen = new ValueSet(type.getKeyType());
     for (int row = 0; row < maps.rowCount(); row++) {
-      for (int i = maps.offsets()[row]; i < maps.offsets()[row + 1]; i++) {
-        if (keys.isNull(i) || seen.getEntryCount() != seen.addValue(row, keys, i)) {
-          throw new LinealException(
-              ErrorCode.INVALID_FUNCTION_ARGUMENT,
-              keys.isNull(i)
-                  ? "A map key is NULL. Remove such entries first"
-                  : "A map has the key '%s' twice. Remove duplicate keys first"
-                      .formatted(JavaValues.getValue(type.getKeyType(), keys, i)));
-        }
+      int index = findInvalidKey(maps, row, keys, seen);
+      if (index >= 0) {
+        throw new LinealException(
+            ErrorCode.INVALID_FUNCTION_ARGUMENT,
+            keys.isNull(index)
+                ? "A map key is NULL. Remove such entries first"
+                : "A map has the key '%s' twice. Remove duplicate keys first"
+                    .formatted(JavaValues.getValue(type.getKeyType(), keys, index)));
       }
     }
     return maps;
+  }
+
+  /** Replaces each map that has a NULL or duplicate key by NULL. */
+  public static Column nullifyInvalidMaps(DataType type, ArrayColumn maps) {
+    Column keys = NestedFunctions.selectField(maps.elements(), 0);
+    ValueSet seen = new ValueSet(type.getKeyType());
+    ColumnBuilder output = ColumnBuilder.create(type);
+    for (int row = 0; row < maps.rowCount(); row++) {
+      if (findInvalidKey(maps, row, keys, seen) >= 0) {
+        output.appendNull();
+      } else {
+        output.appendRow(maps, row);
+      }
+    }
+    return output.build();
+  }
+
+  /** Returns the index in {@code keys} of the first NULL or duplicate key of one map, or -1. */
+  private static int findInvalidKey(ArrayColumn maps, int row, Column keys, ValueSet seen) {
+    for (int i = maps.offsets()[row]; i < maps.offsets()[row + 1]; i++) {
+      if (keys.isNull(i) || seen.getEntryCount() != seen.addValue(row, keys, i)) {
+        return i;
+      }
+    }
+    return -1;
   }
 
   private static Kernel createConstructor(EntryWriter writer) {

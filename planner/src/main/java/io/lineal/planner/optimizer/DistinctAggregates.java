@@ -1,6 +1,8 @@
 package io.lineal.planner.optimizer;
 
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -66,7 +68,7 @@ record DistinctAggregates(ColumnRegistry registry, ExpressionFactory factory) {
     }
     List<List<Aggregation>> branches = new ArrayList<>(callsByArguments.values());
     List<Aggregation> plainCalls = Lists.filter(calls, call -> !call.distinct());
-    if (plainCalls.stream().allMatch(call -> COMBINERS.containsKey(call.signature().name()))) {
+    if (plainCalls.stream().allMatch(DistinctAggregates::isCombinable)) {
       branches.getFirst().addAll(plainCalls);
     } else {
       branches.add(plainCalls);
@@ -74,11 +76,36 @@ record DistinctAggregates(ColumnRegistry registry, ExpressionFactory factory) {
     return branches;
   }
 
+  /**
+   * A subtotal can exceed the total, so it needs a type with at least 10 more digits than its
+   * values.
+   */
+  private static boolean isCombinable(Aggregation call) {
+    if (!call.signature().name().equals("sum")) {
+      return COMBINERS.containsKey(call.signature().name());
+    }
+    DataType type = call.arguments().getFirst().type();
+    return type.isNumeric() && type.precision() + 10 <= DataType.MAX_DECIMAL_PRECISION;
+  }
+
+  private Aggregation createSubtotal(Aggregation call, List<Assignment> assignments) {
+    if (!call.signature().name().equals("sum")
+        || call.arguments().getFirst().type().kind() != TypeKind.BIGINT) {
+      return call.withColumn(registry.createAlias(call.column()));
+    }
+    ColumnReference widened =
+        registry.assignColumn(
+            factory.createCast(call.arguments().getFirst(), DataType.createDecimal(20, 0)),
+            assignments);
+    return factory.createAggregation(
+        registry, "sum", List.of(widened), call.filter(), call.position());
+  }
+
   private LogicalNode groupTwice(Aggregate aggregate) {
     List<Aggregation> distinctCalls = Lists.filter(aggregate.aggregations(), Aggregation::distinct);
     List<Aggregation> plainCalls = Lists.filter(aggregate.aggregations(), call -> !call.distinct());
-    List<Aggregation> innerCalls =
-        Lists.map(plainCalls, call -> call.withColumn(registry.createAlias(call.column())));
+    List<Assignment> operands = new ArrayList<>();
+    List<Aggregation> innerCalls = Lists.map(plainCalls, call -> createSubtotal(call, operands));
     List<ColumnReference> innerKeys =
         Lists.removeDuplicates(
             Lists.concat(aggregate.keys(), distinctCalls.getFirst().getInputColumns()));
@@ -108,7 +135,9 @@ record DistinctAggregates(ColumnRegistry registry, ExpressionFactory factory) {
     }
     return Plans.addColumns(
         new Aggregate(
-            new Aggregate(aggregate.input(), innerKeys, innerCalls), aggregate.keys(), outerCalls),
+            new Aggregate(Plans.addColumns(aggregate.input(), operands), innerKeys, innerCalls),
+            aggregate.keys(),
+            outerCalls),
         results);
   }
 

@@ -88,34 +88,38 @@ record FilterPushdown(ExpressionFactory factory) {
       List<Expression> conjuncts,
       List<ColumnReference> columns,
       List<Expression> candidates) {
-    List<Expression> pushed =
-        Lists.filter(
-            candidates, conjunct -> !columns.isEmpty() && Expressions.usesOnly(conjunct, columns));
+    FilterSplit split =
+        FilterSplit.create(
+            conjuncts,
+            plan,
+            plan instanceof Explode explode && !explode.outer(),
+            conjunct ->
+                !columns.isEmpty()
+                    && Expressions.usesOnly(conjunct, columns)
+                    && candidates.contains(conjunct));
     return Plans.addFilter(
-        plan.mapInputs(input -> pushFilters(input, pushed)),
-        Lists.filter(conjuncts, conjunct -> !pushed.contains(conjunct)));
+        plan.mapInputs(input -> pushFilters(input, split.pushed())), split.kept());
   }
 
   private LogicalNode pushIntoProject(Project project, List<Expression> conjuncts) {
     Map<ColumnReference, Expression> definitions = project.getDefinitions();
-    List<Expression> pushed = new ArrayList<>();
-    List<Expression> kept = new ArrayList<>();
-    for (Expression conjunct : conjuncts) {
-      Expression substituted = Expressions.substituteColumns(conjunct, definitions);
-      // A kept conjunct may guard a later one that can fail.
-      if (Expressions.isVolatile(substituted)
-          || Expressions.countNodes(substituted)
-              > Math.max(MAX_SUBSTITUTION_GROWTH, Expressions.countNodes(conjunct))
-          || (!kept.isEmpty() && !Predicates.isInfallible(conjunct))) {
-        kept.add(conjunct);
-      } else {
-        pushed.add(substituted);
-      }
-    }
+    FilterSplit split =
+        FilterSplit.create(
+            conjuncts,
+            project.input(),
+            false,
+            conjunct -> {
+              Expression substituted = Expressions.substituteColumns(conjunct, definitions);
+              return !Expressions.isVolatile(substituted)
+                  && Expressions.countNodes(substituted)
+                      <= Math.max(MAX_SUBSTITUTION_GROWTH, Expressions.countNodes(conjunct));
+            });
+    List<Expression> pushed =
+        Lists.map(split.pushed(), conjunct -> Expressions.substituteColumns(conjunct, definitions));
     return Plans.addFilter(
         new Project(
             pushFilters(project.input(), normalizeConjuncts(pushed)), project.assignments()),
-        kept);
+        split.kept());
   }
 
   private LogicalNode pushIntoUnion(Union union, List<Expression> conjuncts) {

@@ -12,6 +12,7 @@ import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.Plans;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Moves filters into a join and its inputs, and strengthens the join's kind where they allow it.
@@ -73,49 +74,46 @@ record JoinPushdown(FilterPushdown pushdown) {
   }
 
   private LogicalNode pushIntoInnerJoin(Join join, List<Expression> conjuncts) {
-    List<Expression> all =
-        Lists.concat(
-            conjuncts,
-            Predicates.inferTransitively(
-                Lists.concat(conjuncts, Predicates.findConstraints(join))));
-    List<Expression> left = selectFor(join.left(), all);
-    List<Expression> right = selectFor(join.right(), all);
-    return pushIntoInputs(
-        join,
-        left,
-        right,
-        Lists.filter(conjuncts, conjunct -> !left.contains(conjunct) && !right.contains(conjunct)));
+    List<Expression> inferred =
+        Predicates.inferTransitively(Lists.concat(conjuncts, Predicates.findConstraints(join)));
+    FilterSplit left = splitFor(join.left(), conjuncts, inferred, true);
+    FilterSplit right = splitFor(join.right(), left.kept(), inferred, true);
+    return pushIntoInputs(join, left.pushed(), right.pushed(), right.kept());
   }
 
   /** Handles the kinds whose rows each stem from one left row. */
   private LogicalNode pushIntoLeftJoin(
       Join join, List<Expression> conditions, List<Expression> filters) {
-    List<Expression> left =
-        selectFor(
-            join.left(),
-            join.kind() == JoinKind.SEMI ? Lists.concat(conditions, filters) : filters);
+    boolean semi = join.kind() == JoinKind.SEMI;
+    FilterSplit own =
+        semi
+            ? splitFor(join.left(), conditions, List.of(), true)
+            : new FilterSplit(List.of(), conditions);
+    FilterSplit above =
+        splitFor(join.left(), filters, List.of(), semi || join.kind() == JoinKind.ANTI);
+    List<Expression> left = Lists.concat(own.pushed(), above.pushed());
     List<Expression> facts =
         Lists.flatMap(
             List.of(conditions, left, Predicates.findConstraints(join.left())), list -> list);
-    List<Expression> right =
-        selectFor(join.right(), Lists.concat(conditions, Predicates.inferTransitively(facts)));
-    List<Expression> remaining =
-        Lists.filter(
-            conditions, condition -> !right.contains(condition) && !left.contains(condition));
-    return Plans.addFilter(
-        pushIntoInputs(join, left, right, remaining),
-        Lists.filter(filters, filter -> !left.contains(filter)));
+    FilterSplit right =
+        splitFor(join.right(), own.kept(), Predicates.inferTransitively(facts), true);
+    return Plans.addFilter(pushIntoInputs(join, left, right.pushed(), right.kept()), above.kept());
   }
 
-  /** Returns the conjuncts that {@code input} can evaluate, and what the others imply for it. */
-  private static List<Expression> selectFor(LogicalNode input, List<Expression> conjuncts) {
+  /** Pushes the conjuncts that {@code input} can evaluate, and what the others imply for it. */
+  private static FilterSplit splitFor(
+      LogicalNode input,
+      List<Expression> conjuncts,
+      List<Expression> inferred,
+      boolean removesRows) {
     Set<ColumnReference> columns = Set.copyOf(input.getColumns());
-    return Lists.concat(
-        Lists.filter(
-            conjuncts,
-            conjunct ->
-                Expressions.usesOnly(conjunct, columns) && !Expressions.isVolatile(conjunct)),
-        Predicates.deriveFromDisjunctions(conjuncts, columns));
+    Predicate<Expression> movable =
+        conjunct -> Expressions.usesOnly(conjunct, columns) && !Expressions.isVolatile(conjunct);
+    FilterSplit split = FilterSplit.create(conjuncts, input, removesRows, movable);
+    List<Expression> implied =
+        Lists.concat(
+            Lists.filter(inferred, movable), Predicates.deriveFromDisjunctions(conjuncts, columns));
+    return new FilterSplit(Lists.concat(split.pushed(), implied), split.kept());
   }
 
   private LogicalNode pushIntoInputs(

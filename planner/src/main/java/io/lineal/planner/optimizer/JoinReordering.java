@@ -3,6 +3,7 @@ package io.lineal.planner.optimizer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -33,15 +34,37 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
     List<Expression> conditions = new ArrayList<>();
     Map<ColumnReference, Expression> aliases = new HashMap<>();
     flattenJoins(plan, inputs, conditions, aliases);
-    LogicalNode best =
-        new JoinEnumerator(
-                Lists.map(inputs, this::reorderJoins), conditions, estimator, broadcastThreshold)
-            .findBestPlan();
+    LogicalNode best = joinInputs(Lists.map(inputs, this::reorderJoins), conditions);
     List<ColumnReference> columns = plan.getColumns();
     return Plans.renameColumns(
         best,
         Lists.map(columns, column -> Expressions.substituteColumns(column, aliases)),
         columns);
+  }
+
+  /**
+   * Only the last join raises the errors of conditions other than keys, because it may remove any
+   * row.
+   */
+  private Join joinInputs(List<LogicalNode> inputs, List<Expression> conditions) {
+    List<Expression> late =
+        Lists.filter(
+            conditions,
+            condition -> Fallibility.canFail(condition) && !Predicates.isKeyEquality(condition));
+    List<Expression> early =
+        Lists.map(
+            Lists.filter(
+                conditions, condition -> !Expressions.isCall(condition, Fallibility.RECHECK)),
+            condition ->
+                late.contains(condition) ? Fallibility.createPrefilter(condition) : condition);
+    Join last =
+        (Join) new JoinEnumerator(inputs, early, estimator, broadcastThreshold).findBestPlan();
+    List<Expression> result = new ArrayList<>(last.conditions());
+    for (Expression condition : late) {
+      boolean firstEvaluation = result.remove(Fallibility.createPrefilter(condition));
+      result.add(firstEvaluation ? condition : Fallibility.createRecheck(condition));
+    }
+    return last.with(last.left(), last.right(), result);
   }
 
   private static boolean isInnerJoin(LogicalNode plan) {
@@ -101,7 +124,7 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
     semiJoin.right().getColumns().forEach(tested::remove);
     List<Integer> candidates =
         Lists.findIndexes(inputs, input -> input.getColumns().containsAll(tested));
-    if (candidates.size() != 1 || !tests.stream().allMatch(Predicates::isInfallible)) {
+    if (candidates.size() != 1 || !tests.stream().allMatch(Predicates::isComparison)) {
       return null;
     }
     LogicalNode target = inputs.get(candidates.getFirst());

@@ -7,7 +7,9 @@ import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.Layout;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Casts;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -30,7 +32,7 @@ final class Predicates {
           "=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "%", "div", "negate", "not", "like",
           "cast");
 
-  private static final Set<String> INFALLIBLE =
+  private static final Set<String> COMPARISONS =
       Set.of(
           "=",
           "<>",
@@ -53,7 +55,8 @@ final class Predicates {
   static boolean rejectsNulls(Expression predicate, Set<ColumnReference> columns) {
     List<Expression> arguments = Expressions.getArguments(predicate);
     return switch (predicate instanceof Call call ? call.function() : "") {
-      case "and" -> arguments.stream().anyMatch(argument -> rejectsNulls(argument, columns));
+      case "and", Fallibility.PREFILTER ->
+          arguments.stream().anyMatch(argument -> rejectsNulls(argument, columns));
       case "or" -> arguments.stream().allMatch(argument -> rejectsNulls(argument, columns));
       case "is_not_null" -> propagatesNull(arguments.getFirst(), columns);
       default -> propagatesNull(predicate, columns);
@@ -72,16 +75,19 @@ final class Predicates {
     };
   }
 
-  /** Returns whether the predicate may be evaluated on rows that the query would not give to it. */
-  static boolean isInfallible(Expression expression) {
+  /**
+   * Returns whether the predicate only compares values: it is cheap, cannot fail, and agrees on
+   * equal values.
+   */
+  static boolean isComparison(Expression expression) {
     return !(expression instanceof Call call)
-        || ((INFALLIBLE.contains(call.function()) || Casts.isLossless(call))
-            && call.arguments().stream().allMatch(Predicates::isInfallible));
+        || ((COMPARISONS.contains(call.function()) || Casts.isLossless(call))
+            && call.arguments().stream().allMatch(Predicates::isComparison));
   }
 
   /** Returns false for a predicate that may tell -0.0 from 0.0, as a cast to STRING does. */
   static boolean agreesOnEqualValues(Expression predicate) {
-    return isInfallible(predicate)
+    return isComparison(predicate)
         || Expressions.getColumns(predicate).stream()
             .noneMatch(column -> column.type().containsFloatingPoint());
   }
@@ -92,7 +98,7 @@ final class Predicates {
         Lists.filter(
             conjuncts,
             conjunct ->
-                isInfallible(conjunct)
+                isComparison(conjunct)
                     && Expressions.getColumns(conjunct).stream()
                         .allMatch(column -> column.type().getLayout() == Layout.LONG));
     return Lists.removeDuplicates(Lists.concat(cheap, conjuncts));
@@ -110,7 +116,7 @@ final class Predicates {
         Lists.filter(
             branches.getFirst(),
             term ->
-                isInfallible(term) && branches.stream().allMatch(branch -> branch.contains(term)));
+                isComparison(term) && branches.stream().allMatch(branch -> branch.contains(term)));
     if (branches.size() == 1 || common.isEmpty()) {
       return List.of(conjunct);
     }
@@ -128,7 +134,7 @@ final class Predicates {
   static List<Expression> deriveFromDisjunctions(
       List<Expression> conjuncts, Set<ColumnReference> columns) {
     List<Expression> derived = new ArrayList<>();
-    for (Expression conjunct : conjuncts) {
+    for (Expression conjunct : Lists.map(conjuncts, Fallibility::unwrapPrefilter)) {
       if (Expressions.isCall(conjunct, "or") && !Expressions.usesOnly(conjunct, columns)) {
         List<Expression> branches =
             Lists.map(
@@ -137,7 +143,7 @@ final class Predicates {
                     Expressions.combineConjuncts(
                         Lists.filter(
                             Expressions.splitConjuncts(branch),
-                            term -> Expressions.usesOnly(term, columns) && isInfallible(term))));
+                            term -> Expressions.usesOnly(term, columns) && isComparison(term))));
         if (!branches.contains(Expressions.TRUE)) {
           derived.add(Expressions.combineDisjuncts(Lists.removeDuplicates(branches)));
         }
@@ -166,7 +172,16 @@ final class Predicates {
   }
 
   private static boolean isColumnConstraint(Expression predicate) {
-    return isInfallible(predicate) && Expressions.getColumns(predicate).size() == 1;
+    return isComparison(predicate) && Expressions.getColumns(predicate).size() == 1;
+  }
+
+  /** Returns whether the predicate equates expressions of different columns, as a hash join can. */
+  static boolean isKeyEquality(Expression predicate) {
+    List<Set<ColumnReference>> columns =
+        Lists.map(Expressions.getArguments(predicate), Expressions::getColumns);
+    return columns.size() == 2
+        && Collections.disjoint(columns.getFirst(), columns.getLast())
+        && EquiCondition.matchCondition(predicate, columns.getFirst(), columns.getLast()) != null;
   }
 
   static boolean isColumnEquality(Expression predicate) {

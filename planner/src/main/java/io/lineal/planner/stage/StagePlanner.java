@@ -12,6 +12,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
@@ -128,7 +129,10 @@ public final class StagePlanner {
           scan.columns().get(i),
           new ColumnReference(scan.fields().get(i), scan.columns().get(i).type()));
     }
-    List<Expression> pruning = Lists.filter(filters, filter -> !Expressions.isVolatile(filter));
+    List<Expression> pruning =
+        Lists.filter(
+            Lists.map(filters, Fallibility::unwrapPrefilter),
+            filter -> !Expressions.isVolatile(filter));
     TableScan tableScan =
         scan.table()
             .planScan(

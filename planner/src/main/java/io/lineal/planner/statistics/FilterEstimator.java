@@ -4,6 +4,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import java.util.List;
 
@@ -38,7 +39,8 @@ final class FilterEstimator {
     }
     List<Expression> arguments = call.arguments();
     return switch (call.function()) {
-      case "and" -> applyConjuncts(input, arguments);
+      case "and", Fallibility.PREFILTER -> applyConjuncts(input, arguments);
+      case Fallibility.RECHECK -> input;
       case "or" ->
           scaleRows(
               input,
