@@ -92,7 +92,10 @@ SqlNodeList GroupBy() :
     keys = CalciteGroupBy()
     [
         <GROUPING> <SETS> <LPAREN> sets = GroupingElementList() <RPAREN>
-        { keys = SqlNodeList.of(SqlStdOperatorTable.GROUPING_SETS.createCall(getPos(), sets)); }
+        {
+            keys = SqlNodeList.of(new SyntaxNode(new Syntax.DeclaredKeys(keys), getPos()),
+                SqlStdOperatorTable.GROUPING_SETS.createCall(getPos(), sets));
+        }
     |
         <WITH>
         (

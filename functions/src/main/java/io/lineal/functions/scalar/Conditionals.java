@@ -141,7 +141,7 @@ final class Conditionals {
   private static @Nullable Binding bindNullIf(List<Expression> arguments) {
     DataType common =
         arguments.size() == 2
-            ? TypeCoercion.findCommonType(arguments.get(0).type(), arguments.get(1).type())
+            ? TypeCoercion.findComparisonType(arguments.get(0), arguments.get(1))
             : null;
     return common == null
         ? null

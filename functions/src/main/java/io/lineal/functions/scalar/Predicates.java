@@ -4,6 +4,9 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ValueOrder;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.expression.Comparison;
 import io.lineal.functions.expression.ComparisonNode;
@@ -13,8 +16,10 @@ import io.lineal.functions.expression.NullTestNode;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.type.TypeCoercion;
 import io.lineal.functions.value.Columns;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Comparisons, three-valued logic and null tests. */
 final class Predicates {
@@ -23,26 +28,33 @@ final class Predicates {
   static void defineFunctions(FunctionFamily family) {
     family
         .define("=(T, T) -> BOOLEAN", DETERMINISTIC)
+        .resolveWith(Predicates::bindComparison)
         .addAliases("==")
         .implementNode(site -> compareArguments(site, Comparison.EQUAL, 0, 1));
     family
         .define("<>(T, T) -> BOOLEAN", DETERMINISTIC)
+        .resolveWith(Predicates::bindComparison)
         .addAliases("!=")
         .implementNode(site -> compareArguments(site, Comparison.NOT_EQUAL, 0, 1));
     family
         .define("<(T, T) -> BOOLEAN", DETERMINISTIC)
+        .resolveWith(Predicates::bindComparison)
         .implementNode(site -> compareArguments(site, Comparison.LESS, 0, 1));
     family
         .define("<=(T, T) -> BOOLEAN", DETERMINISTIC)
+        .resolveWith(Predicates::bindComparison)
         .implementNode(site -> compareArguments(site, Comparison.LESS_OR_EQUAL, 0, 1));
     family
         .define(">(T, T) -> BOOLEAN", DETERMINISTIC)
+        .resolveWith(Predicates::bindComparison)
         .implementNode(site -> compareArguments(site, Comparison.LESS, 1, 0));
     family
         .define(">=(T, T) -> BOOLEAN", DETERMINISTIC)
+        .resolveWith(Predicates::bindComparison)
         .implementNode(site -> compareArguments(site, Comparison.LESS_OR_EQUAL, 1, 0));
     family
         .define("<=>(T, T) -> BOOLEAN", DETERMINISTIC)
+        .resolveWith(Predicates::bindComparison)
         .addAliases("equal_null")
         .acceptNulls()
         .implementKernel(
@@ -87,6 +99,14 @@ final class Predicates {
             isAnd,
             combineConditions(isAnd, conditions.subList(0, middle)),
             combineConditions(isAnd, conditions.subList(middle, conditions.size())));
+  }
+
+  private static @Nullable Binding bindComparison(List<Expression> arguments) {
+    DataType type =
+        arguments.size() == 2
+            ? TypeCoercion.findComparisonType(arguments.get(0), arguments.get(1))
+            : null;
+    return type == null ? null : new Binding(List.of(type, type), DataType.BOOLEAN);
   }
 
   private static Node compareArguments(CallSite site, Comparison comparison, int left, int right) {

@@ -1,5 +1,6 @@
 package io.lineal.functions.type;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
@@ -48,6 +49,15 @@ public final class TypeCoercion {
     }
     return common != null && types.contains(DataType.STRING)
         ? findCommonType(common, DataType.STRING)
+        : common;
+  }
+
+  /** Beside a decimal, an integer literal takes no more integer digits than it has. */
+  public static @Nullable DataType findComparisonType(Expression left, Expression right) {
+    DataType common = findCommonType(left.type(), right.type());
+    return common != null && common.kind() == TypeKind.DECIMAL
+        ? DecimalTypes.getCommonType(
+            DecimalTypes.toDecimalType(left), DecimalTypes.toDecimalType(right))
         : common;
   }
 

@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aggregations collects the aggregate calls; null where none is allowed
  * @param windows the named windows; null where no window function is allowed
+ * @param keyMatcher null where the text of a GROUP BY key has no special meaning
  */
 record Clause(
     String name,
     @Nullable Grouping aggregations,
     @Nullable List<SqlNode> windows,
-    Aliases aliases) {
+    Aliases aliases,
+    @Nullable GroupKeyMatcher keyMatcher) {
   /** Resolves a name against the select list. */
   interface Aliases {
     /** Returns the meaning of {@code name}, given the input column that has this name, if any. */
@@ -27,6 +29,22 @@ record Clause(
   }
 
   static final Aliases INPUT_ONLY = (_, inputColumn, _) -> inputColumn.get().orElse(null);
+
+  Clause(
+      String name,
+      @Nullable Grouping aggregations,
+      @Nullable List<SqlNode> windows,
+      Aliases aliases) {
+    this(name, aggregations, windows, aliases, null);
+  }
+
+  Clause withAliases(Aliases newAliases) {
+    return new Clause(name, aggregations, windows, newAliases, keyMatcher);
+  }
+
+  Clause withKeyMatcher(@Nullable GroupKeyMatcher matcher) {
+    return new Clause(name, aggregations, windows, aliases, matcher);
+  }
 
   static Clause createPlain(String name) {
     return new Clause(name, null, null, INPUT_ONLY);

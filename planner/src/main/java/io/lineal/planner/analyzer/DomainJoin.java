@@ -1,6 +1,9 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
@@ -13,7 +16,6 @@ import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
-import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.PlanCopy;
@@ -32,14 +34,25 @@ import org.apache.calcite.sql.SqlNode;
  * method of Neumann and Kemper).
  */
 final class DomainJoin {
-  /** A plan whose {@code domainColumns} say which outer values each row belongs to. */
-  private record Evaluated(LogicalNode plan, List<ColumnReference> domainColumns) {}
+  /**
+   * A plan that says which outer values each row belongs to.
+   *
+   * @param keys the encoded values, by which rows are grouped and matched
+   * @param values the replacements of the correlated columns
+   */
+  private record Evaluated(
+      LogicalNode plan, List<ColumnReference> keys, List<ColumnReference> values) {
+    Evaluated withPlan(LogicalNode newPlan) {
+      return new Evaluated(newPlan, keys, values);
+    }
+  }
 
   private final List<ColumnReference> correlatedColumns;
   private final ColumnRegistry registry;
   private final SqlNode node;
   private final LogicalNode outerPlan;
-  private final LogicalNode domain;
+  private final List<Expression> outerKeys;
+  private final Aggregate domain;
 
   DomainJoin(
       LogicalNode outer,
@@ -60,7 +73,38 @@ final class DomainJoin {
           node,
           "A non-equality correlation inside a correlated subquery with a volatile call, LIMIT or row numbering");
     }
-    domain = Plans.createDistinct(outerPlan, correlatedColumns);
+    outerKeys =
+        Lists.map(correlatedColumns, column -> castColumn(column, getKeyType(column.type())));
+    List<Assignment> assignments = new ArrayList<>();
+    List<ColumnReference> keys =
+        Lists.map(outerKeys, key -> registry.assignColumn(key, assignments));
+    domain = Plans.createDistinct(Plans.addColumns(outerPlan, assignments), keys);
+  }
+
+  /** As a key, -0.0 equals 0.0, but a subquery can distinguish them. Their text is lossless. */
+  private static DataType getKeyType(DataType type) {
+    return type.isFloatingPoint()
+        ? DataType.STRING
+        : new DataType(
+            type.kind(),
+            type.precision(),
+            type.scale(),
+            Lists.map(type.children(), field -> new Field(field.name(), getKeyType(field.type()))));
+  }
+
+  private static Expression castColumn(ColumnReference column, DataType type) {
+    return column.type().equals(type) ? column : Expressions.createCall("cast", type, column);
+  }
+
+  private Evaluated decodeKeys(LogicalNode plan, List<ColumnReference> keys) {
+    List<Assignment> assignments = new ArrayList<>();
+    List<ColumnReference> values = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      values.add(
+          registry.assignColumn(
+              castColumn(keys.get(i), correlatedColumns.get(i).type()), assignments));
+    }
+    return new Evaluated(Plans.addColumns(plan, assignments), keys, values);
   }
 
   /** Returns the replacement of the outer plan, which has the same rows as the domain's source. */
@@ -71,12 +115,12 @@ final class DomainJoin {
   Decorrelator.Decorrelated decorrelateSubquery(LogicalNode subquery) {
     Evaluated result = evaluatePlan(subquery);
     return new Decorrelator.Decorrelated(
-        result.plan(), Expressions.matchNullSafely(correlatedColumns, result.domainColumns()));
+        result.plan(), Expressions.matchNullSafely(outerKeys, result.keys()));
   }
 
   private Evaluated readDomain() {
     PlanCopy copy = PlanCopy.create(domain, registry);
-    return new Evaluated(copy.plan(), copy.mapColumns(correlatedColumns));
+    return decodeKeys(copy.plan(), copy.mapColumns(domain.keys()));
   }
 
   private boolean isCorrelated(LogicalNode plan) {
@@ -86,8 +130,7 @@ final class DomainJoin {
   private Evaluated evaluatePlan(LogicalNode plan) {
     if (!isCorrelated(plan)) {
       Evaluated values = readDomain();
-      return new Evaluated(
-          new Join(JoinKind.INNER, plan, values.plan(), List.of()), values.domainColumns());
+      return values.withPlan(new Join(JoinKind.INNER, plan, values.plan(), List.of()));
     }
     return switch (plan) {
       case Join join -> evaluateJoin(join);
@@ -99,33 +142,35 @@ final class DomainJoin {
 
   private Evaluated evaluateUnary(LogicalNode original) {
     Evaluated input = evaluatePlan(original.getInputs().getFirst());
-    List<ColumnReference> keys = input.domainColumns();
+    List<ColumnReference> keys = input.keys();
     LogicalNode plan =
         PlanCopy.replaceInNode(
-            original.withInputs(List.of(input.plan())), Lists.zipToMap(correlatedColumns, keys));
+            original.withInputs(List.of(input.plan())),
+            Lists.zipToMap(correlatedColumns, input.values()));
     return switch (plan) {
       case Project project ->
-          new Evaluated(
+          input.withPlan(
               new Project(
                   input.plan(),
-                  Lists.concat(project.assignments(), Assignment.createIdentities(keys))),
-              keys);
+                  Lists.concat(
+                      project.assignments(),
+                      Assignment.createIdentities(
+                          Lists.removeDuplicates(Lists.concat(keys, input.values()))))));
       case Aggregate aggregate -> evaluateAggregate(aggregate, keys);
       case Window window ->
-          new Evaluated(
+          input.withPlan(
               new Window(
                   input.plan(),
                   Lists.concat(keys, window.partitionKeys()),
                   window.orderings(),
-                  window.functions()),
-              keys);
-      default -> new Evaluated(plan, keys);
+                  window.functions()));
+      default -> input.withPlan(plan);
     };
   }
 
   private Evaluated evaluateAggregate(Aggregate aggregate, List<ColumnReference> keys) {
     if (!aggregate.keys().isEmpty()) {
-      return new Evaluated(
+      return decodeKeys(
           new Aggregate(
               aggregate.input(), Lists.concat(aggregate.keys(), keys), aggregate.aggregations()),
           keys);
@@ -139,9 +184,8 @@ final class DomainJoin {
             JoinKind.LEFT,
             values.plan(),
             grouped,
-            Expressions.matchNullSafely(values.domainColumns(), keys));
-    return new Evaluated(
-        Decorrelator.fillEmptyResults(join, grouped, aggregate), values.domainColumns());
+            Expressions.matchNullSafely(values.keys(), keys));
+    return values.withPlan(Decorrelator.fillEmptyResults(join, grouped, aggregate));
   }
 
   private Evaluated evaluateJoin(Join join) {
@@ -160,22 +204,20 @@ final class DomainJoin {
               left.plan(),
               right.plan(),
               Lists.concat(
-                  Expressions.matchNullSafely(left.domainColumns(), right.domainColumns()),
-                  join.conditions()));
+                  Expressions.matchNullSafely(left.keys(), right.keys()), join.conditions()));
     }
-    return new Evaluated(
-        PlanCopy.replaceInNode(result, Lists.zipToMap(correlatedColumns, left.domainColumns())),
-        left.domainColumns());
+    return left.withPlan(
+        PlanCopy.replaceInNode(result, Lists.zipToMap(correlatedColumns, left.values())));
   }
 
   private Evaluated evaluateUnion(Union union) {
     List<Evaluated> inputs = Lists.map(union.inputs(), this::evaluatePlan);
     List<List<ColumnReference>> inputColumns = new ArrayList<>();
     for (int i = 0; i < inputs.size(); i++) {
-      inputColumns.add(Lists.concat(union.inputColumns().get(i), inputs.get(i).domainColumns()));
+      inputColumns.add(Lists.concat(union.inputColumns().get(i), inputs.get(i).keys()));
     }
-    List<ColumnReference> keys = Lists.map(correlatedColumns, registry::createAlias);
-    return new Evaluated(
+    List<ColumnReference> keys = Lists.map(domain.keys(), registry::createAlias);
+    return decodeKeys(
         new Union(
             Lists.map(inputs, Evaluated::plan), inputColumns, Lists.concat(union.columns(), keys)),
         keys);
@@ -185,9 +227,8 @@ final class DomainJoin {
   private LogicalNode convertToWindow(Limit limit) {
     WindowFunction rowNumber = WindowFunction.createRowNumber(registry, limit.position());
     Window window =
-        limit.input() instanceof Sort sort
-            ? new Window(sort.input(), List.of(), sort.orderings(), List.of(rowNumber))
-            : new Window(limit.input(), List.of(), List.of(), List.of(rowNumber));
+        new Window(
+            limit.input(), List.of(), Plans.findOrderings(limit.input()), List.of(rowNumber));
     return new Filter(
         window,
         List.of(

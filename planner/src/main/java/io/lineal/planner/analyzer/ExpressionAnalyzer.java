@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
@@ -64,6 +65,10 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
   }
 
   Expression analyzeExpression(SqlNode node) {
+    GroupKeyMatcher matcher = clause.keyMatcher();
+    if (matcher != null && matcher.matchesKey(node, clause)) {
+      return matcher.analyzeKey(node, this);
+    }
     if (node instanceof SqlIdentifier identifier) {
       return resolveIdentifier(identifier);
     }
@@ -98,6 +103,36 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
                         .createCall(function, arguments, SqlErrors.getPosition(node))));
   }
 
+  /**
+   * Creates a call of the values of {@code operands}. Beside a decimal, an integer counts by its
+   * digits only if it is written as a literal; a folded expression counts by its type.
+   */
+  Expression analyzeCall(SqlNode node, String function, List<SqlNode> operands) {
+    List<Expression> arguments = Lists.map(operands, this::analyzeExpression);
+    if (arguments.stream().anyMatch(argument -> argument.type().kind() == TypeKind.DECIMAL)) {
+      ExpressionFactory factory = context.factory();
+      List<DataType> types =
+          SqlErrors.callAt(node, () -> factory.getFunctions().resolveFunction(function, arguments))
+              .argumentTypes();
+      for (int i = 0; i < types.size(); i++) {
+        if (types.get(i).kind() == TypeKind.DECIMAL
+            && arguments.get(i) instanceof Literal value
+            && value.type().isIntegral()
+            && !isSignedLiteral(operands.get(i))) {
+          DataType decimal =
+              factory.findCommonType(List.of(value.type(), DataType.createDecimal(1, 0)));
+          arguments.set(i, factory.createCast(value, decimal));
+        }
+      }
+    }
+    return createCall(node, function, arguments);
+  }
+
+  private static boolean isSignedLiteral(SqlNode node) {
+    SqlNode unsigned = node.getKind() == SqlKind.MINUS_PREFIX ? ((SqlCall) node).operand(0) : node;
+    return Syntax.unwrap(unsigned) instanceof Syntax.Constant;
+  }
+
   Expression createStruct(SqlNode node, List<NamedValue> fields) {
     return createCall(
         node,
@@ -114,14 +149,23 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
           new IntervalCasts(context.factory(), context.registry())
               .countUnits(operand, cast.type(), node);
     }
-    if (!context.factory().getFunctions().canCast(operand.type(), cast.type())) {
-      throw SqlErrors.createInvalid(node, operand.type() + " cannot be cast to " + cast.type());
-    }
+    checkCast(operand.type(), cast.type(), node);
     return cast.nullOnError() && !operand.type().equals(cast.type())
         ? context
             .factory()
             .simplifyExpression(Expressions.createCall("try_cast", cast.type(), operand))
         : context.factory().createCast(operand, cast.type());
+  }
+
+  Expression createCast(Expression operand, DataType type, SqlNode node) {
+    checkCast(operand.type(), type, node);
+    return context.factory().createCast(operand, type);
+  }
+
+  private void checkCast(DataType source, DataType target, SqlNode node) {
+    if (!context.factory().getFunctions().canCast(source, target)) {
+      throw SqlErrors.createInvalid(node, source + " cannot be cast to " + target);
+    }
   }
 
   private Expression analyzeCase(Syntax.Case cases, SqlNode node) {

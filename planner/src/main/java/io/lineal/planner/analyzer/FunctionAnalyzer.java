@@ -130,7 +130,10 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
           name,
           Lists.concat(List.of(new Literal(unit.getSimple(), DataType.STRING)), operands));
     }
-    return analyzer.createCall(node, call.name(), analyzeArguments(analyzer));
+    return nodes.stream()
+            .anyMatch(argument -> argument instanceof SqlIdentifier name && name.isStar())
+        ? analyzer.createCall(node, call.name(), analyzeArguments(analyzer))
+        : analyzer.analyzeCall(node, call.name(), nodes);
   }
 
   /**
@@ -252,7 +255,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     }
     return getGrouping()
         .addIndicator(
-            analyzeArguments(analyzer.withClause(Clause.createPlain(call.name()))), type, node);
+            analyzeArguments(analyzer.withClause(getGrouping().getKeyClause())), type, node);
   }
 
   private Grouping getGrouping() {

@@ -49,6 +49,7 @@ final class Grouping {
   private final List<Indicator> indicators = new ArrayList<>();
   private List<List<Expression>> keySets = List.of(List.of());
   private List<Expression> keys = List.of();
+  private Clause keyClause = Clause.createPlain("GROUP BY");
   private @Nullable Expression rowFilter;
 
   Grouping(QueryContext context, PlanBuilder builder) {
@@ -60,8 +61,21 @@ final class Grouping {
     return !results.isEmpty() || !indicators.isEmpty();
   }
 
+  boolean hasKeys() {
+    return !keys.isEmpty();
+  }
+
+  /** Returns the rules for the names in a key, which also apply to the arguments of GROUPING. */
+  Clause getKeyClause() {
+    return keyClause;
+  }
+
+  void setKeyClause(Clause clause) {
+    keyClause = clause;
+  }
+
   boolean isKey(Expression expression) {
-    return keys.contains(expression);
+    return keys.contains(Expressions.findEquivalent(expression, keys));
   }
 
   /** Restricts the calls that are added from now on to the rows of one PIVOT value. */
@@ -120,18 +134,23 @@ final class Grouping {
   }
 
   void analyzeKeys(SqlNodeList group, SelectList selectList, ExpressionAnalyzer analyzer) {
+
     if (SelectList.isAll(group, analyzer.scope())) {
-      keySets = List.of(Lists.filter(selectList.getExpressions(), this::isImplicitKey));
+      keys =
+          Lists.removeDuplicates(
+              Lists.filter(
+                  Lists.map(selectList.getExpressions(), builder::replaceGenerator),
+                  this::isImplicitKey));
+      keySets = List.of(keys);
     } else {
-      keySets =
-          GroupingSets.expandElements(
-              group,
-              node -> {
-                Expression item = SelectList.findByOrdinal(node, selectList.getExpressions());
-                return item != null ? item : analyzer.analyzeExpression(node);
-              });
+      Map<SqlNode, Expression> values = new LinkedHashMap<>();
+      for (SqlNode node : GroupingSets.listKeys(group)) {
+        Expression item = SelectList.findByOrdinal(node, selectList.getExpressions());
+        values.put(node, item != null ? item : analyzer.analyzeExpression(node));
+      }
+      keys = Lists.removeDuplicates(values.values());
+      keySets = Lists.map(GroupingSets.expandElements(group), set -> Lists.map(set, values::get));
     }
-    keys = Lists.removeDuplicates(Lists.flatMap(keySets, set -> set));
     refuseMapKeys(keys, group);
     if (keys.stream().anyMatch(builder::usesWindow)) {
       throw SqlErrors.createInvalid(group, "A window function is not allowed in GROUP BY");
@@ -154,7 +173,6 @@ final class Grouping {
   private boolean isImplicitKey(Expression item) {
     Set<ColumnReference> sources = builder.findSourceColumns(item);
     return !builder.usesWindow(item)
-        && (!sources.isEmpty() || Expressions.isVolatile(item) || !hasCalls())
         && results.values().stream().noneMatch(result -> sources.contains(result.column()));
   }
 

@@ -1,12 +1,9 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
-import java.util.ArrayList;
+import io.lineal.planner.parser.Syntax;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -17,62 +14,53 @@ import org.apache.calcite.sql.SqlNodeList;
 final class GroupingSets {
   private static final int MAX_SET_COUNT = 4096;
 
-  private final Function<SqlNode, Expression> keyAnalyzer;
+  private GroupingSets() {}
 
-  private GroupingSets(Function<SqlNode, Expression> keyAnalyzer) {
-    this.keyAnalyzer = keyAnalyzer;
+  static List<List<SqlNode>> expandElements(SqlNodeList group) {
+    return multiplySets(Lists.map(group, GroupingSets::expandElement), group);
   }
 
-  static List<List<Expression>> expandElements(
-      SqlNodeList group, Function<SqlNode, Expression> keyAnalyzer) {
-    GroupingSets sets = new GroupingSets(keyAnalyzer);
-    return multiplySets(Lists.map(group, sets::expandElement), group);
+  /** Returns the keys in the order of the text, which is that of the bits of grouping_id(). */
+  static List<SqlNode> listKeys(SqlNodeList group) {
+    return Lists.removeDuplicates(
+        Lists.<SqlNode, SqlNode>flatMap(
+            group,
+            element ->
+                Syntax.unwrap(element) instanceof Syntax.DeclaredKeys(List<SqlNode> keys)
+                    ? Lists.<SqlNode, SqlNode>flatMap(keys, GroupingSets::splitKeys)
+                    : Lists.<List<SqlNode>, SqlNode>flatMap(expandElement(element), set -> set)));
   }
 
-  /** Returns the keys of {@code group} if it has several sets, in some of which they are NULL. */
-  static List<SqlNode> listNullableKeys(SqlNodeList group) {
-    List<SqlNode> keys = new ArrayList<>();
-    Function<SqlNode, Expression> recordKey =
-        key -> {
-          keys.add(key);
-          return Expressions.TRUE;
-        };
-    return expandElements(group, recordKey).size() > 1 ? keys : List.of();
-  }
-
-  private List<List<Expression>> expandElement(SqlNode element) {
+  private static List<List<SqlNode>> expandElement(SqlNode element) {
     List<SqlNode> operands = element instanceof SqlCall call ? call.getOperandList() : List.of();
     return switch (element.getKind()) {
-      case GROUPING_SETS -> Lists.flatMap(operands, this::expandElement);
+      case GROUPING_SETS -> Lists.flatMap(operands, GroupingSets::expandElement);
       case CUBE ->
           multiplySets(
-              Lists.map(operands, operand -> List.of(analyzeKeys(operand), List.of())), element);
+              Lists.map(operands, operand -> List.of(splitKeys(operand), List.of())), element);
       case ROLLUP -> {
-        List<List<Expression>> levels = Lists.map(operands, this::analyzeKeys);
+        List<List<SqlNode>> levels = Lists.map(operands, GroupingSets::splitKeys);
         yield IntStream.rangeClosed(0, levels.size())
             .mapToObj(
                 omitted ->
-                    Lists.<List<Expression>, Expression>flatMap(
+                    Lists.<List<SqlNode>, SqlNode>flatMap(
                         levels.subList(0, levels.size() - omitted), level -> level))
             .toList();
       }
-      default -> List.of(analyzeKeys(element));
+      default -> List.of(splitKeys(element));
     };
   }
 
-  private List<Expression> analyzeKeys(SqlNode node) {
+  private static List<SqlNode> splitKeys(SqlNode node) {
     if (node instanceof SqlNodeList list) {
-      return Lists.map(list, keyAnalyzer);
+      return list;
     }
-    return Lists.map(
-        node.getKind() == SqlKind.ROW ? ((SqlCall) node).getOperandList() : List.of(node),
-        keyAnalyzer);
+    return node.getKind() == SqlKind.ROW ? ((SqlCall) node).getOperandList() : List.of(node);
   }
 
-  private static List<List<Expression>> multiplySets(
-      List<List<List<Expression>>> factors, SqlNode node) {
-    List<List<Expression>> product = List.of(List.of());
-    for (List<List<Expression>> factor : factors) {
+  private static List<List<SqlNode>> multiplySets(List<List<List<SqlNode>>> factors, SqlNode node) {
+    List<List<SqlNode>> product = List.of(List.of());
+    for (List<List<SqlNode>> factor : factors) {
       if ((long) product.size() * factor.size() > MAX_SET_COUNT) {
         throw SqlErrors.createUnsupported(
             node, "GROUP BY with more than " + MAX_SET_COUNT + " grouping sets");

@@ -127,14 +127,30 @@ final class JoinAnalyzer {
           kind == JoinKind.FULL
               ? context.factory().createCall("coalesce", leftKey, rightKey)
               : join.getJoinType() == JoinType.RIGHT ? rightKey : leftKey;
-      assignments.add(new Assignment(context.registry().createColumn(name, merged), merged));
-      columns.add(new NamedColumn(null, name, assignments.getLast().column()));
+      columns.add(
+          new NamedColumn(null, name, context.registry().assignColumn(name, merged, assignments)));
     }
     for (Relation input : kind.emitsRightColumns() ? List.of(left, right) : List.of(left)) {
-      for (NamedColumn column : input.namedColumns()) {
-        boolean merged = names.stream().anyMatch(column.name()::equalsIgnoreCase);
+      // As in Spark, a qualified star lists hidden keys, then visible keys, then the other columns.
+      List<NamedColumn> keys =
+          Lists.removeDuplicates(
+              Lists.<String, NamedColumn>flatMap(
+                  names,
+                  name ->
+                      Lists.filter(
+                          input.namedColumns(), column -> column.name().equalsIgnoreCase(name))));
+      List<NamedColumn> hidden =
+          Lists.filter(
+              input.namedColumns(),
+              column -> column.qualifiedOnly() && !input.getColumns().contains(column.column()));
+      boolean suppliesKeys =
+          kind != JoinKind.FULL
+              && input.equals(join.getJoinType() == JoinType.RIGHT ? right : left);
+      List<NamedColumn> leading = suppliesKeys ? Lists.concat(hidden, keys) : keys;
+      for (NamedColumn column :
+          Lists.<NamedColumn>removeDuplicates(Lists.concat(leading, input.namedColumns()))) {
         columns.add(
-            merged
+            keys.contains(column)
                 ? new NamedColumn(column.qualifier(), column.name(), column.column(), true)
                 : column);
       }

@@ -66,6 +66,16 @@ record LambdaAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, Sql
             .formatted(call.name(), Lists.map(preceding, Expression::type)));
   }
 
+  /** Omits the constant keys of grouping sets, which read no parameter. */
+  private int countDeferredOperators() {
+    return Lists.filter(
+            analyzer.builder().getDeferredOperators(),
+            operator ->
+                !(operator instanceof Deferred.Computation computation
+                    && computation.assignment().expression() instanceof Expression.Literal))
+        .size();
+  }
+
   private Expression analyzeLambda(Syntax.Lambda lambda, List<DataType> types, SqlNode lambdaNode) {
     List<String> names = Lists.map(lambda.parameters(), name -> name.toLowerCase(Locale.ROOT));
     if (names.size() != types.size() || Set.copyOf(names).size() != names.size()) {
@@ -78,13 +88,14 @@ record LambdaAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, Sql
     for (int i = 0; i < types.size(); i++) {
       scope = scope.withParameter(names.get(i), types.get(i));
     }
-    int deferredCount = analyzer.builder().getDeferredOperators().size();
+    int deferredCount = countDeferredOperators();
     Expression body =
         analyzer
-            .withClause(new Clause("a lambda function", null, null, scope))
+            .withClause(
+                new Clause("a lambda function", null, null, scope, analyzer.clause().keyMatcher()))
             .analyzeExpression(lambda.body());
     // A deferred operator runs once per row, and cannot read the parameters.
-    if (analyzer.builder().getDeferredOperators().size() != deferredCount) {
+    if (countDeferredOperators() != deferredCount) {
       throw SqlErrors.createUnsupported(
           lambdaNode, "A subquery or a repeatedly used volatile operand in a lambda function");
     }

@@ -70,7 +70,12 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
       case IS_FALSE -> testTruth(call, Expressions.FALSE);
       case IS_NOT_TRUE -> negateOperand(testTruth(call, Expressions.TRUE));
       case IS_NOT_FALSE -> negateOperand(testTruth(call, Expressions.FALSE));
-      case PLUS_PREFIX -> analyzer.analyzeExpression(call.operand(0));
+      case PLUS_PREFIX -> {
+        Expression operand = analyzer.analyzeExpression(call.operand(0));
+        yield operand.type().equals(DataType.STRING)
+            ? analyzer.createCall(call, "positive", operand)
+            : operand;
+      }
       case MINUS_PREFIX -> analyzeNegation(call);
       case BETWEEN -> analyzeBetween(call);
       case LIKE, RLIKE -> analyzeLike(call);
@@ -85,8 +90,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
   }
 
   private Expression callFunction(SqlCall call, String function) {
-    return analyzer.createCall(
-        call, function, Lists.map(call.getOperandList(), analyzer::analyzeExpression));
+    return analyzer.analyzeCall(call, function, call.getOperandList());
   }
 
   private Expression negateOperand(Expression operand) {
@@ -109,6 +113,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
       if (literal.type().scale() == 0 && negated.equals(Long.toString(Long.MIN_VALUE))) {
         return new Literal(negated, DataType.BIGINT);
       }
+      return analyzer.createCall(call, "negate", literal);
     }
     return callFunction(call, "negate");
   }
@@ -182,14 +187,25 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
               IntStream.range(0, values.size())
                   .mapToObj(
                       i ->
-                          analyzer.createCall(
+                          matchField(
                               node,
-                              "=",
                               values.get(i),
                               analyzer.analyzeExpression(candidate.operand(i))))
                   .toList()));
     }
     return Expressions.combineDisjuncts(matches);
+  }
+
+  /**
+   * Rows compare as structs, in which NULL equals NULL. An equality with a literal can prune files.
+   */
+  private Expression matchField(SqlNode node, Expression value, Expression candidate) {
+    return candidate instanceof Literal && !Expressions.isNull(candidate)
+        ? Expressions.createPredicate(
+            "and",
+            analyzer.createCall(node, "=", value, candidate),
+            analyzer.createCall(node, "is_not_null", value))
+        : analyzer.createCall(node, "<=>", value, candidate);
   }
 
   private Expression analyzeSubscript(SqlCall call) {

@@ -28,7 +28,11 @@ final class OrderAnalyzer {
     this.analyzer = analyzer;
     List<SortItem> items =
         Lists.map(Lists.concat(clauses.orderBy(), clauses.sortBy()), SortItem::parse);
-    boolean all = SelectList.isAll(Lists.map(items, SortItem::key), analyzer.scope());
+    boolean all =
+        SelectList.isAll(Lists.map(items, SortItem::key), analyzer.scope())
+            && outputs.stream()
+                .map(analyzer.context().registry()::getName)
+                .noneMatch("all"::equalsIgnoreCase);
     sortItems = all ? Collections.nCopies(outputs.size(), items.getFirst()) : items;
     sortKeys =
         all

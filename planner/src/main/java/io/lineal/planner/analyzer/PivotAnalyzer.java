@@ -4,6 +4,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
@@ -33,11 +34,16 @@ final class PivotAnalyzer {
         context.factory().getFunctions().resolveFunction("count", List.of());
     List<String> names = new ArrayList<>();
     List<Expression> results = new ArrayList<>();
+    List<Expression> nullableResults = new ArrayList<>();
     for (SqlNode valueItem : pivot.values()) {
       Expression value =
           ExpressionAnalyzer.analyzeConstant(context, getItem(valueItem).expression(), "PIVOT");
-      grouping.setRowFilter(analyzer.createCall(valueItem, "<=>", pivotColumn, value));
-      // A combination without rows is NULL, even for COUNT.
+      grouping.setRowFilter(
+          analyzer.createCall(
+              valueItem,
+              "<=>",
+              pivotColumn,
+              analyzer.createCast(value, pivotColumn.type(), valueItem)));
       Expression rowCount =
           grouping.addAggregate(
               new Grouping.AggregateValue(count, List.of(), null, false),
@@ -46,7 +52,8 @@ final class PivotAnalyzer {
       String valueName = getName(valueItem, value, context);
       for (SqlNode aggregateItem : pivot.aggregates()) {
         Expression result = analyzer.analyzeExpression(getItem(aggregateItem).expression());
-        results.add(Expressions.createIf(present, result));
+        results.add(result);
+        nullableResults.add(Expressions.createIf(present, result));
         names.add(
             pivot.aggregates().size() == 1
                 ? valueName
@@ -55,7 +62,13 @@ final class PivotAnalyzer {
     }
     List<ColumnReference> keys = grouping.groupByUnusedColumns(input.getColumns());
     grouping.addAggregation(node);
-    List<ColumnReference> columns = builder.computeColumns(Lists.concat(keys, results), node);
+    // As in Spark, these types make a combination without rows NULL, even for COUNT.
+    boolean nullIfEmpty =
+        results.stream()
+            .map(Expression::type)
+            .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
+    List<ColumnReference> columns =
+        builder.computeColumns(Lists.concat(keys, nullIfEmpty ? nullableResults : results), node);
     List<String> keyNames =
         Lists.select(input.getNames(), Lists.findIndexes(input.getColumns(), keys::contains));
     return Relation.create(builder.getPlan(), Lists.concat(keyNames, names), columns);

@@ -94,6 +94,16 @@ final class PlanBuilder {
     return sources;
   }
 
+  /** Returns the input of the generator that {@code item} reads, or else {@code item}. */
+  Expression replaceGenerator(Expression item) {
+    for (ColumnReference column : Expressions.getColumns(item)) {
+      if (deferred.get(column) instanceof Deferred.Elements elements) {
+        return elements.array();
+      }
+    }
+    return item;
+  }
+
   boolean usesWindow(Expression expression) {
     return Expressions.getColumns(expression).stream()
         .anyMatch(column -> deferred.get(column) instanceof Deferred.WindowValue);

@@ -14,16 +14,18 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
 
   /** Searches this scope only. Throws if the name is ambiguous. */
   @Nullable ColumnReference findColumn(@Nullable String qualifier, String name, SqlNode node) {
-    List<NamedColumn> matches =
-        Lists.filter(
-            columns,
-            column -> column.name().equalsIgnoreCase(name) && column.isVisibleWith(qualifier));
+    List<NamedColumn> matches = listMatches(qualifier, name);
     if (matches.size() > 1) {
       throw SqlErrors.createInvalid(
           node,
           "Column '%s' is ambiguous; it can be any of %s".formatted(name, formatNames(matches)));
     }
     return matches.isEmpty() ? null : matches.getFirst().column();
+  }
+
+  List<NamedColumn> listMatches(@Nullable String qualifier, String name) {
+    return Lists.filter(
+        columns, column -> column.name().equalsIgnoreCase(name) && column.isVisibleWith(qualifier));
   }
 
   boolean containsColumn(ColumnReference column) {

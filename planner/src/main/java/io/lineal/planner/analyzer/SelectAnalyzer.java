@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,11 @@ final class SelectAnalyzer {
   private final Grouping grouping;
   private final SelectList selectList;
 
+  /**
+   * A name in QUALIFY that denotes both an input column and a window function of the select list.
+   */
+  private @Nullable SqlNode shadowedWindow;
+
   SelectAnalyzer(SqlSelect select, QueryContext context) {
     this.select = select;
     this.context = context;
@@ -40,10 +46,7 @@ final class SelectAnalyzer {
     scope = context.createScope(input);
     builder = new PlanBuilder(input.plan(), context);
     grouping = new Grouping(context, builder);
-    SqlNodeList group = select.getGroup();
-    selectList =
-        new SelectList(
-            context, builder, group == null ? List.of() : GroupingSets.listNullableKeys(group));
+    selectList = new SelectList(context, builder);
   }
 
   Relation analyzeSelect(Syntax.OrderedQuery clauses) {
@@ -52,22 +55,29 @@ final class SelectAnalyzer {
       builder.addFilter(createAnalyzer(Clause.createPlain("WHERE")).analyzeFilter(where), where);
     }
     List<SqlNode> windows = select.getWindowList();
-    ExpressionAnalyzer itemAnalyzer =
-        createAnalyzer(new Clause("SELECT", grouping, windows, selectList::resolveInputFirst));
-    select.getSelectList().forEach(item -> selectList.addItem(item, itemAnalyzer));
     SqlNodeList group = select.getGroup();
+    GroupKeyMatcher matcher = group == null ? null : createKeyMatcher(group);
+    grouping.setKeyClause(
+        new Clause("GROUP BY", null, null, selectList::resolveInputFirst, matcher));
+    ExpressionAnalyzer itemAnalyzer =
+        createAnalyzer(
+            new Clause("SELECT", grouping, windows, selectList::resolveInputFirst, matcher));
+    select.getSelectList().forEach(item -> selectList.addItem(item, itemAnalyzer));
     if (group != null) {
-      grouping.analyzeKeys(
-          group,
-          selectList,
-          createAnalyzer(new Clause("GROUP BY", null, null, selectList::resolveInputFirst)));
+      grouping.analyzeKeys(group, selectList, createAnalyzer(grouping.getKeyClause()));
     }
     Expression having =
         analyzeFilter(
-            select.getHaving(), new Clause("HAVING", grouping, null, this::resolveInHaving));
+            select.getHaving(),
+            new Clause("HAVING", grouping, null, this::resolveInHaving, matcher));
     Expression qualify =
         analyzeFilter(
             select.getQualify(), new Clause("QUALIFY", grouping, windows, this::resolveInQualify));
+    if (shadowedWindow != null && !builder.usesWindow(qualify)) {
+      throw SqlErrors.createInvalid(
+          shadowedWindow,
+          "This name in QUALIFY is both an input column and the alias of a window function; rename the alias");
+    }
     ExpressionAnalyzer orderAnalyzer =
         createAnalyzer(new Clause("ORDER BY", grouping, windows, selectList::resolveOutputFirst));
     OrderAnalyzer order = new OrderAnalyzer(clauses, selectList.getColumns(), orderAnalyzer);
@@ -92,6 +102,22 @@ final class SelectAnalyzer {
     return Relation.create(builder.getPlan(), selectList.getNames(), selectList.getColumns());
   }
 
+  private GroupKeyMatcher createKeyMatcher(SqlNodeList group) {
+    ExpressionAnalyzer analyzer = createAnalyzer(Clause.createPlain("SELECT"));
+    List<Syntax.SelectItem> items =
+        Lists.map(
+            select.getSelectList(),
+            node -> (Syntax.SelectItem) Objects.requireNonNull(Syntax.unwrap(node)));
+    List<SqlNode> keys =
+        SelectList.isAll(group, scope)
+            ? Lists.map(items, Syntax.SelectItem::expression)
+            : Lists.map(
+                GroupingSets.listKeys(group),
+                key -> SelectList.findKeyDefinition(key, items, analyzer));
+    return new GroupKeyMatcher(
+        context, grouping, keys, GroupingSets.expandElements(group).size() > 1);
+  }
+
   private ExpressionAnalyzer createAnalyzer(Clause clause) {
     return new ExpressionAnalyzer(context, scope, builder, clause);
   }
@@ -112,14 +138,14 @@ final class SelectAnalyzer {
       String name, Supplier<Optional<ColumnReference>> inputColumn, SqlNode node) {
     boolean aggregated = select.getGroup() != null || grouping.hasCalls();
     Expression column = !aggregated || namesGroupKey(name) ? inputColumn.get().orElse(null) : null;
+    if (column != null && selectList.hasWindowItem(name)) {
+      shadowedWindow = node;
+    }
     return column != null ? column : selectList.resolveOutputFirst(name, inputColumn, node);
   }
 
   private boolean namesGroupKey(String name) {
-    List<NamedColumn> matches =
-        Lists.filter(
-            scope.columns(),
-            column -> column.isVisibleWith(null) && column.name().equalsIgnoreCase(name));
+    List<NamedColumn> matches = scope.listMatches(null, name);
     return matches.size() == 1 && grouping.isKey(matches.getFirst().column());
   }
 }

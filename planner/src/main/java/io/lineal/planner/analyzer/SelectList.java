@@ -4,12 +4,12 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
-import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,12 +25,10 @@ final class SelectList {
 
   private final QueryContext context;
   private final PlanBuilder builder;
-  private final List<SqlNode> nullableKeys;
+
   private final List<Item> items = new ArrayList<>();
 
-  /** {@code nullableKeys} are the keys of ROLLUP, CUBE and GROUPING SETS. */
-  SelectList(QueryContext context, PlanBuilder builder, List<SqlNode> nullableKeys) {
-    this.nullableKeys = nullableKeys;
+  SelectList(QueryContext context, PlanBuilder builder) {
     this.context = context;
     this.builder = builder;
   }
@@ -84,20 +82,32 @@ final class SelectList {
     return context.source().getText(SqlErrors.getPosition(item));
   }
 
-  private void addValue(String name, Expression value, SqlNode node) {
-    // A literal would keep its value in the grouping sets that omit it.
-    Expression expression =
-        value instanceof Literal
-                && nullableKeys.stream().anyMatch(key -> refersToNextItem(key, name))
-            ? builder.deferColumn(value)
-            : value;
+  private void addValue(String name, Expression expression, SqlNode node) {
     items.add(new Item(name, expression, context.registry().createColumn(name, expression), node));
   }
 
-  private boolean refersToNextItem(SqlNode key, String name) {
-    return key instanceof SqlIdentifier alias
-        ? alias.isSimple() && alias.getSimple().equalsIgnoreCase(name)
-        : new Syntax.Constant(Expressions.createInt(items.size() + 1)).equals(Syntax.unwrap(key));
+  /**
+   * Returns the text that {@code key} stands for: a select item if it is an alias or an ordinal.
+   */
+  static SqlNode findKeyDefinition(
+      SqlNode key, List<Syntax.SelectItem> items, ExpressionAnalyzer analyzer) {
+    List<SqlNode> definitions = new ArrayList<>();
+    for (Syntax.SelectItem item : items) {
+      if (key instanceof SqlIdentifier name
+          && name.isSimple()
+          && item.aliases().stream().anyMatch(name.getSimple()::equalsIgnoreCase)
+          && analyzer.scope().listMatches(null, name.getSimple()).isEmpty()) {
+        return item.expression();
+      }
+      definitions.addAll(
+          Syntax.unwrap(key) instanceof Syntax.Constant
+                  && item.expression() instanceof SqlIdentifier star
+                  && star.isStar()
+              ? Collections.nCopies(
+                  analyzer.expandStar(star, item.excludedColumns()).size(), item.expression())
+              : List.of(item.expression()));
+    }
+    return Objects.requireNonNullElse(findByOrdinal(key, definitions), key);
   }
 
   /** Evaluates all items in one projection, so that they belong to one stage. */
@@ -109,6 +119,12 @@ final class SelectList {
         Plans.addColumns(
             builder.getPlan(),
             Plans.renameColumns(builder.getPlan(), expressions, getColumns()).assignments()));
+  }
+
+  boolean hasWindowItem(String name) {
+    return items.stream()
+        .anyMatch(
+            item -> item.name().equalsIgnoreCase(name) && builder.usesWindow(item.expression()));
   }
 
   boolean hasItem(String name) {

@@ -2,7 +2,11 @@ package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +22,21 @@ record SharedRelation(SharedPlan source, List<String> names, List<ColumnReferenc
         IntStream.range(0, columns.size())
             .mapToObj(i -> registry.createColumn(names.get(i), columns.get(i)))
             .toList();
-    return Relation.create(new SharedRead(source, columns, aliases), names, aliases);
+    // A shared stage is unordered, so each reader repeats the ORDER BY that its LIMIT may observe.
+    List<Ordering> orderings = Plans.findOrderings(source.getPlan());
+    List<ColumnReference> sortKeys = Lists.removeDuplicates(Ordering.getColumns(orderings));
+    List<ColumnReference> sortAliases = Lists.map(sortKeys, registry::createAlias);
+    LogicalNode plan =
+        new SharedRead(source, Lists.concat(sortKeys, columns), Lists.concat(sortAliases, aliases));
+    if (!orderings.isEmpty()) {
+      plan =
+          new LogicalNode.Sort(
+              plan,
+              Lists.map(
+                  orderings,
+                  key -> key.mapColumn(column -> sortAliases.get(sortKeys.indexOf(column)))),
+              true);
+    }
+    return Relation.create(plan, names, aliases);
   }
 }

@@ -72,7 +72,12 @@ final class WindowAnalyzer {
         functionAnalyzer
             .analyzer()
             .withClause(
-                new Clause("a window function", clause.aggregations(), null, clause.aliases()));
+                new Clause(
+                    "a window function",
+                    clause.aggregations(),
+                    null,
+                    clause.aliases(),
+                    clause.keyMatcher()));
   }
 
   static boolean isWindowFunction(String name) {
@@ -94,7 +99,11 @@ final class WindowAnalyzer {
       throw SqlErrors.createInvalid(
           node, "Window function " + call.name() + " needs ORDER BY in its window");
     }
-    Signature signature = resolveSignature(functionAnalyzer.analyzeArguments(analyzer));
+    // The argument of count(1) stays a literal, even if 1 is also a key of a grouping set.
+    Signature signature =
+        resolveSignature(
+            functionAnalyzer.analyzeArguments(
+                analyzer.withClause(analyzer.clause().withKeyMatcher(null))));
     WindowFrame frame =
         WindowFrame.analyzeFrame(window, sortItems, sortKeys, analyzer)
             .simplifyFor(signature.name(), signature.ignoreNulls());
@@ -173,13 +182,12 @@ final class WindowAnalyzer {
     Expression value = arguments.getFirst();
     Expression defaultValue =
         arguments.size() > 2 ? arguments.get(2) : Expressions.createNull(value.type());
-    DataType type =
-        SqlErrors.callAt(
-            node, () -> factory.findCommonType(List.of(value.type(), defaultValue.type())));
+    DataType type = value.type().equals(DataType.NULL) ? defaultValue.type() : value.type();
     Expression offset =
         arguments.size() > 1 ? evaluateOffset(1, -Integer.MAX_VALUE) : Expressions.createInt(1);
     return createSignature(
-        List.of(factory.createCast(value, type), offset, factory.createCast(defaultValue, type)),
+        List.of(
+            factory.createCast(value, type), offset, analyzer.createCast(defaultValue, type, node)),
         type);
   }
 

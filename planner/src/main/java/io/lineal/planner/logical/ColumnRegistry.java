@@ -56,6 +56,11 @@ public final class ColumnRegistry {
    * Returns {@code expression} if it is a column; otherwise adds an assignment that computes it.
    */
   public ColumnReference assignColumn(Expression expression, List<Assignment> assignments) {
+    return assignColumn("", expression, assignments);
+  }
+
+  public ColumnReference assignColumn(
+      String name, Expression expression, List<Assignment> assignments) {
     if (expression instanceof ColumnReference column) {
       return column;
     }
@@ -64,7 +69,7 @@ public final class ColumnRegistry {
         return assignment.column();
       }
     }
-    assignments.add(new Assignment(createColumn("", expression), expression));
+    assignments.add(new Assignment(createColumn(name, expression), expression));
     return assignments.getLast().column();
   }
 

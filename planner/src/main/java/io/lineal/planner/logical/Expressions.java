@@ -20,6 +20,9 @@ public final class Expressions {
   public static final Literal TRUE = new Literal("1", DataType.BOOLEAN);
   public static final Literal FALSE = new Literal("0", DataType.BOOLEAN);
 
+  private static final Set<String> COMMUTATIVE =
+      Set.of("+", "*", "=", "<>", "<=>", "&", "|", "^", "and", "or");
+
   private Expressions() {}
 
   /** Creates a deterministic call whose arguments already have the function's parameter types. */
@@ -181,10 +184,44 @@ public final class Expressions {
     return mapArguments(expression, argument -> substituteColumns(argument, replacements));
   }
 
+  /**
+   * Returns the candidate that differs at most in the order of commutative operands, or else {@code
+   * expression}.
+   */
+  public static Expression findEquivalent(
+      Expression expression, Collection<Expression> candidates) {
+    return expression instanceof Call && !candidates.contains(expression)
+        ? candidates.stream()
+            .filter(candidate -> areEquivalent(expression, candidate))
+            .findFirst()
+            .orElse(expression)
+        : expression;
+  }
+
+  private static boolean areEquivalent(Expression left, Expression right) {
+    if (!(left instanceof Call first && right instanceof Call second)
+        || first.volatilePosition() != null) {
+      return left.equals(right);
+    }
+    return first.function().equals(second.function())
+        && first.type().equals(second.type())
+        && (areEquivalent(first.arguments(), second.arguments())
+            || (COMMUTATIVE.contains(first.function())
+                && areEquivalent(first.arguments(), second.arguments().reversed())));
+  }
+
+  private static boolean areEquivalent(List<Expression> left, List<Expression> right) {
+    return left.size() == right.size()
+        && IntStream.range(0, left.size()).allMatch(i -> areEquivalent(left.get(i), right.get(i)));
+  }
+
   /** Replaces each largest subexpression that is a key of {@code replacements}. */
   public static Expression replaceSubexpressions(
       Expression expression, Map<Expression, ? extends Expression> replacements) {
-    Expression replacement = expression instanceof Literal ? null : replacements.get(expression);
+    Expression replacement =
+        expression instanceof Literal
+            ? null
+            : replacements.get(findEquivalent(expression, replacements.keySet()));
     return replacement != null
         ? replacement
         : mapArguments(expression, argument -> replaceSubexpressions(argument, replacements));

@@ -14,7 +14,7 @@ public record Ordering(ColumnReference column, boolean descending, boolean nulls
     return orderings.stream().map(Ordering::column).toList();
   }
 
-  Ordering mapColumn(UnaryOperator<ColumnReference> mapping) {
+  public Ordering mapColumn(UnaryOperator<ColumnReference> mapping) {
     return new Ordering(mapping.apply(column), descending, nullsFirst);
   }
 }

@@ -12,6 +12,7 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Range;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Values;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -78,6 +80,24 @@ public final class Plans {
         Expressions.getColumns(Lists.flatMap(nodes, LogicalNode::getExpressions));
     nodes.forEach(node -> node.getDefinedColumns().forEach(columns::remove));
     return columns;
+  }
+
+  /** Returns the ORDER BY that the rows of {@code plan} follow, if it emits all keys. */
+  public static List<Ordering> findOrderings(LogicalNode plan) {
+    return switch (plan) {
+      case Sort sort when sort.global() -> sort.orderings();
+      case Filter _, Limit _ -> findOrderings(plan.getInputs().getFirst());
+      case Project project -> {
+        List<Ordering> orderings = findOrderings(project.input());
+        Map<Expression, ColumnReference> outputs =
+            Lists.zipToMap(project.getExpressions(), project.getColumns());
+        yield outputs.keySet().containsAll(Ordering.getColumns(orderings))
+            ? Lists.map(
+                orderings, key -> key.mapColumn(column -> outputs.getOrDefault(column, column)))
+            : List.of();
+      }
+      default -> List.of();
+    };
   }
 
   public static boolean hasVolatileCall(LogicalNode node) {

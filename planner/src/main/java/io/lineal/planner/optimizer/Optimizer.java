@@ -80,6 +80,7 @@ public final class Optimizer {
     if (!(node instanceof Join join)
         || join.kind().emitsRightColumns()
         || Plans.hasVolatileCall(join)
+        || !join.conditions().stream().allMatch(Predicates::agreesOnEqualValues)
         || join.right() instanceof BroadcastHint) {
       return node;
     }

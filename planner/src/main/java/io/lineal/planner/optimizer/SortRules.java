@@ -10,6 +10,7 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.Plans;
 import java.util.List;
 
 /** Removes sorts that nothing observes, and turns ORDER BY with LIMIT into a top-N. */
@@ -20,6 +21,9 @@ record SortRules(ColumnRegistry registry) {
   LogicalNode rewritePlan(LogicalNode plan, boolean ordered) {
     return switch (plan) {
       case Sort sort when !ordered && sort.global() -> rewritePlan(sort.input(), false);
+      case Sort sort
+          when sort.global() && Plans.findOrderings(sort.input()).equals(sort.orderings()) ->
+          rewritePlan(sort.input(), true);
       case Limit limit -> pushLimit(limit, rewritePlan(limit.input(), true));
       case Project _, Filter _, Explode _ -> plan.mapInputs(input -> rewritePlan(input, ordered));
       default -> plan.mapInputs(input -> rewritePlan(input, false));

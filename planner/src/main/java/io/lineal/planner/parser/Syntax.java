@@ -45,6 +45,9 @@ public sealed interface Syntax {
   record SelectItem(SqlNode expression, List<String> aliases, List<SqlNode> excludedColumns)
       implements Syntax {}
 
+  /** The list in {@code GROUP BY keys GROUPING SETS (...)}, which adds no key to any set. */
+  record DeclaredKeys(List<SqlNode> keys) implements Syntax {}
+
   record TableName(SqlIdentifier name, @Nullable SqlNode version) implements Syntax {}
 
   record AliasedRelation(SqlNode relation, String alias, List<String> columns) implements Syntax {}

@@ -75,6 +75,9 @@ class SqlSemanticsTest {
           SELECT 2147483647 + 1                                                      | ARITHMETIC_OVERFLOW
           SELECT amount / 0 FROM sales                                               | DIVIDE_BY_ZERO
           SELECT CAST(country AS INT) FROM sales                                     | INVALID_CAST
+          SELECT 1 FROM sales JOIN names USING (country) WHERE int(name) > 0         | INVALID_CAST
+          SELECT sum(9223372036854775807 - id), count(DISTINCT id) FROM carts        | ARITHMETIC_OVERFLOW
+          SELECT rank() OVER (ORDER BY -id) id FROM carts QUALIFY id = 1             | SQL_INVALID
           """)
   void failsOnBadData(String sql, ErrorCode code) {
     assertThatThrownBy(() -> runQuery(sql, Map.of())).hasFieldOrPropertyWithValue("code", code);
