@@ -209,7 +209,7 @@ class JoinTest {
   }
 
   /** Both sides have the same types. */
-  private static PlanNode.Join createJoin(
+  static PlanNode.Join createJoin(
       PlanNode probe,
       PlanNode build,
       JoinType type,

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Expression {
   DataType type();
 
+  static boolean hasVolatileCall(Expression expression) {
+    return expression instanceof Call call
+        && (call.volatilePosition() != null
+            || call.arguments().stream().anyMatch(Expression::hasVolatileCall));
+  }
+
   /** A column of the operator's input. */
   record ColumnReference(int index, DataType type) implements Expression {}
 

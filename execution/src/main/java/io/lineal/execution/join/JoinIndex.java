@@ -23,6 +23,7 @@ final class JoinIndex {
   private int[] pageGroups = new int[0];
   private int[] offsets = new int[0];
   private int[] rows = new int[0];
+  private int groupCount;
   private boolean isDense;
   private boolean isUnique;
 
@@ -48,7 +49,7 @@ final class JoinIndex {
     } else {
       addGroupsInPages(keys);
     }
-    int groupCount = isDense ? denseIndex.getGroupCount() : table.getGroupCount();
+    groupCount = isDense ? denseIndex.getGroupCount() : table.getGroupCount();
     isUnique = groupCount == rowCount;
     offsets = Columns.ensureLength(offsets, groupCount + 1);
     rows = Columns.ensureLength(rows, rowCount);
@@ -66,6 +67,10 @@ final class JoinIndex {
     } else {
       lookup.findGroups(table, keys, groupIds);
     }
+  }
+
+  int getGroupCount() {
+    return groupCount;
   }
 
   boolean isUnique() {

@@ -29,6 +29,10 @@ final class JoinLayout {
   final int partitionKeyCount;
 
   final @Nullable PrunedExpressions residual;
+
+  /** Null also for a null-aware join, which groups its rows in two ways. */
+  final @Nullable OverlapCondition overlap;
+
   final List<Integer> outputColumns;
 
   JoinLayout(PlanNode.Join node) {
@@ -43,6 +47,10 @@ final class JoinLayout {
         IntStream.range(0, partitionKeyCount).filter(i -> !node.keys().get(i).nullSafe()).toArray();
     Expression predicate = node.residual();
     residual = predicate == null ? null : PrunedExpressions.pruneColumns(List.of(predicate));
+    overlap =
+        predicate == null || type == JoinType.NULL_AWARE_MARK
+            ? null
+            : OverlapCondition.findCondition(predicate, probeTypes.size(), buildTypes.size());
     outputColumns = node.outputColumns();
   }
 

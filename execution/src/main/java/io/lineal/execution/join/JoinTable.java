@@ -8,6 +8,7 @@ import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.PeekingSource;
+import io.lineal.execution.runtime.SharedValue;
 
 /** Build rows and their indexes. Several threads may read a table once it is indexed. */
 final class JoinTable {
@@ -18,7 +19,7 @@ final class JoinTable {
   private final JoinIndex candidateIndex;
   private Page rows = NO_ROWS;
   private Page keys = NO_ROWS;
-
+  private SharedValue<IntervalIndex> intervalIndex = new SharedValue<>();
   private boolean isIndexed;
 
   JoinTable(JoinLayout layout) {
@@ -33,6 +34,7 @@ final class JoinTable {
    * @return whether the table took all pages
    */
   boolean loadRows(PeekingSource pages, MemoryReservation reservation) {
+    releaseRows();
     // Output pages keep views of the rows, so their arrays cannot be reused.
     PageBuilder builder = new PageBuilder(layout.buildTypes);
     boolean hasRoom = true;
@@ -66,6 +68,7 @@ final class JoinTable {
   void releaseRows() {
     rows = NO_ROWS;
     keys = NO_ROWS;
+    intervalIndex = new SharedValue<>();
   }
 
   int getRowCount() {
@@ -91,6 +94,12 @@ final class JoinTable {
     return candidateIndex;
   }
 
+  /** Sorts the groups of {@link #getIndex} on the first call for the current rows. */
+  IntervalIndex getIntervalIndex(IntervalEncoder encoder) {
+    return intervalIndex.getValue(
+        () -> new IntervalIndex(index, encoder.encodeRows(rows, getRowCount())));
+  }
+
   long getIndexBytes() {
     return index.getRetainedBytes() + candidateIndex.getRetainedBytes();
   }
@@ -100,6 +109,10 @@ final class JoinTable {
         buildRows.selectColumns(layout.buildKeyColumns).getRetainedBytes()
             + (long) JoinIndex.BYTES_PER_ROW * buildRows.rowCount();
     int indexCount = layout.type == JoinType.NULL_AWARE_MARK ? 2 : 1;
-    return buildRows.getRetainedBytes() + Math.max(getIndexBytes(), indexCount * indexBytes);
+    long intervalBytes =
+        layout.overlap == null ? 0 : (long) IntervalIndex.BYTES_PER_ROW * buildRows.rowCount();
+    return buildRows.getRetainedBytes()
+        + intervalBytes
+        + Math.max(getIndexBytes(), indexCount * indexBytes);
   }
 }

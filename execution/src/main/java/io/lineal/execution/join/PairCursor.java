@@ -18,6 +18,7 @@ final class PairCursor {
 
   private final @Nullable RowSelector residual;
   private final List<Integer> residualColumns;
+  private final CandidateRanges candidates;
   private int[] probeRows = new int[MAX_PAIR_COUNT + 1];
   private int[] buildRows = new int[MAX_PAIR_COUNT + 1];
   private int[] selectedPairs = new int[0];
@@ -30,9 +31,17 @@ final class PairCursor {
     PrunedExpressions pruned = layout.residual;
     residual = pruned == null ? null : resources.compilePredicate(pruned.expressions().getFirst());
     residualColumns = pruned == null ? List.of() : pruned.columns();
+    candidates = new CandidateRanges(resources, layout.overlap);
   }
 
-  void startPage(int rowCount) {
+  /**
+   * Starts a page.
+   *
+   * @param groupIds the index's group of each probe row, or -1; it becomes the cursor's state
+   */
+  void startPage(Page probePage, int[] groupIds, JoinTable table, JoinIndex index) {
+    candidates.findRanges(probePage, groupIds, table, index);
+    int rowCount = probePage.rowCount();
     probeRows = Columns.ensureLength(probeRows, rowCount + 1);
     buildRows = Columns.ensureLength(buildRows, rowCount + 1);
     selectedPairs = Columns.ensureLength(selectedPairs, probeRows.length);
@@ -44,7 +53,7 @@ final class PairCursor {
   /**
    * Finds the next chunk, which may be empty. A unique index yields a single chunk.
    *
-   * @param groupIds the index's group of each probe row, or -1; setting it to -1 between calls
+   * @param groupIds the array that {@link #startPage} got; setting an element to -1 between calls
    *     skips the row's remaining pairs
    * @return false at the end of the page
    */
@@ -55,8 +64,8 @@ final class PairCursor {
     if (index.isUnique()) {
       pairUniqueRows(probePage.rowCount(), groupIds, index.getRows());
     } else {
-      assignPositions(probePage.rowCount(), groupIds, index.getOffsets());
-      fillPairs(index.getRows());
+      assignPositions(probePage.rowCount(), groupIds, candidates.getOffsets());
+      fillPairs(candidates.getRows());
     }
     if (residual != null && pairCount > 0) {
       applyResidual(residual, probePage, buildPage);

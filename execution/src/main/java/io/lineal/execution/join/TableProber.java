@@ -71,7 +71,7 @@ final class TableProber {
           page.rowCount(), pass.savedMarks() == null ? null : pass.savedMarks().nextPage());
     }
     if (layout.emitsPairs()) {
-      pairs.startPage(page.rowCount());
+      pairs.startPage(page, groupIds, table, table.getIndex());
       PageSource matches = () -> emitPairs(table, page);
       return layout.tracksProbeMatches()
           ? matches.appendSource(() -> PageSource.of(finishPage(pass, page)))
@@ -110,7 +110,7 @@ final class TableProber {
 
   /** Each probe row gives exactly one output row, so the probe columns pass through. */
   private Page extendProbeRows(JoinTable table, Page page) {
-    pairs.startPage(page.rowCount());
+    pairs.startPage(page, groupIds, table, table.getIndex());
     advancePairs(table, table.getIndex(), page);
     recordBuildMatches();
     return output.extendProbeRows(page, table.getRows(), pairs);
@@ -165,7 +165,7 @@ final class TableProber {
   private void markBuildRows(JoinTable table, Page page) {
     JoinIndex index = table.getIndex();
     if (layout.residual != null) {
-      pairs.startPage(page.rowCount());
+      pairs.startPage(page, groupIds, table, index);
       while (advancePairs(table, index, page)) {
         recordBuildMatches();
       }
@@ -188,7 +188,7 @@ final class TableProber {
       marks.markRowsWithGroup(groupIds, mark);
       return;
     }
-    pairs.startPage(page.rowCount());
+    pairs.startPage(page, groupIds, table, index);
     while (advancePairs(table, index, page)) {
       for (int i = 0; i < pairs.getPairCount(); i++) {
         int row = pairs.getProbeRows()[i];

@@ -153,7 +153,7 @@ public final class Expressions {
   }
 
   public static boolean isVolatile(Expression expression) {
-    return expression instanceof Call && !findVolatileCalls(List.of(expression)).isEmpty();
+    return Expression.hasVolatileCall(expression);
   }
 
   public static int countNodes(Expression expression) {
