@@ -21,6 +21,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [planner-rewrites](planner-rewrites.md) | Estimates, join order and stage boundaries |
 | [expression-evaluation](expression-evaluation.md) | Spark's semantics at a few nanoseconds per row |
 | [hash-tables](hash-tables.md) | The tables behind joins, aggregation and `DISTINCT` |
+| [range-joins](range-joins.md) | Joins on inequalities, found by timing untuned queries |
 | [partial-aggregation](partial-aggregation.md) | When to aggregate before a shuffle, and what to fingerprint |
 | [sorting-and-windows](sorting-and-windows.md) | Prefix sorts and window frames |
 | [operator-memory](operator-memory.md) | Spilling, also when one key has most of the rows |

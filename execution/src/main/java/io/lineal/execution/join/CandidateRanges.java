@@ -28,7 +28,7 @@ final class CandidateRanges {
     this.overlap = overlap;
   }
 
-  /** Replaces each of {@code groupIds}, except -1, by the id of the row's range. */
+  /** Replaces each of {@code groupIds} by the id of the row's range. */
   void findRanges(Page page, int[] groupIds, JoinTable table, JoinIndex index) {
     offsets = index.getOffsets();
     rows = index.getRows();
@@ -67,16 +67,18 @@ final class CandidateRanges {
   /** Offset 0 stays 0, as in a {@link JoinIndex}, which makes range -1 empty. */
   private void narrowGroups(Intervals probe, int[] groupIds, IntervalIndex index) {
     int rowCount = probe.starts.length;
+    int[] firsts = new int[rowCount];
+    int[] limits = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      firsts[row] = offsets[Math.max(0, groupIds[row])];
+      limits[row] = offsets[groupIds[row] + 1];
+    }
+    index.narrowRanges(probe, firsts, limits);
     narrowedOffsets = Columns.ensureLength(narrowedOffsets, 2 * rowCount + 1);
     for (int row = 0; row < rowCount; row++) {
-      int groupId = groupIds[row];
-      if (groupId >= 0) {
-        int groupEnd = offsets[groupId + 1];
-        int first = index.findFirstPosition(offsets[groupId], groupEnd, probe.starts[row]);
-        groupIds[row] = 2 * row + 1;
-        narrowedOffsets[2 * row + 1] = first;
-        narrowedOffsets[2 * row + 2] = index.findEndPosition(first, groupEnd, probe.ends[row]);
-      }
+      groupIds[row] = 2 * row + 1;
+      narrowedOffsets[2 * row + 1] = firsts[row];
+      narrowedOffsets[2 * row + 2] = limits[row];
     }
     offsets = narrowedOffsets;
     rows = index.getRows();

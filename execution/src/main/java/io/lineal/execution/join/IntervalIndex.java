@@ -35,8 +35,9 @@ final class IntervalIndex {
             List.of(DataType.BIGINT, DataType.BIGINT),
             List.of(new SortKey(0, false, true), new SortKey(1, false, true)))
         .sortGroups(new Page(rowCount, bounds), rows, offsets, index.getGroupCount());
-    starts = new long[rowCount];
-    maxEnds = new long[rowCount];
+    // A finished search still reads the value after its range.
+    starts = new long[rowCount + 1];
+    maxEnds = new long[rowCount + 1];
     for (int group = 0; group < index.getGroupCount(); group++) {
       long maxEnd = Long.MIN_VALUE;
       for (int i = offsets[group]; i < offsets[group + 1]; i++) {
@@ -52,26 +53,39 @@ final class IntervalIndex {
     return rows;
   }
 
-  /** Skips the leading positions of {@code [from, to)} whose intervals end before {@code start}. */
-  int findFirstPosition(int from, int to, long start) {
-    return start == Long.MIN_VALUE ? from : findUpperBound(maxEnds, from, to, start - 1);
+  /**
+   * Shrinks each range of positions {@code [firsts[i], limits[i])}, which is a group or empty, to
+   * those that can overlap interval {@code i} of {@code probe}.
+   */
+  void narrowRanges(Intervals probe, int[] firsts, int[] limits) {
+    int[] counts = new int[firsts.length];
+    long[] predecessors = new long[firsts.length];
+    for (int i = 0; i < firsts.length; i++) {
+      counts[i] = probe.starts[i] == Long.MIN_VALUE ? 0 : limits[i] - firsts[i];
+      predecessors[i] = probe.starts[i] - 1;
+    }
+    findUpperBounds(maxEnds, predecessors, firsts, counts);
+    for (int i = 0; i < firsts.length; i++) {
+      counts[i] = limits[i] - firsts[i];
+      limits[i] = firsts[i];
+    }
+    findUpperBounds(starts, probe.ends, limits, counts);
   }
 
   /**
-   * Returns the first position of {@code [from, to)} that starts after {@code end}, or {@code to}.
+   * Advances {@code positions[i]} past those of the next {@code counts[i]} values that are at most
+   * {@code keys[i]}. The binary searches take turns, so that their cache misses overlap.
    */
-  int findEndPosition(int from, int to, long end) {
-    return findUpperBound(starts, from, to, end);
-  }
-
-  private static int findUpperBound(long[] values, int from, int to, long value) {
-    if (from == to) {
-      return to;
-    }
-    int position = from;
-    for (int count = to - from; count > 1; count -= count / 2) {
-      position += values[position + count / 2] <= value ? count / 2 : 0;
-    }
-    return values[position] <= value ? position + 1 : position;
+  private static void findUpperBounds(long[] values, long[] keys, int[] positions, int[] counts) {
+    int remainingBits;
+    do {
+      remainingBits = 0;
+      for (int i = 0; i < keys.length; i++) {
+        int half = counts[i] >>> 1;
+        positions[i] += values[positions[i] + half] <= keys[i] ? counts[i] - half : 0;
+        counts[i] = half;
+        remainingBits |= half;
+      }
+    } while (remainingBits != 0);
   }
 }
