@@ -88,13 +88,19 @@ public final class FaultTestCommand implements Callable<Integer> {
 
   @Option(
       names = "--rest-catalog",
-      description = "The local cluster commits through an Iceberg REST catalog.")
+      description = "Jobs commit through an Iceberg REST catalog, which the harness runs.")
   boolean restCatalog;
+
+  @Option(
+      names = "--standalone",
+      description =
+          "Runs each job as `lineal run`, half of them with --workers, and kills, terminates or pauses it.")
+  boolean standalone;
 
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "The two-core workers of the local cluster.")
+      description = "The two-core workers of the local cluster or of a standalone run.")
   int workerCount = 5;
 
   @Option(names = "--worker-heap", paramLabel = "SIZE", description = "The heap of each worker.")
@@ -140,6 +146,12 @@ public final class FaultTestCommand implements Callable<Integer> {
           "With --coordinator: the cluster's checkpoint or state directory, to scan for stray files.")
   @Nullable String checkpointDirectory;
 
+  @Option(
+      names = "--catalog-address",
+      paramLabel = "HOST:PORT",
+      description = "With --coordinator: where the REST catalog listens for the coordinators.")
+  String catalogAddress = "127.0.0.1:0";
+
   @Option(names = "--check-only", description = "Checks the history in DIR, and runs nothing.")
   boolean checkOnly;
 
@@ -168,6 +180,15 @@ public final class FaultTestCommand implements Callable<Integer> {
     if ((coordinatorUrls == null) != (warehouse == null)) {
       throw new CommandLine.ParameterException(
           specification.commandLine(), "--coordinator and --warehouse need each other");
+    }
+    if (standalone) {
+      // A standalone query ends with its process, so no fetch can resume.
+      workloads = workloads.stream().filter(workload -> !workload.isQuery()).toList();
+      if (coordinatorUrls != null || workloads.isEmpty()) {
+        throw new CommandLine.ParameterException(
+            specification.commandLine(),
+            "--standalone needs a workload that writes a table, and no --coordinator");
+      }
     }
     if (Files.exists(historyPath) != checkOnly) {
       throw new CommandLine.ParameterException(

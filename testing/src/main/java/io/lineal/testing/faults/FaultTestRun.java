@@ -1,18 +1,25 @@
 package io.lineal.testing.faults;
 
 import io.lineal.cli.option.SecurityOptions;
+import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.protocol.Addresses;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.cluster.FaultInjector;
 import io.lineal.testing.faults.cluster.ProxiedCluster;
+import io.lineal.testing.faults.cluster.TcpProxy;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
 import io.lineal.testing.faults.workload.WorkloadData;
+import io.lineal.testing.process.LinealCommand;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +49,10 @@ final class FaultTestRun {
     } else if (options.storeKind == FaultTestCommand.StoreKind.MINIO) {
       try (MinioServer minio =
           MinioServer.startServer(options.directory.resolve("minio"), BUCKET)) {
-        runOnLocalCluster(Uris.S3_PREFIX + BUCKET, minio);
+        runLocally(Uris.S3_PREFIX + BUCKET, minio);
       }
     } else {
-      runOnLocalCluster(Uris.convertToUri(options.directory.resolve("store")), null);
+      runLocally(Uris.convertToUri(options.directory.resolve("store")), null);
     }
   }
 
@@ -58,31 +65,60 @@ final class FaultTestRun {
         options.checkpointDirectory == null
             ? null
             : getCheckpointUri(Uris.normalizeUri(options.checkpointDirectory));
-    try (Stores store = Stores.create()) {
-      Load load =
-          createLoad(store, rootUri, new Warehouse(rootUri + "/warehouse", null), checkpointUri);
+    try (Stores store = Stores.create();
+        RestCatalogServer catalog = startCatalog(rootUri);
+        TcpProxy catalogProxy = catalog == null ? null : exposeCatalog(catalog)) {
+      Warehouse warehouse =
+          createWarehouse(
+              rootUri, catalogProxy == null ? null : "http://" + catalogProxy.getAddress());
+      Load load = createLoad(store, rootUri, warehouse, checkpointUri);
+      String token = System.getenv(SecurityOptions.TOKEN_VARIABLE);
       load.generator()
-          .runJobs(
-              () -> new LinealClient(urls, System.getenv(SecurityOptions.TOKEN_VARIABLE)),
-              load.storeLister());
+          .runJobs(() -> createClient(new LinealClient(urls, token)), load.storeLister());
       load.generator().recordFinalState(load.storeLister());
     }
   }
 
-  private void runOnLocalCluster(String rootUri, @Nullable MinioServer minio) throws Exception {
+  private void runLocally(String rootUri, @Nullable MinioServer minio) throws Exception {
+    Map<String, String> environment = minio == null ? Map.of() : minio.getEnvironment();
+    try (Stores store = Stores.create(environment);
+        RestCatalogServer catalog = startCatalog(rootUri);
+        FaultyProxy catalogProxy = catalog == null ? null : new FaultyProxy(catalog.getUrl())) {
+      Warehouse warehouse =
+          createWarehouse(rootUri, catalogProxy == null ? null : catalogProxy.getUrl());
+      if (options.standalone) {
+        runStandalone(store, rootUri, warehouse, new LinealCommand(environment));
+      } else {
+        runOnLocalCluster(store, rootUri, warehouse, minio, catalogProxy);
+      }
+    }
+  }
+
+  private void runStandalone(Store store, String rootUri, Warehouse warehouse, LinealCommand lineal)
+      throws Exception {
+    Load load = createLoad(store, rootUri, warehouse, null);
+    load.generator()
+        .runJobs(() -> new StandaloneClient(options, lineal, history), load.storeLister());
+    StandaloneClient client = new StandaloneClient(options, lineal, history);
+    client.runLastJob(warehouse.getAddress());
+    String scratchUri = Uris.convertToUri(client.getScratchDirectory());
+    load.recordFinalState(
+        () -> store.listObjects(scratchUri).stream().map(Store.ObjectInfo::uri).toList());
+  }
+
+  private void runOnLocalCluster(
+      Store store,
+      String rootUri,
+      Warehouse warehouse,
+      @Nullable MinioServer minio,
+      @Nullable FaultyProxy catalogProxy)
+      throws Exception {
     String stateUri = Uris.resolveUri(rootUri, "state");
     String checkpointUri = getCheckpointUri(stateUri);
-    try (Stores store = Stores.create(minio == null ? Map.of() : minio.getEnvironment());
-        ProxiedCluster cluster =
-            new ProxiedCluster(
-                options.directory, stateUri, minio, options.workerCount, options.workerHeap);
-        RestCatalogServer catalog = options.restCatalog ? new RestCatalogServer(rootUri) : null;
-        FaultyProxy catalogProxy = catalog == null ? null : new FaultyProxy(catalog.getUrl())) {
+    try (ProxiedCluster cluster =
+        new ProxiedCluster(
+            options.directory, stateUri, minio, options.workerCount, options.workerHeap)) {
       cluster.setStoreDelay(options.storeDelay);
-      Warehouse warehouse =
-          new Warehouse(
-              Uris.resolveUri(rootUri, RestCatalogServer.NAMESPACE),
-              catalogProxy == null ? null : catalogProxy.getUrl());
       Load load = createLoad(store, rootUri, warehouse, checkpointUri);
       try (var _ =
           new FaultInjector(
@@ -93,18 +129,38 @@ final class FaultTestRun {
               history,
               new FaultInjector.Schedule(
                   options.faultKinds, options.faultInterval, options.maxOutage, options.seed))) {
-        load.generator().runJobs(cluster::createClient, load.storeLister());
+        load.generator().runJobs(() -> createClient(cluster.createClient()), load.storeLister());
       }
-      load.generator()
-          .recordFinalState(
-              () ->
-                  Stream.concat(
-                          load.storeLister().get().stream(), cluster.listWorkerFiles().stream())
-                      .toList());
+      load.recordFinalState(cluster::listWorkerFiles);
     }
   }
 
-  private record Load(LoadGenerator generator, Supplier<List<String>> storeLister) {}
+  private record Load(LoadGenerator generator, Supplier<List<String>> storeLister) {
+    void recordFinalState(Supplier<List<String>> diskLister) throws Exception {
+      generator.recordFinalState(
+          () -> Stream.concat(storeLister.get().stream(), diskLister.get().stream()).toList());
+    }
+  }
+
+  private JobClient createClient(JobService service) {
+    return new ClusterClient(
+        service, new ResultFetcher(reference, history, options.directory), history);
+  }
+
+  private @Nullable RestCatalogServer startCatalog(String rootUri) throws Exception {
+    return options.restCatalog ? new RestCatalogServer(rootUri) : null;
+  }
+
+  private TcpProxy exposeCatalog(RestCatalogServer catalog) throws IOException {
+    URI url = URI.create(catalog.getUrl());
+    return new TcpProxy(
+        Addresses.resolveAddress(Addresses.parseAddress(options.catalogAddress)),
+        new InetSocketAddress(url.getHost(), url.getPort()));
+  }
+
+  private static Warehouse createWarehouse(String rootUri, @Nullable String catalogUrl) {
+    return new Warehouse(Uris.resolveUri(rootUri, RestCatalogServer.NAMESPACE), catalogUrl);
+  }
 
   private Load createLoad(
       Store store, String rootUri, Warehouse warehouse, @Nullable String checkpointUri)

@@ -1,10 +1,10 @@
 package io.lineal.testing.faults;
 
-import io.lineal.client.JobService;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.faults.history.HistoryChecker;
-import io.lineal.testing.faults.history.HistoryEvent;
+import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
 import io.lineal.testing.faults.history.HistoryEvent.FileScan;
+import io.lineal.testing.faults.history.HistoryEvent.Submission;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.Workload;
 import io.lineal.testing.faults.workload.WorkloadData;
@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -35,6 +37,26 @@ final class LoadGenerator {
   private static final Duration READ_INTERVAL = Duration.ofMillis(500);
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(20);
 
+  /** Half of the jobs have the default checkpoint mode. */
+  private static final List<Map<String, String>> CHECKPOINT_SETTINGS =
+      List.of(
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          Map.of("checkpoint.target", "peer"),
+          Map.of("checkpoint", "always"),
+          Map.of("checkpoint", "never"),
+          Map.of("checkpoint", "always", "checkpoint.target", "peer"));
+
+  private static final List<Map<String, String>> PLAN_SETTINGS =
+      List.of(
+          Map.of(),
+          Map.of("shuffle.partitions", "24", "scan.tasks", "12"),
+          Map.of("shuffle.partitions", "16", "scan.tasks", "16", "join.broadcast_threshold", "0"),
+          Map.of(
+              "shuffle.partitions", "500", "scan.tasks", "100", "join.broadcast_threshold", "64k"));
+
   private final FaultTestCommand options;
   private final WorkloadData data;
   private final TableObserver observer;
@@ -52,14 +74,13 @@ final class LoadGenerator {
   }
 
   /** Runs all jobs. {@code storeLister} lists the files in the store that no table references. */
-  void runJobs(Supplier<JobService> serviceFactory, Supplier<List<String>> storeLister)
+  void runJobs(Supplier<JobClient> clientFactory, Supplier<List<String>> storeLister)
       throws InterruptedException, ExecutionException {
     List<Callable<Void>> tasks = new ArrayList<>();
     for (int index = 0; index < options.clientCount; index++) {
-      JobClient client =
-          new JobClient(
-              index, serviceFactory.get(), data, observer.getWarehouse().getAddress(), history);
-      tasks.add(() -> runClient(client));
+      JobClient client = clientFactory.get();
+      int clientIndex = index;
+      tasks.add(() -> runClient(client, clientIndex));
     }
     tasks.addAll(Collections.nCopies(READER_COUNT, this::readTables));
     tasks.add(
@@ -91,20 +112,17 @@ final class LoadGenerator {
     for (String table : listTables()) {
       observer.recordRead(table);
     }
+    observer.recordAllVersions(WorkloadData.PARTITIONED_TABLE);
   }
 
-  private Void runClient(JobClient client) throws IOException, InterruptedException {
+  private Void runClient(JobClient client, int clientIndex) throws Exception {
     try {
       for (long marker = lastMarker.incrementAndGet();
           marker <= options.jobCount && history.getTimeMillis() < options.duration.toMillis();
           marker = lastMarker.incrementAndGet()) {
         Workload workload = options.workloads.get((int) (marker % options.workloads.size()));
         try {
-          for (String table :
-              client.runJob(
-                  marker, workload, new SplittableRandom(options.seed * 1_000_003 + marker))) {
-            observer.recordRead(table);
-          }
+          runJob(client, clientIndex, marker, workload);
         } catch (LinealException | TimeoutException e) {
           // The checker reports the missing outcome.
           System.err.printf("The client of job %d (%s) stopped: %s%n", marker, workload, e);
@@ -115,6 +133,31 @@ final class LoadGenerator {
       runningClients.countDown();
     }
     return null;
+  }
+
+  private void runJob(JobClient client, int clientIndex, long marker, Workload workload)
+      throws Exception {
+    SplittableRandom random = new SplittableRandom(options.seed * 1_000_003 + marker);
+    Map<String, String> settings =
+        new TreeMap<>(CHECKPOINT_SETTINGS.get(random.nextInt(CHECKPOINT_SETTINGS.size())));
+    settings.putAll(PLAN_SETTINGS.get(random.nextInt(PLAN_SETTINGS.size())));
+    List<ExpectedOutput> outputs = data.getExpectedOutputs(workload, clientIndex);
+    String script =
+        workload.createScript(outputs.stream().map(ExpectedOutput::table).toList(), marker);
+    Submission job =
+        new Submission(
+            history.getTimeMillis(),
+            marker,
+            workload.name(),
+            settings,
+            workload.isQuery() ? List.of() : outputs,
+            workload.isQuery() ? outputs.getFirst() : null);
+    history.recordEvent(job);
+    client.runJob(
+        job, data.createRequest(script, observer.getWarehouse().getAddress(), settings), random);
+    for (ExpectedOutput output : job.outputs()) {
+      observer.recordRead(output.table());
+    }
   }
 
   private Void readTables() throws IOException, InterruptedException {
@@ -132,7 +175,7 @@ final class LoadGenerator {
             index ->
                 options.workloads.stream()
                     .flatMap(workload -> data.getExpectedOutputs(workload, index).stream()))
-        .map(HistoryEvent.ExpectedOutput::table)
+        .map(ExpectedOutput::table)
         .distinct()
         .toList();
   }

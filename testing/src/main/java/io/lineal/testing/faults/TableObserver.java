@@ -60,7 +60,8 @@ final class TableObserver {
       try {
         Table table = warehouse.loadTable(store, tableName);
         long version = table == null ? 0 : table.currentSnapshot().sequenceNumber();
-        List<JobRows> jobRows = table == null ? List.of() : readRows(table);
+        List<JobRows> jobRows =
+            table == null ? List.of() : readRows(table, table.currentSnapshot());
         history.recordEvent(
             new TableRead(startMillis, history.getTimeMillis(), tableName, version, jobRows));
         return;
@@ -69,6 +70,26 @@ final class TableObserver {
           history.recordEvent(new ReadFailure(history.getTimeMillis(), tableName, e.toString()));
           return;
         }
+      }
+    }
+  }
+
+  /**
+   * Records a read of each snapshot, because a concurrent writer can replace one before its read.
+   */
+  void recordAllVersions(String tableName) throws IOException {
+    Table table = warehouse.loadTable(store, tableName);
+    if (table == null) {
+      return;
+    }
+    for (Snapshot snapshot : table.snapshots()) {
+      try {
+        List<JobRows> jobRows = readRows(table, snapshot);
+        history.recordEvent(
+            new TableRead(
+                0, history.getTimeMillis(), tableName, snapshot.sequenceNumber(), jobRows));
+      } catch (RuntimeException | SQLException e) {
+        history.recordEvent(new ReadFailure(history.getTimeMillis(), tableName, e.toString()));
       }
     }
   }
@@ -112,9 +133,10 @@ final class TableObserver {
   }
 
   /** Downloads the files, because DuckDB reads S3 only with an extension. */
-  private List<JobRows> readRows(Table table) throws IOException, SQLException {
+  private List<JobRows> readRows(Table table, Snapshot snapshot) throws IOException, SQLException {
     List<Path> files = new ArrayList<>();
-    try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+    try (CloseableIterable<FileScanTask> tasks =
+        table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
       for (FileScanTask task : tasks) {
         ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(task.file().fileSizeInBytes()));
         store.readRange(Uris.normalizeUri(task.file().location()), null, 0, content);

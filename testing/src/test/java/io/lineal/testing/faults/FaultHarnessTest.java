@@ -32,4 +32,21 @@ class FaultHarnessTest {
         .hasSize(9)
         .anyMatch(outcome -> !outcome.publishedTables().isEmpty());
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--fault-interval=PT2S", "--standalone"})
+  void keepsPromisesForPartitionsAndResults(String faultOption, @TempDir Path directory) {
+    int exitCode =
+        FaultTestCommand.runCommand(
+            "--directory=" + directory,
+            faultOption,
+            "--workloads=PARTITION_OVERWRITE,PARTITION_APPEND,STATIC_PARTITION_OVERWRITE,SORTED_QUERY,RANDOM_QUERY",
+            "--jobs=5",
+            "--clients=5",
+            "--clicks=5000",
+            "--workers=2",
+            "--max-outage=PT2S");
+
+    assertThat(exitCode).isZero();
+  }
 }

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Forwards TCP connections between loopback addresses. While blocked, it holds their data back. */
-final class TcpProxy implements Closeable {
+/** Forwards TCP connections. While blocked, it holds their data back. */
+public final class TcpProxy implements Closeable {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final long POLL_MILLIS = 20;
 
@@ -23,13 +23,13 @@ final class TcpProxy implements Closeable {
   private final AtomicInteger blockCount = new AtomicInteger();
   private volatile Duration chunkDelay = Duration.ZERO;
 
-  TcpProxy(InetSocketAddress address, InetSocketAddress target) throws IOException {
+  public TcpProxy(InetSocketAddress address, InetSocketAddress target) throws IOException {
     this.target = target;
     listener.bind(address, 1000);
     Thread.startVirtualThread(this::acceptConnections);
   }
 
-  String getAddress() {
+  public String getAddress() {
     return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
   }
 

@@ -10,14 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The events of a run, indexed by the marker of their job. */
 public final class History {
+  static final int SIGKILL_EXIT_CODE = 137;
+
   private final List<HistoryEvent> events;
   private final Map<Long, Submission> submissions = new TreeMap<>();
   private final Map<Long, Outcome> outcomes = new HashMap<>();
+  private final Map<Long, RunExit> runExits = new HashMap<>();
 
   public History(List<HistoryEvent> events) {
     this.events = List.copyOf(events);
     getEvents(Submission.class).forEach(event -> submissions.put(event.marker(), event));
     getEvents(Outcome.class).forEach(event -> outcomes.put(event.marker(), event));
+    getEvents(RunExit.class).forEach(event -> runExits.put(event.marker(), event));
   }
 
   public <T extends HistoryEvent> List<T> getEvents(Class<T> type) {
@@ -30,6 +34,10 @@ public final class History {
 
   @Nullable Outcome findOutcome(long marker) {
     return outcomes.get(marker);
+  }
+
+  @Nullable RunExit findRunExit(long marker) {
+    return runExits.get(marker);
   }
 
   @Nullable ExpectedOutput findExpectedOutput(long marker, String table) {
@@ -48,5 +56,16 @@ public final class History {
     return outcome != null && outcome.publishedTables().contains(table)
         ? outcome.timeMillis()
         : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the latest time of the job's commit in the table's serial order. A run that was killed
+   * before its report may have committed, but never after a job that was submitted later.
+   */
+  long getCommitDeadlineMillis(long marker, String table) {
+    RunExit exit = runExits.get(marker);
+    return exit != null && exit.exitCode() == SIGKILL_EXIT_CODE && !outcomes.containsKey(marker)
+        ? exit.timeMillis()
+        : getPublishedMillis(marker, table);
   }
 }

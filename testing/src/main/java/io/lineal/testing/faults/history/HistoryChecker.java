@@ -1,6 +1,7 @@
 package io.lineal.testing.faults.history;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.lineal.cli.ExitCodes;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.faults.cluster.FaultKind;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tests a history against promises P1 to P4. It knows only what clients and readers observed. */
@@ -20,6 +22,7 @@ public final class HistoryChecker {
   public static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
 
   private static final long MAX_FAULT_DELAY_MILLIS = 1000;
+  private static final int SIGTERM_EXIT_CODE = 143;
 
   /** The workloads are valid, so any other code blames the wrong cause. */
   private static final Set<ErrorCode> FAULT_ERROR_CODES =
@@ -43,6 +46,7 @@ public final class HistoryChecker {
     HistoryChecker checker = new HistoryChecker(history);
     for (Submission submission : history.getSubmissions()) {
       checker.checkOutcome(submission);
+      checker.checkResult(submission);
       checker.checkAttempts(submission);
       checker.checkRecoveries(submission);
     }
@@ -56,6 +60,7 @@ public final class HistoryChecker {
             failure ->
                 checker.addViolation(
                     "P3: table %s was unreadable: %s", failure.table(), failure.message()));
+    checker.checkPartitionedTables();
     checker.checkCleanup();
     return List.copyOf(checker.violations);
   }
@@ -72,8 +77,16 @@ public final class HistoryChecker {
       addViolation("P2: the submission key of job %d started several jobs: %s", marker, jobIds);
     }
     Outcome outcome = history.findOutcome(marker);
+    RunExit exit = history.findRunExit(marker);
+    if (exit != null && !isValidExitCode(exit.exitCode(), outcome)) {
+      addViolation(
+          "P4: job %d exited with code %d, and reported state %s",
+          marker, exit.exitCode(), outcome == null ? null : outcome.state());
+    }
     if (outcome == null) {
-      addViolation("P4: job %d %s has no outcome", marker, jobIds);
+      if (exit == null) {
+        addViolation("P4: job %d %s has no outcome", marker, jobIds);
+      }
       return;
     }
     List<String> tables = submission.outputs().stream().map(ExpectedOutput::table).toList();
@@ -97,6 +110,59 @@ public final class HistoryChecker {
         addViolation("P4: job %d reported output %s, which no reader saw", marker, table);
       }
     }
+  }
+
+  /** SIGTERM before the submit ends the JVM, which has published nothing. */
+  private static boolean isValidExitCode(int exitCode, @Nullable Outcome outcome) {
+    int expected =
+        outcome == null
+            ? SIGTERM_EXIT_CODE
+            : switch (outcome.state()) {
+              case SUCCEEDED -> ExitCodes.SUCCESS;
+              case CANCELLED -> ExitCodes.CANCELLED;
+              default -> ExitCodes.FAILED;
+            };
+    return exitCode == expected || exitCode == History.SIGKILL_EXIT_CODE;
+  }
+
+  /** The pages of a successful query are its whole result; any other query has no rows. */
+  private void checkResult(Submission job) {
+    Outcome outcome = history.findOutcome(job.marker());
+    ExpectedOutput expected = job.result();
+    if (expected == null || outcome == null) {
+      return;
+    }
+    ResultRead read =
+        history.getEvents(ResultRead.class).stream()
+            .filter(event -> event.marker() == job.marker())
+            .findFirst()
+            .orElse(null);
+    boolean succeeded = outcome.state() == JobState.SUCCEEDED;
+    if (read == null
+        || read.errorCode() != (succeeded ? null : ErrorCode.RESULT_UNAVAILABLE)
+        || !read.jobRows().stream()
+            .map(JobRows::marker)
+            .toList()
+            .equals(succeeded ? List.of(job.marker()) : List.of())) {
+      addViolation("P4: job %d is %s with the result %s", job.marker(), outcome.state(), read);
+    } else if (succeeded) {
+      checkContent("the result of job " + job.marker(), read.jobRows().getFirst(), expected);
+    }
+  }
+
+  private void checkPartitionedTables() {
+    history.getSubmissions().stream()
+        .flatMap(job -> job.outputs().stream())
+        .filter(output -> !output.partitions().isEmpty())
+        .map(ExpectedOutput::table)
+        .distinct()
+        .forEach(
+            table ->
+                violations.addAll(
+                    PartitionChecker.findViolations(
+                        history,
+                        table,
+                        reads.stream().filter(read -> read.table().equals(table)).toList())));
   }
 
   private boolean hasNamedCause(Outcome outcome) {
@@ -127,8 +193,10 @@ public final class HistoryChecker {
         addViolation("P2: a deterministic task of job %d changed: %s", job.marker(), entry);
       } else if (entry.startsWith("ROLLBACK") && !mayRollBack) {
         addViolation("P1: job %d lost a checkpointed segment: %s", job.marker(), entry);
-      } else if (entry.contains("with INTERNAL")
+      } else if (entry.contains("with DISK_FAILED")
           && !hasFault(job, outcome, FaultKind.DAMAGE_WORKER_FILES)) {
+        addViolation("P4: job %d blamed an undamaged disk: %s", job.marker(), entry);
+      } else if (entry.contains("with INTERNAL")) {
         addViolation("P4: job %d had an internal error: %s", job.marker(), entry);
       }
     }
@@ -147,8 +215,10 @@ public final class HistoryChecker {
   /** All reads of all outputs of a job must show the same attempt and the same random values. */
   private void checkAttempts(Submission submission) {
     List<JobRows> jobRows =
-        reads.stream()
-            .flatMap(read -> read.jobRows().stream())
+        Stream.concat(
+                reads.stream().map(TableRead::jobRows),
+                history.getEvents(ResultRead.class).stream().map(ResultRead::jobRows))
+            .flatMap(List::stream)
             .filter(rows -> rows.marker() == submission.marker())
             .toList();
     List<Long> tags =
@@ -170,17 +240,26 @@ public final class HistoryChecker {
     String subject =
         "job %d in version %d of %s".formatted(rows.marker(), read.version(), read.table());
     if (expected == null
-        || history.getPublishedMillis(rows.marker(), read.table()) == Long.MAX_VALUE) {
+        || history.getCommitDeadlineMillis(rows.marker(), read.table()) == Long.MAX_VALUE) {
       addViolation("P3: %s is visible, but did not report that output", subject);
       return;
     }
-    if (!expected.append() && read.jobRows().size() > 1) {
+    if (!expected.append() && expected.partitions().isEmpty() && read.jobRows().size() > 1) {
       addViolation("P3: %s is mixed with rows of another job", subject);
     }
+    checkContent(subject, rows, expected);
+  }
+
+  /**
+   * Later jobs replace some rows of a partitioned output, so {@link PartitionChecker} counts them.
+   */
+  private void checkContent(String subject, JobRows rows, ExpectedOutput expected) {
     if (expected.tagged() && rows.attemptTags().isEmpty()) {
       addViolation("P1: %s has no attempt tag", subject);
     }
-    if (rows.rowCount() != expected.rowCount() || !rows.checksum().equals(expected.checksum())) {
+    if (expected.partitions().isEmpty()
+        && (rows.rowCount() != expected.rowCount()
+            || !rows.checksum().equals(expected.checksum()))) {
       addViolation(
           "P2: %s has %d rows with checksum %s; expected %d with %s",
           subject, rows.rowCount(), rows.checksum(), expected.rowCount(), expected.checksum());
@@ -192,6 +271,7 @@ public final class HistoryChecker {
     for (Submission job : history.getSubmissions()) {
       ExpectedOutput output = history.findExpectedOutput(job.marker(), read.table());
       if (output != null
+          && output.partitions().isEmpty()
           && history.getPublishedMillis(job.marker(), read.table()) < read.startMillis()
           && !containsJob(read, job.marker())
           && (output.append() || !canFollowJob(read, job))) {
@@ -218,7 +298,8 @@ public final class HistoryChecker {
   private boolean canFollowJob(TableRead read, Submission job) {
     return read.jobRows().stream()
         .anyMatch(
-            rows -> history.getPublishedMillis(rows.marker(), read.table()) > job.timeMillis());
+            rows ->
+                history.getCommitDeadlineMillis(rows.marker(), read.table()) > job.timeMillis());
   }
 
   private void checkCleanup() {

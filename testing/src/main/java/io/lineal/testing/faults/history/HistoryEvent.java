@@ -1,9 +1,12 @@
 package io.lineal.testing.faults.history;
 
 import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a client sent or received. Times are milliseconds on the harness's monotonic clock. */
@@ -12,13 +15,15 @@ public sealed interface HistoryEvent {
    * Precedes the first request of a job.
    *
    * @param marker identifies the job, which writes it into every output row
+   * @param result the rows of its query, or null if it has none
    */
   record Submission(
       long timeMillis,
       long marker,
       String workload,
       Map<String, String> settings,
-      List<ExpectedOutput> outputs)
+      List<ExpectedOutput> outputs,
+      @Nullable ExpectedOutput result)
       implements HistoryEvent {}
 
   /** The reply to a submit. A submit that is repeated with the same key has several. */
@@ -41,11 +46,49 @@ public sealed interface HistoryEvent {
       List<String> publishedTables,
       Map<String, Long> recoveryCounts,
       List<String> timeline)
+      implements HistoryEvent {
+    public static Outcome createFromStatus(long timeMillis, long marker, JobStatus status) {
+      return new Outcome(
+          timeMillis,
+          marker,
+          status.state(),
+          status.errorCode(),
+          status.errorMessage(),
+          status.outputs().stream().map(JobStatus.Output::table).toList(),
+          countRecoveries(status),
+          status.timeline().stream().map(event -> event.kind() + ": " + event.message()).toList());
+    }
+
+    private static Map<String, Long> countRecoveries(JobStatus status) {
+      Map<String, Long> counts = new TreeMap<>();
+      status.timeline().forEach(event -> counts.merge(event.kind(), 1L, Long::sum));
+      for (StageStatus stage : status.stages()) {
+        counts.merge("recomputed_tasks", stage.recomputedTaskCount(), Long::sum);
+        counts.merge("checkpoint_reads", stage.checkpointReadCount(), Long::sum);
+        counts.merge("speculative_batches", (long) stage.speculativeBatchCount(), Long::sum);
+        counts.merge("spilled_bytes", stage.spilledBytes(), Long::sum);
+      }
+      counts.values().removeIf(count -> count == 0);
+      return counts;
+    }
+  }
+
+  /** The end of a standalone run's process. A run that wrote its report also has an outcome. */
+  record RunExit(long timeMillis, long marker, int exitCode) implements HistoryEvent {}
+
+  /** The rows of a query that a client received, and the error that ended the fetch, if any. */
+  record ResultRead(
+      long startMillis,
+      long endMillis,
+      long marker,
+      List<JobRows> jobRows,
+      @Nullable ErrorCode errorCode,
+      @Nullable String errorMessage)
       implements HistoryEvent {}
 
   /**
    * A complete read of a table's latest snapshot; the version is its sequence number, or 0 without
-   * a table.
+   * a table. A read of an earlier snapshot starts at time 0, because it need not be recent.
    */
   record TableRead(
       long startMillis, long endMillis, String table, long version, List<JobRows> jobRows)
@@ -67,20 +110,28 @@ public sealed interface HistoryEvent {
    * A table that a job writes, with the result of the reference run.
    *
    * @param tagged whether the rows carry the attempt tag of a random stage
+   * @param partitions as in {@link JobRows}
    */
   record ExpectedOutput(
-      String table, boolean append, boolean tagged, long rowCount, String checksum) {}
+      String table,
+      boolean append,
+      boolean tagged,
+      long rowCount,
+      String checksum,
+      Map<String, String> partitions) {}
 
   /**
    * The rows of a table that carry one marker.
    *
    * @param checksum covers the columns that do not depend on random values
    * @param randomSum the sum of the column {@code random_value}, or null if there is none
+   * @param partitions the row count and checksum for each value of the column {@code partition_key}
    */
   record JobRows(
       long marker,
       long rowCount,
       String checksum,
       List<Long> attemptTags,
-      @Nullable String randomSum) {}
+      @Nullable String randomSum,
+      Map<String, String> partitions) {}
 }

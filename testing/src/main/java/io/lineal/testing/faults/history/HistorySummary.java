@@ -48,11 +48,17 @@ public final class HistorySummary {
     output.println("Jobs that had: " + jobCountsByRecovery);
     output.println(
         "Faults: " + countValues(history.getEvents(Fault.class).stream().map(Fault::kind)));
+    output.println(
+        "Exit codes of standalone runs: "
+            + countValues(
+                history.getEvents(RunExit.class).stream()
+                    .map(exit -> String.valueOf(exit.exitCode()))));
     output.printf(
-        "%d jobs, %d faults, %d table reads%n",
+        "%d jobs, %d faults, %d table reads, %d query results%n",
         history.getSubmissions().size(),
         history.getEvents(Fault.class).size(),
-        history.getEvents(TableRead.class).size());
+        history.getEvents(TableRead.class).size(),
+        history.getEvents(ResultRead.class).size());
   }
 
   private static Map<String, Long> countValues(Stream<String> values) {

@@ -9,7 +9,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
@@ -49,6 +52,10 @@ public final class ReferenceEngine implements AutoCloseable {
           columns.add(result.getString(1));
         }
       }
+      Map<Long, Map<String, String>> partitions =
+          columns.contains("partition_key")
+              ? summarizePartitions(statement, query, columns)
+              : Map.of();
       List<JobRows> jobRows = new ArrayList<>();
       try (ResultSet result = statement.executeQuery(createSummaryQuery(query, columns))) {
         while (result.next()) {
@@ -62,7 +69,8 @@ public final class ReferenceEngine implements AutoCloseable {
                   result.getLong(2),
                   result.getString(3),
                   tags,
-                  result.getString(5)));
+                  result.getString(5),
+                  partitions.getOrDefault(result.getLong(1), Map.of())));
         }
       }
       return jobRows;
@@ -78,24 +86,42 @@ public final class ReferenceEngine implements AutoCloseable {
     database.close();
   }
 
+  private static Map<Long, Map<String, String>> summarizePartitions(
+      Statement statement, String query, List<String> columns) throws SQLException {
+    Map<Long, Map<String, String>> partitionsByMarker = new HashMap<>();
+    try (ResultSet result =
+        statement.executeQuery(
+            "SELECT job_marker, partition_key, COUNT(*) || ':' || %s FROM (%s) GROUP BY 1, 2"
+                .formatted(createChecksumExpression(columns), query))) {
+      while (result.next()) {
+        partitionsByMarker
+            .computeIfAbsent(result.getLong(1), _ -> new TreeMap<>())
+            .put(String.valueOf(result.getString(2)), result.getString(3));
+      }
+    }
+    return partitionsByMarker;
+  }
+
   /** Values are hashed as text, because the engines give sums different integer types. */
+  private static String createChecksumExpression(List<String> columns) {
+    return columns.stream()
+        .filter(column -> !VARYING_COLUMN.matcher(column).matches())
+        .map(column -> "COALESCE(%s::VARCHAR, '<null>')".formatted(column))
+        .collect(Collectors.joining(", ", "SUM(hash(concat_ws('|', ", ")))"));
+  }
+
   private static String createSummaryQuery(String query, List<String> columns) {
-    String rowText =
-        columns.stream()
-            .filter(column -> !VARYING_COLUMN.matcher(column).matches())
-            .map(column -> "COALESCE(%s::VARCHAR, '<null>')".formatted(column))
-            .collect(Collectors.joining(", "));
     String tagBounds =
         columns.stream()
             .filter(column -> column.endsWith("attempt_tag"))
             .map(column -> "MIN(%1$s), MAX(%1$s)".formatted(column))
             .collect(Collectors.joining(", "));
     return """
-        SELECT job_marker, COUNT(*), SUM(hash(concat_ws('|', %s)))::VARCHAR,
+        SELECT job_marker, COUNT(*), %s::VARCHAR,
                list_sort(list_distinct([%s]::BIGINT[])), %s::VARCHAR
         FROM (%s) GROUP BY job_marker ORDER BY job_marker"""
         .formatted(
-            rowText,
+            createChecksumExpression(columns),
             tagBounds,
             columns.contains("random_value") ? "SUM(random_value)" : "NULL",
             query);

@@ -189,13 +189,64 @@ public enum Workload {
           SELECT a.*, b.digest AS joined_digest, b.attempt_tag AS joined_attempt_tag
           FROM drawn a LEFT JOIN drawn b ON a.visit_id = b.visit_id AND a.salt = b.salt
           WHERE DELAY_ROW(a.visit_id + COALESCE(b.salt, 0))""",
-          "SELECT *, digest AS joined_digest FROM visits"));
+          "SELECT *, digest AS joined_digest FROM visits")),
+
+  /** This and the next two workloads write overlapping partitions of one table at the same time. */
+  PARTITION_OVERWRITE(
+      createDrawnView("FLOOR(RAND() * 64)"),
+      Output.createPartitioned(
+          Kind.PARTITION_OVERWRITE, "CASE campaign_id % 3 WHEN 0 THEN 'a' WHEN 1 THEN 'b/ü' END")),
+
+  PARTITION_APPEND(
+      createDrawnView("FLOOR(RAND() * 64)"),
+      Output.createPartitioned(
+          Kind.PARTITION_APPEND, "CASE campaign_id % 4 WHEN 0 THEN 'b/ü' WHEN 1 THEN 'c' END")),
+
+  STATIC_PARTITION_OVERWRITE(
+      createDrawnView("FLOOR(RAND() * 64)"),
+      Output.createPartitioned(Kind.PARTITION_OVERWRITE, "'c'")) {
+    @Override
+    public String createScript(List<String> tables, long marker) {
+      return super.createScript(tables, marker)
+          .replace("(partition_key)", "(partition_key = 'c')")
+          .replace(", 'c' AS partition_key", "");
+    }
+  },
+
+  /** A result that exceeds the socket buffers. The client numbers the rows as they arrive. */
+  SORTED_QUERY(
+      "",
+      new Output(
+          Kind.RESULT,
+          "SELECT visit_id, title, digest FROM visits WHERE DELAY_ROW(visit_id)",
+          "SELECT visit_id, title, digest, ROW_NUMBER() OVER (ORDER BY digest) - 1 AS row_index FROM visits")) {
+    @Override
+    public String createScript(List<String> tables, long marker) {
+      return super.createScript(tables, marker).replace(";", " ORDER BY digest");
+    }
+  },
+
+  /** A small result without an order, whose pages must still fit together. */
+  RANDOM_QUERY(
+      createDrawnView("FLOOR(RAND() * 64)"),
+      new Output(
+          Kind.RESULT, Output.SALTED_COUNTS.formatted(""), Output.DRAWN_TOTALS.referenceQuery()));
 
   /** How an output is written, and whether it has attempt tags. */
   public enum Kind {
-    PLAIN,
-    TAGGED,
-    APPEND
+    PLAIN("INSERT OVERWRITE %s"),
+    TAGGED("INSERT OVERWRITE %s"),
+    APPEND("INSERT INTO %s"),
+    PARTITION_OVERWRITE("INSERT OVERWRITE %s PARTITION (partition_key)"),
+    PARTITION_APPEND("INSERT INTO %s PARTITION (partition_key)"),
+    /** The rows go to the client. */
+    RESULT("");
+
+    private final String statementFormat;
+
+    Kind(String statementFormat) {
+      this.statementFormat = statementFormat;
+    }
   }
 
   /** A query, and the DuckDB query for those of its columns that do not vary. */
@@ -217,8 +268,24 @@ public enum Workload {
         FROM drawn GROUP BY campaign_id""",
             "SELECT campaign_id, COUNT(DISTINCT click_id) AS click_count FROM clicks GROUP BY campaign_id");
 
+    /** The counts are wrong if the shuffle on the salt loses or repeats a row. */
+    static final String SALTED_COUNTS =
+        """
+        SELECT campaign_id, SUM(salt_count) AS click_count,
+               MIN(attempt_tag) AS min_attempt_tag, MAX(attempt_tag) AS max_attempt_tag%s
+        FROM (SELECT campaign_id, salt, attempt_tag, COUNT(*) AS salt_count FROM drawn GROUP BY campaign_id, salt, attempt_tag) s
+        WHERE DELAY_ROW(20 * (salt + salt_count)) GROUP BY campaign_id""";
+
     Output(Kind kind, String query) {
       this(kind, query, query);
+    }
+
+    static Output createPartitioned(Kind kind, String keyExpression) {
+      String keyColumn = ", " + keyExpression + " AS partition_key";
+      return new Output(
+          kind,
+          SALTED_COUNTS.formatted(keyColumn),
+          "SELECT *%s FROM (%s)".formatted(keyColumn, DRAWN_TOTALS.referenceQuery()));
     }
   }
 
@@ -236,16 +303,19 @@ public enum Workload {
     return outputs;
   }
 
+  public boolean isQuery() {
+    return outputs.getFirst().kind() == Kind.RESULT;
+  }
+
   /** Returns the script that writes each output to the table with the same index. */
   public String createScript(List<String> tables, long marker) {
     StringJoiner script = new StringJoiner(getSeparator(), viewStatement, ";");
     for (int index = 0; index < outputs.size(); index++) {
       Output output = outputs.get(index);
       script.add(
-          "INSERT %s %s SELECT %d AS job_marker, q.* FROM (%s) q"
+          "%s SELECT %d AS job_marker, q.* FROM (%s) q"
               .formatted(
-                  output.kind() == Kind.APPEND ? "INTO" : "OVERWRITE",
-                  tables.get(index),
+                  output.kind().statementFormat.formatted(tables.get(index)),
                   marker,
                   output.query()));
     }

@@ -5,6 +5,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
 import io.lineal.testing.faults.history.HistoryEvent.JobRows;
+import io.lineal.testing.faults.workload.Workload.Kind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -21,6 +22,8 @@ import java.util.UUID;
 
 /** The input tables and user functions of a run in its store, and the expected outputs. */
 public final class WorkloadData {
+  public static final String PARTITIONED_TABLE = "partitioned";
+
   /** The file {@code name} has the rows of {@code table} that meet {@code condition}. */
   private record InputFile(String table, String name, String condition) {}
 
@@ -89,17 +92,23 @@ public final class WorkloadData {
   public List<ExpectedOutput> getExpectedOutputs(Workload workload, int clientIndex) {
     List<ExpectedOutput> outputs = new ArrayList<>();
     for (Workload.Output output : workload.getOutputs()) {
-      boolean append = output.kind() == Workload.Kind.APPEND;
+      Kind kind = output.kind();
       String table =
-          append ? "appended" : "client%d_output%d".formatted(clientIndex, outputs.size());
+          switch (kind) {
+            case APPEND -> "appended";
+            case PARTITION_OVERWRITE, PARTITION_APPEND -> PARTITIONED_TABLE;
+            case PLAIN, TAGGED, RESULT ->
+                "client%d_output%d".formatted(clientIndex, outputs.size());
+          };
       JobRows rows = Objects.requireNonNull(expectedRows.get(output));
       outputs.add(
           new ExpectedOutput(
               table,
-              append,
-              output.kind() == Workload.Kind.TAGGED,
+              kind == Kind.APPEND || kind == Kind.PARTITION_APPEND,
+              kind == Kind.TAGGED || output.query().contains("attempt_tag"),
               rows.rowCount(),
-              rows.checksum()));
+              rows.checksum(),
+              rows.partitions()));
     }
     return outputs;
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,8 +22,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test changes a valid history in one way, and expects the checker to report it. */
 class HistoryCheckerTest {
-  private static final ExpectedOutput OVERWRITE = new ExpectedOutput("t", false, true, 10, "77");
-  private static final ExpectedOutput APPEND = new ExpectedOutput("log", true, false, 10, "77");
+  private static final ExpectedOutput OVERWRITE =
+      new ExpectedOutput("t", false, true, 10, "77", Map.of());
+  private static final ExpectedOutput APPEND =
+      new ExpectedOutput("log", true, false, 10, "77", Map.of());
 
   private final List<HistoryEvent> events = new ArrayList<>();
 
@@ -63,26 +66,26 @@ class HistoryCheckerTest {
 
   @Test
   void rejectsMixedAttempts() {
-    addRead("t", new JobRows(2, 10, "77", List.of(2L, 9L), "5"));
+    addRead("t", new JobRows(2, 10, "77", List.of(2L, 9L), "5", Map.of()));
     assertViolation("P1: the outputs of job 2 have attempt tags [2, 9]");
   }
 
   @Test
   void rejectsOutputsWithDifferentRandomValues() {
-    addRead("t", new JobRows(2, 10, "77", List.of(2L), "6"));
+    addRead("t", new JobRows(2, 10, "77", List.of(2L), "6", Map.of()));
     assertViolation("P1: the outputs of job 2 have different sums");
   }
 
   @Test
   void rejectsMissingAttemptTags() {
-    addRead("t", new JobRows(2, 10, "77", List.of(), "5"));
+    addRead("t", new JobRows(2, 10, "77", List.of(), "5", Map.of()));
     assertViolation("P1: job 2 in version 3 of t has no attempt tag");
   }
 
   @ParameterizedTest
   @CsvSource({"9,77", "20,154", "10,78"})
   void rejectsLostDuplicatedAndChangedRows(long rowCount, String checksum) {
-    addRead("t", new JobRows(2, rowCount, checksum, List.of(2L), "5"));
+    addRead("t", new JobRows(2, rowCount, checksum, List.of(2L), "5", Map.of()));
     assertViolation("P2: job 2 in version 3 of t has " + rowCount + " rows");
   }
 
@@ -164,7 +167,7 @@ class HistoryCheckerTest {
 
   @Test
   void rejectsJobWithoutOutcome() {
-    events.add(new Submission(300, 3, "test", Map.of(), List.of(OVERWRITE)));
+    events.add(new Submission(300, 3, "test", Map.of(), List.of(OVERWRITE), null));
     assertViolation("P4: job 3 [] has no outcome");
   }
 
@@ -172,11 +175,12 @@ class HistoryCheckerTest {
   @CsvSource({
     "auto, ROLLBACK: task 4 has another fingerprint, P2: a deterministic task of job 3,",
     "always, ROLLBACK: worker w was lost, P1: job 3 lost a checkpointed segment, DAMAGE_CHECKPOINTS",
-    "auto, BATCH_FAILED: failed with INTERNAL, P4: job 3 had an internal error, DAMAGE_WORKER_FILES"
+    "auto, BATCH_FAILED: failed with INTERNAL, P4: job 3 had an internal error,",
+    "auto, BATCH_FAILED: failed with DISK_FAILED, P4: job 3 blamed an undamaged disk, DAMAGE_WORKER_FILES"
   })
   void rejectsRecoveryThatNoFaultExplains(
       String mode, String entry, String violation, @Nullable String explainingFault) {
-    events.add(new Submission(5000, 3, "test", Map.of("checkpoint", mode), List.of()));
+    events.add(new Submission(5000, 3, "test", Map.of("checkpoint", mode), List.of(), null));
     events.add(
         new Outcome(5010, 3, JobState.SUCCEEDED, null, null, List.of(), Map.of(), List.of(entry)));
     events.add(new Fault(5005, "KILL_WORKER", List.of()));
@@ -190,9 +194,114 @@ class HistoryCheckerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SUCCEEDED, 10, 77, 3, ,",
+    "CANCELLED, 0, 0, 3, RESULT_UNAVAILABLE,",
+    "SUCCEEDED, 11, 77, 3, , P2: the result of job 3 has 11 rows",
+    "SUCCEEDED, 10, 78, 3, , P2: the result of job 3 has 10 rows",
+    "SUCCEEDED, 10, 77, 9, , P1: the outputs of job 3 have attempt tags",
+    "SUCCEEDED, 0, 0, 3, , P4: job 3 is SUCCEEDED with the result",
+    "SUCCEEDED, 10, 77, 3, RESULT_UNAVAILABLE, P4: job 3 is SUCCEEDED with the result",
+    "CANCELLED, 10, 77, 3, , P4: job 3 is CANCELLED with the result"
+  })
+  void acceptsOnlyWholeResultOfSuccessfulQuery(
+      JobState state,
+      long rowCount,
+      String checksum,
+      long secondTag,
+      @Nullable ErrorCode errorCode,
+      @Nullable String violation) {
+    events.add(new Submission(300, 3, "test", Map.of(), List.of(), OVERWRITE));
+    events.add(new CancelRequest(305, 3));
+    events.add(new Outcome(310, 3, state, null, null, List.of(), Map.of(), List.of()));
+    assertViolation("P4: job 3 is " + state + " with the result null");
+    JobRows rows = new JobRows(3, rowCount, checksum, List.of(3L, secondTag), null, Map.of());
+    events.add(
+        new ResultRead(320, 330, 3, rowCount == 0 ? List.of() : List.of(rows), errorCode, null));
+    assertViolation(violation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "300, 137, true,",
+    "300, 137, false,",
+    "300, 143, false,",
+    "300, 143, true, P3: job 3 in version 3 of t is visible",
+    "150, 137, true, P3: version 3 of t lacks the earlier commit of job 2",
+    "300, 0, false, P4: job 3 exited with code 0"
+  })
+  void acceptsUnreportedCommitOnlyFromKilledRun(
+      long exitMillis, int exitCode, boolean visible, @Nullable String violation) {
+    events.add(new Submission(exitMillis - 1, 3, "test", Map.of(), List.of(OVERWRITE), null));
+    events.add(new RunExit(exitMillis, 3, exitCode));
+    if (visible) {
+      addRead("t", createRows(3));
+    }
+    assertViolation(violation);
+  }
+
+  @Test
+  void rejectsExitCodeThatContradictsReport() {
+    events.add(new RunExit(210, 2, 1));
+    assertViolation("P4: job 2 exited with code 1, and reported state SUCCEEDED");
+  }
+
+  /**
+   * Job 3 overwrites partitions a and b, job 4 appends to b and c, and job 5 overwrites b. In a
+   * version, {@code b4} is the output of job 4 in partition b, and {@code b4!} has wrong rows.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "a3 b3 b4 c4, a3 b5 c4, 3,",
+    "a3 b3 b4 c4, a3 b5 c4, 2, P3: a read of p lacks the earlier commit of job 5",
+    "a3 b4 c4, a3 b5 c4, 3, P3: version 2 of p is not one commit",
+    "a3 b3 b4, a3 b5 c4, 3, P3: version 2 of p is not one commit",
+    "a3 b3 b4 c4, a3 b4 b5 c4, 3, P3: version 3 of p is not one commit",
+    "a3 b3 b4 c4, a3 b5, 3, P3: version 3 of p is not one commit",
+    "a3 b3 b4 c4, a3 b5! c4, 3, P3: version 3 of p is not one commit",
+    "a3 b3 b4 c4, a3 b3 b4 c4, 3, P3: version 3 of p is not one commit"
+  })
+  void acceptsOnlySerialCommitsToPartitions(
+      String secondVersion, String thirdVersion, int lastReadVersion, @Nullable String violation) {
+    List<String> versions = List.of("a3 b3", secondVersion, thirdVersion);
+    List<Map<String, String>> partitions =
+        List.of(Map.of("a", "", "b", ""), Map.of("b", "", "c", ""), Map.of("b", ""));
+    for (int version = 1; version <= 3; version++) {
+      long marker = version + 2L;
+      ExpectedOutput output =
+          new ExpectedOutput("p", marker == 4, false, 0, "", partitions.get(version - 1));
+      events.add(new Submission(300, marker, "test", Map.of(), List.of(output), null));
+      events.add(
+          new Outcome(
+              310, marker, JobState.SUCCEEDED, null, null, List.of("p"), Map.of(), List.of()));
+      events.add(
+          new TableRead(
+              version == lastReadVersion ? 900 : 0,
+              901,
+              "p",
+              version,
+              parsePartitions(versions.get(version - 1))));
+    }
+    assertViolation(violation);
+  }
+
+  private static List<JobRows> parsePartitions(String version) {
+    Map<Long, Map<String, String>> partitionsByMarker = new TreeMap<>();
+    for (String entry : version.split(" ", -1)) {
+      partitionsByMarker
+          .computeIfAbsent(Long.valueOf(entry.substring(1, 2)), _ -> new TreeMap<>())
+          .put(entry.substring(0, 1), entry.substring(2));
+    }
+    return partitionsByMarker.entrySet().stream()
+        .map(entry -> new JobRows(entry.getKey(), 0, "", List.of(), null, entry.getValue()))
+        .toList();
+  }
+
   private void addJob(
       long marker, JobState state, @Nullable ErrorCode errorCode, String... publishedTables) {
-    events.add(new Submission(100 * marker, marker, "test", Map.of(), List.of(OVERWRITE, APPEND)));
+    events.add(
+        new Submission(100 * marker, marker, "test", Map.of(), List.of(OVERWRITE, APPEND), null));
     events.add(new Acknowledgement(100 * marker + 1, marker, "job-" + marker));
     events.add(
         new Outcome(
@@ -211,11 +320,16 @@ class HistoryCheckerTest {
   }
 
   private static JobRows createRows(long marker) {
-    return new JobRows(marker, 10, "77", List.of(marker), "5");
+    return new JobRows(marker, 10, "77", List.of(marker), "5", Map.of());
   }
 
-  private void assertViolation(String prefix) {
-    assertThat(HistoryChecker.findViolations(new History(events)))
-        .anyMatch(violation -> violation.startsWith(prefix));
+  /** With a null {@code prefix}, asserts that the history has no violation. */
+  private void assertViolation(@Nullable String prefix) {
+    List<String> violations = HistoryChecker.findViolations(new History(events));
+    if (prefix == null) {
+      assertThat(violations).isEmpty();
+    } else {
+      assertThat(violations).anyMatch(violation -> violation.startsWith(prefix));
+    }
   }
 }

@@ -1,0 +1,79 @@
+package io.lineal.testing.faults;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryFile;
+import io.lineal.testing.faults.workload.Workload;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** Submits jobs to a cluster, and cancels or resubmits some. */
+final class ClusterClient implements JobClient {
+  private static final int CANCELLED_PERCENT = 8;
+  private static final int RESUBMITTED_PERCENT = 20;
+  private static final int MAX_CANCEL_DELAY_MILLIS = 4000;
+
+  private final JobService service;
+  private final ResultFetcher resultFetcher;
+  private final HistoryFile history;
+
+  ClusterClient(JobService service, ResultFetcher resultFetcher, HistoryFile history) {
+    this.service = service;
+    this.resultFetcher = resultFetcher;
+    this.history = history;
+  }
+
+  @Override
+  public void runJob(Submission job, JobRequest request, SplittableRandom random) throws Exception {
+    long marker = job.marker();
+    long deadlineMillis = job.timeMillis() + JOB_TIMEOUT.toMillis();
+    String jobId = submitJob(marker, request, deadlineMillis);
+    if (random.nextInt(100) < CANCELLED_PERCENT) {
+      Thread.sleep(random.nextInt(MAX_CANCEL_DELAY_MILLIS));
+      history.recordEvent(new CancelRequest(history.getTimeMillis(), marker));
+      callUntilAnswered(() -> service.cancelJob(jobId), deadlineMillis);
+    }
+    JobStatus status;
+    do {
+      status =
+          callUntilAnswered(() -> service.waitForJob(jobId, Duration.ofSeconds(2)), deadlineMillis);
+    } while (!status.state().isTerminal());
+    history.recordEvent(Outcome.createFromStatus(history.getTimeMillis(), marker, status));
+    if (job.result() != null) {
+      boolean sorted = job.workload().equals(Workload.SORTED_QUERY.name());
+      resultFetcher.recordRead(service, status, marker, sorted, random);
+    }
+    if (random.nextInt(100) < RESUBMITTED_PERCENT) {
+      submitJob(marker, request, deadlineMillis);
+    }
+  }
+
+  private String submitJob(long marker, JobRequest request, long deadlineMillis)
+      throws InterruptedException, TimeoutException {
+    String jobId = callUntilAnswered(() -> service.submitJob(request), deadlineMillis).jobId();
+    history.recordEvent(new Acknowledgement(history.getTimeMillis(), marker, jobId));
+    return jobId;
+  }
+
+  private JobStatus callUntilAnswered(Supplier<JobStatus> call, long deadlineMillis)
+      throws InterruptedException, TimeoutException {
+    while (history.getTimeMillis() < deadlineMillis) {
+      try {
+        return call.get();
+      } catch (LinealException e) {
+        if (e.getCode().getCategory() != ErrorCode.Category.TRANSIENT
+            || e.getCode() == ErrorCode.INTERNAL) {
+          throw e;
+        }
+        Thread.sleep(200);
+      }
+    }
+    throw new TimeoutException("The job did not end within " + JOB_TIMEOUT);
+  }
+}
