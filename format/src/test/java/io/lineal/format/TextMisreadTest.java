@@ -215,6 +215,33 @@ class TextMisreadTest {
     assertRowIsRefused("Oslo,2\n" + row, "row of totals");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"city,weight\n,kg\n", "Details,Values\ncity,weight\n"})
+  void failsOnSecondLineOfNamesOrUnits(String lines) {
+    String text = lines + "Rome,1\nOslo,2\n";
+
+    assertFailure(() -> planCsv(text, Map.of()), ErrorCode.CORRUPT_INPUT, "names or units");
+    assertThat(readRows(planCsv(text, Map.of("check_rows", "false")))).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Rome,n/a\nOslo,2\nBern,3\n", "1,x\n2,2\n3,3\n", "a,x\nb,2\nc,y\n"})
+  void readsFirstRowWithTextAboveNumbersAsData(String rows) {
+    assertThat(readRows(planCsv("key,value\n" + rows, Map.of()))).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city,n\nRome,n/a,\nOslo,2,\nBern,3,\n",
+        "city,n\nRome,x,\nOslo,2,\nBern,y,\n",
+        "1,NaN\n2,2\n3,3\n",
+        "1,NA\n2,2\n3,3\n"
+      })
+  void keepsFirstRowWithoutANumberAsData(String text) {
+    assertThat(readRows(planCsv(text, Map.of()))).hasSize(3);
+  }
+
   @Test
   void failsOnTotalsRowBeforeMoreThanAWindowOfBlankRows() {
     String rows = "Oslo,2\nTotal,2\n" + ",\n".repeat(400_000);

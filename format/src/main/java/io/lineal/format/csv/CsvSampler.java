@@ -109,6 +109,9 @@ public final class CsvSampler {
       }
     }
     List<Field> declared = options.findSchema();
+    if (declared == null && options.checksRows()) {
+      samples.forEach(this::checkSecondHeader);
+    }
     List<Field> fields = declared != null ? declared : listColumns();
     NumberFormatDetector numberFormats = detectNumberFormats(fields);
     List<Field> schema = new ArrayList<>();
@@ -145,6 +148,41 @@ public final class CsvSampler {
                 .formatted(first.uri(), sample.uri()));
       }
     }
+  }
+
+  /** A second line of names or units would count as a row and make every column a STRING. */
+  private void checkSecondHeader(FileRows sample) {
+    if (!sample.layout().hasHeader() || sample.extent().recordCount() < 3) {
+      return;
+    }
+    List<String> cells = sample.columns().stream().map(part -> part.getString(0).strip()).toList();
+    if (cells.stream().anyMatch(LayoutDetector.TYPED_VALUE.asMatchPredicate())) {
+      return;
+    }
+    for (int i = 0; i < cells.size(); i++) {
+      if (LayoutDetector.mayBeName(cells.get(i)) && isTypedAfterFirstRows(sample.names().get(i))) {
+        throw new LinealException(
+            ErrorCode.CORRUPT_INPUT,
+            "The row %s below the header of %s looks like names or units, because '%s' is above numbers or dates. %s. If it is the header, set skip_rows"
+                .formatted(cells, sample.uri(), cells.get(i), RowChecker.REMEDY));
+      }
+    }
+  }
+
+  /** Returns whether a column has values after the first row of its files, and all are typed. */
+  private boolean isTypedAfterFirstRows(String name) {
+    boolean hasValue = false;
+    for (BytesColumn part : collectValues(name)) {
+      for (int row = 1; row < part.rowCount(); row++) {
+        String cell = part.getString(row).strip();
+        if (LayoutDetector.TYPED_VALUE.matcher(cell).matches()) {
+          hasValue = true;
+        } else if (!CsvColumn.isNullMarker(cell)) {
+          return false;
+        }
+      }
+    }
+    return hasValue;
   }
 
   /**

@@ -19,10 +19,12 @@ final class LayoutDetector {
   static final ByteSearch LINE_ENDS = ByteSearch.createWithLineFeed('\r', '\r');
 
   private static final int MAX_ROW_COUNT = 50;
-  private static final Pattern TYPED_VALUE =
+  static final Pattern TYPED_VALUE =
       Pattern.compile("[+-]?\\.?\\d[\\d.,:/ TZeE+-]*(?<![eE])|(?i:true|false)");
 
   private static final Pattern SPECIAL_NUMBER = Pattern.compile("(?i)nan|[+-]?inf(?:inity)?");
+
+  private static final Pattern MISSING_VALUE = Pattern.compile("(?i)#?n/?a|none");
 
   /** Values that are also common as the column names of a pivoted table. */
   private static final Pattern YEAR_OR_DATE = Pattern.compile("(?:19|20)\\d\\d(?:-\\d\\d){0,2}");
@@ -182,9 +184,27 @@ final class LayoutDetector {
             || rows.getFirst().cells().getFirst().startsWith("#")
             || isDeclaredHeader(header)
             || (index + 1 < rows.size()
-                && rows.get(index + 1).hasTypedValue()
-                && !header.cells().subList(0, fieldCount - 1).contains(""));
+                && isHeaderBetween(rows.get(index - 1), header, rows.get(index + 1)));
     return isEvident ? index : 0;
+  }
+
+  /** The alternative is a row of data with one more field than {@code previous}, its header. */
+  private static boolean isHeaderBetween(Row previous, Row row, Row next) {
+    List<String> cells = row.cells();
+    int lastIndex = cells.size() - 1;
+    boolean addsTrailingDelimiter =
+        cells.getLast().isEmpty() && previous.cells().size() == lastIndex;
+    return !addsTrailingDelimiter
+        && !cells.subList(0, lastIndex).contains("")
+        && IntStream.range(0, cells.size())
+            .anyMatch(i -> isNameOfTypedColumn(row, List.of(next), i));
+  }
+
+  /** Returns false for text that stands for a number in a row of data, such as NaN or n/a. */
+  static boolean mayBeName(String cell) {
+    return !CsvColumn.isNullMarker(cell)
+        && !SPECIAL_NUMBER.matcher(cell).matches()
+        && !MISSING_VALUE.matcher(cell).matches();
   }
 
   /**
@@ -247,11 +267,7 @@ final class LayoutDetector {
     }
     return !row.hasTypedValue()
         && IntStream.range(0, Math.min(cells.size(), schema.size()))
-            .anyMatch(
-                i ->
-                    schema.get(i).type().isNumeric()
-                        && !CsvColumn.isNullMarker(cells.get(i))
-                        && !SPECIAL_NUMBER.matcher(cells.get(i)).matches());
+            .anyMatch(i -> schema.get(i).type().isNumeric() && mayBeName(cells.get(i)));
   }
 
   private LinealException createAmbiguousHeaderError(Row row) {
@@ -267,7 +283,7 @@ final class LayoutDetector {
 
   private static boolean isNameOfTypedColumn(Row first, List<Row> others, int column) {
     String cell = first.cells().get(column);
-    return !CsvColumn.isNullMarker(cell)
+    return mayBeName(cell)
         && !TYPED_VALUE.matcher(cell).matches()
         && others.stream()
             .allMatch(

@@ -18,7 +18,7 @@ final class RowChecker {
   /** After a byte order mark, quotes are parsed as text. */
   private static final Pattern MARKED_NAME = Pattern.compile("^\uFEFF(\"?)(.*)\\1$");
 
-  private static final String REMEDY =
+  static final String REMEDY =
       "Remove the row, or set the option check_rows=false to read it as data";
 
   private final TextInput input;
@@ -37,7 +37,7 @@ final class RowChecker {
     this.layout = layout;
     this.records = records;
     this.options = options;
-    isEnabled = options.getFlag("check_rows", true);
+    isEnabled = options.checksRows();
     probeColumn =
         IntStream.range(0, layout.names().size())
             .filter(i -> !layout.names().get(i).equals(CsvLayout.createDefaultName(i)))

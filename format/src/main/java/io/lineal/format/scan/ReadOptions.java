@@ -147,6 +147,10 @@ public record ReadOptions(Map<String, String> values) {
     return values.containsKey(UNKNOWN_SEPARATOR_PREFIX + columnName);
   }
 
+  public boolean checksRows() {
+    return getFlag("check_rows", true);
+  }
+
   public @Nullable Boolean findFlag(String name) {
     return parseOption(
         name,
