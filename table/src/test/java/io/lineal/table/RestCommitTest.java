@@ -90,6 +90,18 @@ class RestCommitTest extends CommitContract {
   }
 
   @Test
+  void appendIsRebasedIfTheTableIsCreatedDuringPlanning() {
+    WarehouseCatalog catalog = warehouse.createCatalog();
+    assertThat(catalog.findTable("t", null)).isNull();
+    warehouse.commitRow(CREATE, "a", 1);
+
+    TableTarget target = catalog.planWrite("t", APPEND, TestWarehouse.SCHEMA, null, false);
+    warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
+
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void refusedCommitIsNotALostRace() {
     CommitIntent intent = prepareAppend("a", 1);
     proxy.addFaults("POST", Fault.REPLY_CATALOG_400);

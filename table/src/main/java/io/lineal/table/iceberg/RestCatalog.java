@@ -101,6 +101,11 @@ public final class RestCatalog implements MetadataCatalog {
           RestClient.postRequest(
               tableUrl.substring(0, tableUrl.lastIndexOf('/')),
               request.toString().getBytes(StandardCharsets.UTF_8));
+      // If another writer has just created the table, the commit decides whether they conflict.
+      TableMetadata created = response.isCatalogError(409) ? loadMetadata() : null;
+      if (created != null) {
+        return resolveWriteLocation(created);
+      }
     } else {
       response =
           RestClient.postRequest(
