@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,7 @@ public final class LinealClient implements JobService {
     AtomicLong nextRow = new AtomicLong(offset);
     String path = getJobPath(jobId) + "/result?offset=";
     sendWithRetries(
-        () -> new Request("GET", path + nextRow, null, SLOW_RESPONSE_TIMEOUT),
+        timeoutCount -> new Request("GET", path + nextRow, null, getResultTimeout(timeoutCount)),
         null,
         body -> {
           try (JsonParser parser = ResultJson.createParser(body)) {
@@ -142,6 +142,11 @@ public final class LinealClient implements JobService {
         body -> HttpTransport.readJson(body, ClusterStatus.class));
   }
 
+  /** Short at first, to leave a paused leader, and then longer, to let a slow store deliver. */
+  private static Duration getResultTimeout(int timeoutCount) {
+    return timeoutCount < 2 ? RESPONSE_TIMEOUT : SLOW_RESPONSE_TIMEOUT;
+  }
+
   private JobStatus fetchStatus(String jobId, Request request) {
     return sendWithRetries(
         request,
@@ -155,29 +160,40 @@ public final class LinealClient implements JobService {
   }
 
   private <T> T sendWithRetries(Request request, @Nullable String remedy, BodyReader<T> reader) {
-    return sendWithRetries(() -> request, remedy, reader);
+    return sendWithRetries(_ -> request, remedy, reader);
   }
 
-  /** A non-null {@code remedy} means that a job's outcome is unknown if no leader answers. */
+  /**
+   * A non-null {@code remedy} means that a job's outcome is unknown if no leader answers.
+   *
+   * @param requests gets the number of timeouts so far; a changed path means that data has arrived
+   */
   private <T> T sendWithRetries(
-      Supplier<Request> request, @Nullable String remedy, BodyReader<T> reader) {
+      IntFunction<Request> requests, @Nullable String remedy, BodyReader<T> reader) {
     Long firstFailureNanos = null;
+    int timeoutCount = 0;
     try {
       while (true) {
         Exception failure;
+        Request request = requests.apply(timeoutCount);
         try {
-          return transport.sendRequest(locator.findLeaderUrl(), request.get(), reader);
+          return transport.sendRequest(locator.findLeaderUrl(), request, reader);
         } catch (IOException e) {
           failure = e;
         } catch (LinealException e) {
-          if (!isRetryable(e.getCode(), request.get())) {
+          if (!isRetryable(e.getCode(), request)) {
             throw e;
           }
           failure = e;
         }
         locator.invalidateLeader();
         // A leader that times out but passes the next probe is only busy, as with a large plan.
-        if (firstFailureNanos == null || failure instanceof SocketTimeoutException) {
+        if (failure instanceof SocketTimeoutException) {
+          timeoutCount++;
+          firstFailureNanos = null;
+        }
+        if (firstFailureNanos == null
+            || !requests.apply(timeoutCount).path().equals(request.path())) {
           firstFailureNanos = System.nanoTime();
         } else if (System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
           throw createUnavailableError(remedy, failure);

@@ -144,6 +144,46 @@ class LinealClientTest {
   }
 
   @Test
+  void eachReceivedRowRestartsTheRetryTimeout() throws IOException {
+    JobStatus status = createStatus(List.of(new Field("n", DataType.BIGINT)));
+    String url =
+        startLeader(
+            exchange -> {
+              switch (exchange.getRequestURI().getQuery()) {
+                case "offset=0", "offset=1", "offset=2" ->
+                    sendBytes(exchange, 200, "[[1],".getBytes(StandardCharsets.UTF_8));
+                case "offset=3" -> sendJson(exchange, 200, List.of(List.of(2)));
+                default -> sendJson(exchange, 200, status);
+              }
+            });
+    List<Object> values = new ArrayList<>();
+
+    new LinealClient(List.of(url), null, null, Duration.ZERO).readResult("job", 0, values::addAll);
+
+    assertThat(values).containsExactly(1L, 1L, 1L, 2L);
+  }
+
+  @Test
+  void repeatsAResultRequestThatGetsNoResponse() throws IOException {
+    JobStatus status = createStatus(List.of(new Field("n", DataType.BIGINT)));
+    AtomicInteger requestCount = new AtomicInteger();
+    String url =
+        startLeader(
+            exchange -> {
+              if (!exchange.getRequestURI().getPath().endsWith("/result")) {
+                sendJson(exchange, 200, status);
+              } else if (requestCount.incrementAndGet() > 1) {
+                sendJson(exchange, 200, List.of(List.of(1)));
+              }
+            });
+    List<Object> values = new ArrayList<>();
+
+    new LinealClient(List.of(url), null).readResult("job", 0, values::addAll);
+
+    assertThat(values).containsExactly(1L);
+  }
+
+  @Test
   void resultValuesOfEveryTypeRoundTrip() throws IOException {
     DataType struct =
         DataType.createStruct(List.of(new Field("a", DataType.createArray(DataType.DOUBLE))));
