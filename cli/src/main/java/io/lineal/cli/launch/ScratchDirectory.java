@@ -1,5 +1,6 @@
 package io.lineal.cli.launch;
 
+import io.lineal.core.Digests;
 import io.lineal.storage.file.Directories;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,13 +10,20 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A private local directory that is deleted at close or, after a kill, by the next run. */
+/**
+ * A private local directory that is deleted at close or, after a kill, by the next run. A job log
+ * in it stays until it is replayed, because nothing else names the files that its job staged in a
+ * table.
+ */
 public final class ScratchDirectory implements Closeable {
   private static final String PREFIX = "lineal-scratch-";
   private static final String OWN_PREFIX = PREFIX + ProcessHandle.current().pid() + "-";
   private static final String LOCK_FILE = "lock";
+  private static final String LOGS_DIRECTORY = "job-logs";
 
   private final Path path;
   private final FileChannel lock;
@@ -39,7 +47,7 @@ public final class ScratchDirectory implements Closeable {
         FileChannel.open(newLockFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     lock.lock();
     Files.move(newLockFile, path.resolve(LOCK_FILE));
-    deleteAbandonedSiblings(path);
+    deleteAbandonedSiblings(path, _ -> {});
     return new ScratchDirectory(path, lock);
   }
 
@@ -47,31 +55,75 @@ public final class ScratchDirectory implements Closeable {
     return path;
   }
 
+  /** Returns the root of the job logs of one {@code scope}, which is any text. */
+  Path getLogRoot(String scope) {
+    return path.resolve(LOGS_DIRECTORY).resolve(Digests.computeDigest(scope));
+  }
+
+  /** Passes each log root of {@code scope} that an ended process has left to {@code cleaner}. */
+  void cleanAbandonedLogs(String scope, Consumer<Path> cleaner) throws IOException {
+    Path relativeRoot = path.relativize(getLogRoot(scope));
+    deleteAbandonedSiblings(
+        path,
+        sibling -> {
+          if (Files.isDirectory(sibling.resolve(relativeRoot))) {
+            cleaner.accept(sibling.resolve(relativeRoot).normalize());
+          }
+        });
+  }
+
   @Override
   public void close() throws IOException {
     try (lock) {
-      Directories.deleteRecursively(path);
+      deleteAllButLogs(path);
     }
   }
 
-  private static void deleteAbandonedSiblings(Path path) throws IOException {
-    try (DirectoryStream<Path> siblings =
-        Files.newDirectoryStream(path.resolveSibling("."), PREFIX + "*")) {
-      for (Path sibling : siblings) {
-        // Closing a second channel on one of this process's lock files would release the lock.
-        if (!sibling.getFileName().toString().startsWith(OWN_PREFIX)) {
-          deleteIfAbandoned(sibling, path);
+  private static void deleteAllButLogs(Path directory) throws IOException {
+    Path logs = directory.resolve(LOGS_DIRECTORY);
+    if (!containsFile(logs)) {
+      Directories.deleteRecursively(directory);
+      return;
+    }
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+      for (Path child : children) {
+        if (!child.equals(logs) && !child.endsWith(LOCK_FILE)) {
+          Directories.deleteRecursively(child);
         }
       }
     }
   }
 
-  private static void deleteIfAbandoned(Path directory, Path ownDirectory) {
+  private static boolean containsFile(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return false;
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.anyMatch(Files::isRegularFile);
+    }
+  }
+
+  private static void deleteAbandonedSiblings(Path path, Consumer<Path> beforeDeletion)
+      throws IOException {
+    try (DirectoryStream<Path> siblings =
+        Files.newDirectoryStream(path.resolveSibling("."), PREFIX + "*")) {
+      for (Path sibling : siblings) {
+        // Closing a second channel on one of this process's lock files would release the lock.
+        if (!sibling.getFileName().toString().startsWith(OWN_PREFIX)) {
+          deleteIfAbandoned(sibling, path, beforeDeletion);
+        }
+      }
+    }
+  }
+
+  private static void deleteIfAbandoned(
+      Path directory, Path ownDirectory, Consumer<Path> beforeDeletion) {
     try (FileChannel channel =
         FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
       if (Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(ownDirectory))
           && channel.tryLock() != null) {
-        Directories.deleteRecursively(directory);
+        beforeDeletion.accept(directory);
+        deleteAllButLogs(directory);
       }
     } catch (IOException _) {
       // It belongs to another user, or another run is creating or deleting it.

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator in this process, with its workers, for the jobs of one command. */
@@ -42,14 +43,21 @@ public final class StandaloneEngine implements Engine {
       int slotCount)
       throws IOException {
     this.scratch = scratch;
-    // A catalog URL is no store; without a warehouse directory the log is local.
-    boolean hasDirectory = warehouse != null && !TableDefinition.isCatalogUrl(warehouse);
-    String stateRoot =
-        hasDirectory ? Objects.requireNonNull(warehouse) : Uris.convertToUri(scratch.getPath());
+    Function<String, Coordinator> starter =
+        rootUri ->
+            Coordinator.start(CoordinatorConfig.createStandalone(rootUri, security, slotCount));
     try {
-      coordinator =
-          Coordinator.start(CoordinatorConfig.createStandalone(stateRoot, security, slotCount));
-    } catch (RuntimeException e) {
+      if (warehouse != null && !TableDefinition.isCatalogUrl(warehouse)) {
+        coordinator = starter.apply(warehouse);
+      } else {
+        // A catalog URL is no store, so the log is local. The logs of other warehouses are not
+        // replayed, because that would send this run's credentials to their catalogs.
+        String scope = Objects.requireNonNullElse(warehouse, "");
+        // A standalone coordinator cleans the abandoned runs in its root when it starts.
+        scratch.cleanAbandonedLogs(scope, root -> starter.apply(Uris.convertToUri(root)).close());
+        coordinator = starter.apply(Uris.convertToUri(scratch.getLogRoot(scope)));
+      }
+    } catch (IOException | RuntimeException e) {
       scratch.close();
       throw e;
     }

@@ -10,12 +10,14 @@ import io.lineal.client.LinealClient;
 import io.lineal.core.Serialization;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,43 @@ class CommandLineTest {
           .isEqualTo(2);
       assertThat(Files.readString(report)).contains("FAILED").doesNotContain("SUCCEEDED");
     }
+  }
+
+  @Test
+  @Timeout(300)
+  void nextRunDeletesTheFilesOfAKilledRunWithoutAWarehouse() throws Exception {
+    Path table = Files.createDirectory(directory.resolve("table"));
+    Path scratch = directory.resolve("scratch");
+    Path job = directory.resolve("job.sql");
+    String scratchOption = "--scratch-directory=" + scratch;
+    List<String> run =
+        List.of("run", job.toString(), "--table=t=" + table, "--worker-cores=1", scratchOption);
+    Files.writeString(
+        job, "INSERT OVERWRITE t SELECT md5(CAST(id AS STRING)) AS d FROM range(10000000000)");
+    LinealCommand.Execution killedRun = LINEAL.startCommand(run);
+    while (killedRun.process().isAlive() && listStagingDirectories(table).isEmpty()) {
+      Thread.sleep(20);
+    }
+    killedRun.process().toHandle().destroyForcibly();
+    killedRun.waitForExit();
+    File stagingDirectory = listStagingDirectories(table).getFirst();
+
+    // A run with another warehouse neither replays the log nor deletes it.
+    Files.writeString(job, "INSERT OVERWRITE t SELECT 'a' AS d");
+    LINEAL
+        .runCommand(
+            "run", job.toString(), "--warehouse=" + directory.resolve("other"), scratchOption)
+        .getCheckedOutput();
+    assertThat(stagingDirectory).exists();
+    LINEAL.runCommand(run).getCheckedOutput();
+
+    assertThat(stagingDirectory).doesNotExist();
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  private static List<File> listStagingDirectories(Path table) {
+    File[] directories = table.resolve("data").toFile().listFiles();
+    return directories == null ? List.of() : List.of(directories);
   }
 
   @Test
