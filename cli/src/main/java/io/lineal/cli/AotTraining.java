@@ -1,6 +1,7 @@
 package io.lineal.cli;
 
 import io.lineal.cli.launch.ScratchDirectory;
+import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.TextFiles;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.CoordinatorConfig;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.logging.Level;
 import java.util.stream.Stream;
 
 /**
@@ -38,36 +38,51 @@ public final class AotTraining {
 
   private AotTraining() {}
 
-  public static void main(String[] arguments) throws IOException {
-    Logging.configureLogging(Level.WARNING);
+  /** The training run of the client's cache. */
+  public static final class Client {
+    private Client() {}
+
+    /** The arguments are a script, a {@code --report} option and the options of all commands. */
+    public static void main(String[] arguments) {
+      ClientOptions.preloadClient(arguments);
+      List<String> options = List.of(arguments).subList(2, arguments.length);
+      runCommand(options, "run", arguments[0], arguments[1]);
+      runCommand(options, "query", REPORT_QUERY);
+      Termination.exitProcess(ExitCodes.SUCCESS);
+    }
+  }
+
+  /** The arguments are the {@code java} command, without a main class, that runs {@link Client}. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     try (ScratchDirectory scratch = ScratchDirectory.create(null)) {
       Path data = scratch.getPath();
       String job =
           Files.writeString(data.resolve("job.sql"), TextFiles.readResource("attribution.sql"))
               .toString();
-      runCommand(List.of("generate", "--clicks=2000000", "--output=" + data));
+      runCommand(List.of(), "generate", "--clicks=2000000", "--output=" + data);
       List<String> options =
           new ArrayList<>(
               List.of(
                   "--warehouse=" + data.resolve("warehouse"), "--set=join.broadcast_threshold=1m"));
       Stream.of("clicks", "orders", "hot_visitors", "salts")
           .forEach(table -> options.add("--table=" + table + "=" + data.resolve(table)));
-      for (List<String> command :
-          List.of(
-              List.of("explain", job),
-              List.of("run", job, "--worker-cores=2", "--report=" + data.resolve("report.json")),
-              List.of("run", job, "--worker-cores=2", "--set=checkpoint=always"),
-              List.of("query", REPORT_QUERY))) {
-        runCommand(Stream.concat(command.stream(), options.stream()).toList());
-      }
-      trainCluster(data, options);
+      String report = "--report=" + data.resolve("report.json");
+      runCommand(options, "explain", job);
+      runCommand(options, "run", job, "--worker-cores=2", report);
+      runCommand(options, "run", job, "--worker-cores=2", "--set=checkpoint=always");
+      runCommand(options, "query", REPORT_QUERY);
+      List<String> clientCommand = new ArrayList<>(List.of(arguments));
+      clientCommand.addAll(List.of(Client.class.getName(), job, report));
+      clientCommand.addAll(options);
+      trainCluster(data, clientCommand);
     }
     S3Training.sendRequests();
     Termination.exitProcess(ExitCodes.SUCCESS);
   }
 
-  /** Covers the election, the HTTP server and client, and a shuffle between two workers. */
-  private static void trainCluster(Path directory, List<String> options) throws IOException {
+  /** Covers the election, the HTTP server and a shuffle between two workers. */
+  private static void trainCluster(Path directory, List<String> clientCommand)
+      throws IOException, InterruptedException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Secret token = Secret.generateRandom();
     Path tokenFile = Files.writeString(directory.resolve("token"), token.revealText());
@@ -97,19 +112,21 @@ public final class AotTraining {
               security);
       try (Worker _ = Worker.startWorker(workerConfig, store);
           Worker _ = Worker.startWorker(workerConfig, store)) {
-        Stream<String> command =
-            Stream.of(
-                "query",
-                REPORT_QUERY,
-                "--coordinator=" + coordinator.getUrl(),
-                "--token-file=" + tokenFile);
-        runCommand(Stream.concat(command, options.stream()).toList());
+        List<String> command = new ArrayList<>(clientCommand);
+        command.add("--coordinator=" + coordinator.getUrl());
+        command.add("--token-file=" + tokenFile);
+        checkExitCode(new ProcessBuilder(command).inheritIO().start().waitFor());
       }
     }
   }
 
-  private static void runCommand(List<String> arguments) {
-    int exitCode = Main.executeCommand(arguments.toArray(String[]::new));
+  private static void runCommand(List<String> options, String... command) {
+    checkExitCode(
+        Main.executeCommand(
+            Stream.concat(Stream.of(command), options.stream()).toArray(String[]::new)));
+  }
+
+  private static void checkExitCode(int exitCode) {
     if (exitCode != ExitCodes.SUCCESS) {
       Termination.exitProcess(exitCode);
     }

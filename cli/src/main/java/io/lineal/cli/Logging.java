@@ -14,6 +14,11 @@ import java.util.logging.Logger;
 public final class Logging {
   private Logging() {}
 
+  /** Starts the log manager on another thread, because its service lookup opens every jar. */
+  static void preloadLogging() {
+    Thread.ofPlatform().name("warmup").daemon().start(() -> Logger.getLogger("").getHandlers());
+  }
+
   public static void configureLogging(Level level) {
     Logger root = Logger.getLogger("");
     root.setLevel(level);

@@ -72,12 +72,12 @@ public final class Main {
 
   public static void main(String[] arguments) {
     ClientOptions.preloadClient(arguments);
-    Logging.configureLogging(Level.WARNING);
     Termination.exitProcess(executeCommand(arguments));
   }
 
   /** Runs a command in this process and returns its exit code. */
   static int executeCommand(String... arguments) {
+    Logging.preloadLogging();
     // Building the model of every command would add to each start.
     List<Class<?>> named =
         COMMANDS.stream()
@@ -86,7 +86,9 @@ public final class Main {
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    return createCommandLine(named.isEmpty() ? COMMANDS : named).execute(arguments);
+    CommandLine commandLine = createCommandLine(named.isEmpty() ? COMMANDS : named);
+    Logging.configureLogging(Level.WARNING);
+    return commandLine.execute(arguments);
   }
 
   /** Returns the model of all commands. */
