@@ -66,7 +66,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
 
   Expression analyzeExpression(SqlNode node) {
     GroupKeyMatcher matcher = clause.keyMatcher();
-    if (matcher != null && matcher.matchesKey(node, clause)) {
+    if (matcher != null && matcher.matchesKey(node)) {
       return matcher.analyzeKey(node, this);
     }
     if (node instanceof SqlIdentifier identifier) {
