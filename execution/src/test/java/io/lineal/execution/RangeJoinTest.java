@@ -76,8 +76,8 @@ class RangeJoinTest {
     Expression residual =
         createPredicate(
             "and",
-            createPredicate(">=", readInt(0), readInt(2)),
-            createPredicate("<", readInt(0), readInt(3)));
+            createPredicate("prefilter", createPredicate(">=", readInt(0), readInt(2))),
+            createPredicate("recheck", createPredicate("<", readInt(0), readInt(3))));
 
     List<List<Object>> rows =
         runSelfJoin(stage, TWO_INTS, 10_000, i -> List.of(-10L * i, -10L * i + 10), residual);
@@ -98,6 +98,14 @@ class RangeJoinTest {
 
     assertThat(runSelfJoin(new TestStage(directory), TWO_INTS, 100, createRow, guarded))
         .hasSize(100 * 101 / 2 - 51);
+    assertThat(
+            runSelfJoin(
+                new TestStage(directory),
+                TWO_INTS,
+                100,
+                createRow,
+                createPredicate("prefilter", bound)))
+        .hasSize(100 * 101 / 2 - 51 + 100);
     assertThatThrownBy(() -> runSelfJoin(new TestStage(directory), TWO_INTS, 100, createRow, bound))
         .isInstanceOfSatisfying(
             LinealException.class,

@@ -57,12 +57,19 @@ record OverlapCondition(PrunedExpressions probeBounds, PrunedExpressions buildBo
   }
 
   private static Stream<Inequality> listInequalities(Expression expression) {
+    return expression instanceof Expression.Call call && call.function().equals("and")
+        ? call.arguments().stream().flatMap(OverlapCondition::listInequalities)
+        : parseConjunct(expression);
+  }
+
+  /** A prefilter also keeps a pair whose bound fails, and such a row has an unbounded interval. */
+  private static Stream<Inequality> parseConjunct(Expression expression) {
     if (!(expression instanceof Expression.Call call)) {
       return Stream.empty();
     }
     List<Expression> arguments = call.arguments();
     return switch (call.function()) {
-      case "and" -> arguments.stream().flatMap(OverlapCondition::listInequalities);
+      case "prefilter", "recheck" -> parseConjunct(arguments.getFirst());
       case "<", "<=" -> Stream.of(new Inequality(arguments.get(0), arguments.get(1)));
       case ">", ">=" -> Stream.of(new Inequality(arguments.get(1), arguments.get(0)));
       default -> Stream.empty();
