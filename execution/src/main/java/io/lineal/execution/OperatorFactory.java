@@ -1,7 +1,7 @@
 package io.lineal.execution;
 
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.type.Layout;
 import io.lineal.execution.aggregate.AggregateOperator;
 import io.lineal.execution.aggregate.AggregateTable;
 import io.lineal.execution.aggregate.DistinctOperator;
@@ -20,13 +20,14 @@ import io.lineal.execution.streaming.ExpandOperator;
 import io.lineal.execution.streaming.ExplodeOperator;
 import io.lineal.execution.streaming.FilterOperator;
 import io.lineal.execution.streaming.LimitOperator;
+import io.lineal.execution.streaming.PageSplitOperator;
+import io.lineal.execution.streaming.ProjectOperator;
 import io.lineal.execution.streaming.RangeOperator;
 import io.lineal.execution.streaming.ValuesOperator;
 import io.lineal.execution.topn.TopNOperator;
 import io.lineal.execution.topn.TopNTable;
 import io.lineal.execution.window.EncodedWindowOperator;
 import io.lineal.execution.window.WindowEvaluator;
-import io.lineal.functions.PageProjector;
 import java.util.List;
 
 /** Builds the operator tree of one batch. */
@@ -54,6 +55,28 @@ final class OperatorFactory {
   }
 
   Operator createOperator(PlanNode plan) {
+    Operator operator = createUnsplitOperator(plan);
+    return mayRepeatValues(plan)
+        ? new PageSplitOperator(operator, plan.outputTypes().size())
+        : operator;
+  }
+
+  /** Returns whether many rows of an output page may share one stored value of any size. */
+  private static boolean mayRepeatValues(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Scan _,
+          PlanNode.Project _,
+          PlanNode.Join _,
+          PlanNode.Explode _,
+          PlanNode.Window _ ->
+          plan.outputTypes().stream()
+              .anyMatch(
+                  type -> type.getLayout() != Layout.LONG && type.getLayout() != Layout.INT128);
+      default -> false;
+    };
+  }
+
+  private Operator createUnsplitOperator(PlanNode plan) {
     if (isPartial(plan)) {
       return createPartial(plan, createInput(plan));
     }
@@ -108,14 +131,10 @@ final class OperatorFactory {
   private Operator createProject(PlanNode.Project node) {
     if (node.input() instanceof PlanNode.Filter filter) {
       PrunedExpressions pruned = PrunedExpressions.pruneColumns(node.expressions());
-      return createProject(createFilter(filter, pruned.columns()), pruned.expressions());
+      return new ProjectOperator(
+          resources, createFilter(filter, pruned.columns()), pruned.expressions());
     }
-    return createProject(createInput(node), node.expressions());
-  }
-
-  private Operator createProject(Operator input, List<Expression> expressions) {
-    PageProjector projection = resources.compileProjection(expressions);
-    return taskIndex -> input.openTask(taskIndex).transformPages(projection::projectPage);
+    return new ProjectOperator(resources, createInput(node), node.expressions());
   }
 
   private Operator createWindow(PlanNode.Window node) {

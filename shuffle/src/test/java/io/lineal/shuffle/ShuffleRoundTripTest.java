@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShuffleRoundTripTest {
   private static final long MEMORY_BYTES = 64 << 20;
@@ -73,6 +74,57 @@ class ShuffleRoundTripTest {
       }
       assertThat(nodes.getFirst().failures).isEmpty();
       assertThat(nodes.getFirst().budget.getReservedBytes()).isZero();
+    }
+  }
+
+  /** The long values exceed the reader's limit on open pages, so it decodes pages again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void readsPagesWithLongValuesFromManyRuns(int seed) {
+    Random random = new Random(seed);
+    List<DataType> types =
+        List.of(DataType.BIGINT, DataType.STRING, DataType.createArray(DataType.BIGINT));
+    int segmentCount = 60;
+    int partitionCount = 37;
+    try (ShuffleFixture fixture =
+        new ShuffleFixture(directory, types, segmentCount, partitionCount)) {
+      ShuffleNode node = fixture.startNode(seed % 2 == 0 ? 0 : 1L << 30);
+      for (int task = 0; task < segmentCount; task++) {
+        List<Long> keys = random.longs(seed < 2 ? 3 : 3000, 0, 1_000_000).boxed().toList();
+        List<String> strings =
+            new ArrayList<>(keys.stream().map(key -> key % 5 == 0 ? null : "v" + key).toList());
+        strings.set(0, Long.toString(random.nextLong()).repeat(50_000));
+        Column[] columns = {
+          JavaValues.createColumn(types.get(0), keys),
+          JavaValues.createColumn(types.get(1), strings),
+          JavaValues.createColumn(types.get(2), keys.stream().map(List::of).toList())
+        };
+        fixture.writeSegment(
+            node,
+            new TaskRange(task, task + 1),
+            MEMORY_BYTES,
+            List.of(new Page(keys.size(), columns)),
+            row ->
+                row.getFirst().equals(keys.getFirst())
+                    ? 5
+                    : (int) ((Long) row.getFirst() % partitionCount));
+      }
+      List<Integer> columns = List.of(0, 1, 2);
+      var expected = fixture.getExpectedRowsByPartition(columns);
+      for (int step = 1; step <= 3; step++) {
+        try (ShuffleInput input =
+            fixture.openInput(
+                node, new TaskRange(0, segmentCount), new TaskRange(0, partitionCount), columns)) {
+          for (int partition = 0; partition < partitionCount; partition += step) {
+            assertThat(
+                    fixture
+                        .readRows(input, partition, columns)
+                        .equals(expected.getOrDefault(partition, Map.of())))
+                .as("partition %d, step %d", partition, step)
+                .isTrue();
+          }
+        }
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import io.lineal.execution.partial.Reducer;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.functions.Accumulator;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,7 +161,10 @@ public final class AggregateTable implements Reducer {
   private PageSource readGroups(GroupReader reader) {
     return PageSource.slice(
         getGroupCount(),
-        Page.TARGET_ROW_COUNT,
+        Math.clamp(
+            RowSizes.MAX_PAGE_BYTES * getGroupCount() / (getRetainedBytes() + 1),
+            1,
+            Page.TARGET_ROW_COUNT),
         (start, count) -> {
           Page page = groups.copyKeys(start, count);
           for (CallAccumulator call : calls) {

@@ -9,6 +9,7 @@ import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.PeekingSource;
 import io.lineal.execution.runtime.SharedValue;
+import io.lineal.execution.runtime.RowSizes;
 
 /** Build rows and their indexes. Several threads may read a table once it is indexed. */
 final class JoinTable {
@@ -81,7 +82,7 @@ final class JoinTable {
   }
 
   PageSource readRows() {
-    return PageSource.slice(getRowCount(), Page.TARGET_ROW_COUNT, rows::copyRange);
+    return RowSizes.copyRows(rows, getRowCount());
   }
 
   /** Returns the index on all keys. */

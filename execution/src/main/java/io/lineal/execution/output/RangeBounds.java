@@ -1,5 +1,7 @@
 package io.lineal.execution.output;
 
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.plan.Partitioning;
@@ -25,6 +27,9 @@ import java.util.List;
  * @param prefixes the first sort prefix of each row
  */
 public record RangeBounds(Page keys, long[] prefixes, long hash) {
+  private static final int MAX_COLUMN_BYTES = 16 << 20;
+  private static final int MIN_TRUNCATED_LENGTH = 256;
+
   public static RangeBounds computeBounds(
       BatchResources resources, Partitioning.KeyRange partitioning) {
     List<DataType> types = partitioning.sample().outputTypes();
@@ -51,6 +56,7 @@ public record RangeBounds(Page keys, long[] prefixes, long hash) {
   private static Page selectQuantiles(
       List<DataType> types, PageSource sorted, long sampleSize, int partitionCount) {
     PageBuilder quantiles = new PageBuilder(types);
+    int maxLength = Math.max(MAX_COLUMN_BYTES / partitionCount, MIN_TRUNCATED_LENGTH);
     long pageStart = 0;
     for (Page page = sorted.nextPage(); page != null; page = sorted.nextPage()) {
       while (quantiles.getRowCount() < partitionCount - 1) {
@@ -58,10 +64,22 @@ public record RangeBounds(Page keys, long[] prefixes, long hash) {
         if (row >= page.rowCount()) {
           break;
         }
-        quantiles.appendRange(page, (int) row, 1);
+        quantiles.appendPage(truncateStrings(page.copyRange((int) row, 1), maxLength));
       }
       pageStart += page.rowCount();
     }
     return quantiles.build();
+  }
+
+  /** Only the balance can suffer: a binary search among any bounds keeps the order of the keys. */
+  private static Page truncateStrings(Page row, int maxLength) {
+    Column[] columns = row.columns().clone();
+    for (int i = 0; i < columns.length; i++) {
+      if (columns[i].flatten() instanceof BytesColumn value && value.getLength(0) > maxLength) {
+        int start = value.offsets()[0];
+        columns[i] = new BytesColumn(1, value.bytes(), new int[] {start, start + maxLength}, null);
+      }
+    }
+    return new Page(1, columns);
   }
 }

@@ -4,6 +4,7 @@ import io.lineal.core.column.Page;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +46,22 @@ public interface PageSource {
 
   /** Returns the rows 0 to {@code rowCount - 1}, as pages that {@code slicer} creates on demand. */
   static PageSource slice(int rowCount, int pageRowCount, Slicer slicer) {
+    return slice(rowCount, _ -> pageRowCount, slicer);
+  }
+
+  /** {@code countPageRows} maps a page's first row to its largest row count. */
+  static PageSource slice(int rowCount, IntUnaryOperator countPageRows, Slicer slicer) {
     return new PageSource() {
       private int nextRow;
 
       @Override
       public @Nullable Page nextPage() {
-        int count = Math.min(pageRowCount, rowCount - nextRow);
+        if (nextRow == rowCount) {
+          return null;
+        }
+        int count = Math.min(countPageRows.applyAsInt(nextRow), rowCount - nextRow);
         nextRow += count;
-        return count == 0 ? null : slicer.createPage(nextRow - count, count);
+        return slicer.createPage(nextRow - count, count);
       }
     };
   }

@@ -7,6 +7,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.execution.runtime.SpillFile;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +21,9 @@ public final class ExternalSorter {
   /** Bounds the memory of a merge, which holds one page per run. */
   private static final long TARGET_PAGE_BYTES = 512 << 10;
 
+  /** Fewer runs are merged at once if single rows exceed the page size. */
+  private static final long MAX_MERGED_BYTES = 32 << 20;
+
   private final BatchResources resources;
   private final List<DataType> types;
   private final List<SortKey> keys;
@@ -27,6 +31,7 @@ public final class ExternalSorter {
   private final MemoryReservation reservation;
   private final Deque<SpillFile> runs = new ArrayDeque<>();
   private PageBuilder buffer;
+  private long maxRunPageBytes;
 
   public ExternalSorter(BatchResources resources, List<DataType> types, List<SortKey> keys) {
     this.resources = resources;
@@ -61,14 +66,16 @@ public final class ExternalSorter {
       return sortPage(buffer.build()).runAtEnd(this::clear);
     }
     spillBuffer();
-    while (runs.size() > MAX_MERGED_RUNS) {
-      writeRun(mergeRuns(Math.min(MAX_MERGED_RUNS, runs.size() - MAX_MERGED_RUNS + 1)));
+    int fanIn = Math.clamp(MAX_MERGED_BYTES / (maxRunPageBytes + 1), 2, MAX_MERGED_RUNS);
+    while (runs.size() > fanIn) {
+      writeRun(mergeRuns(Math.min(fanIn, runs.size() - fanIn + 1)));
     }
     return mergeRuns(runs.size());
   }
 
   public void clear() {
     runs.clear();
+    maxRunPageBytes = 0;
     if (reservation.tryRetain(buffer.getRetainedBytes())) {
       buffer.clear();
     } else {
@@ -79,9 +86,12 @@ public final class ExternalSorter {
   private PageSource sortPage(Page page) {
     int[] rows = sorter.sortRows(page);
     long pageRowCount = TARGET_PAGE_BYTES * page.rowCount() / (page.getRetainedBytes() + 1);
-    return PageSource.slice(
+    return RowSizes.sliceRows(
+        page,
         rows.length,
+        index -> rows[index],
         Math.clamp(pageRowCount, 64, Page.TARGET_ROW_COUNT),
+        2 * TARGET_PAGE_BYTES,
         (start, count) -> page.gatherRows(rows, start, count));
   }
 
@@ -93,7 +103,11 @@ public final class ExternalSorter {
 
   private void writeRun(PageSource pages) {
     SpillFile run = resources.createSpillFile();
-    pages.forEachPage(run::appendPage);
+    pages.forEachPage(
+        page -> {
+          maxRunPageBytes = Math.max(maxRunPageBytes, page.getRetainedBytes());
+          run.appendPage(page);
+        });
     run.finishWriting();
     runs.addLast(run);
   }

@@ -14,6 +14,7 @@ import io.lineal.execution.partial.Reducer;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.CountingSort;
 import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.execution.sort.RowComparator;
 import io.lineal.execution.sort.RowSorter;
 import io.lineal.execution.sort.SortPrefixes;
@@ -300,9 +301,12 @@ public final class TopNTable implements Reducer {
   private PageSource readRanking(boolean isNumbered) {
     Ranking ranking = rankRows();
     Page rows = buffer.build();
-    return PageSource.slice(
+    return RowSizes.sliceRows(
+        rows,
         ranking.offsets()[getGroupCount()],
+        index -> ranking.rows()[index],
         Page.TARGET_ROW_COUNT,
+        RowSizes.MAX_PAGE_BYTES,
         (start, count) -> {
           Page page = rows.gatherRows(ranking.rows(), start, count);
           return isNumbered ? page.appendColumns(getRowNumbers(ranking, start, count)) : page;

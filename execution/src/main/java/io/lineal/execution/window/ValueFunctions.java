@@ -74,19 +74,22 @@ final class ValueFunctions {
     int[] missingRows = new int[rowCount];
     int[] positions = new int[rowCount];
     int missingCount = 0;
+    int foundCount = 0;
     for (int i = 0; i < rowCount; i++) {
       if (sourceRows[i] < 0) {
         positions[i] = missingCount;
         missingRows[missingCount++] = i;
       } else {
-        positions[i] = ~(i - missingCount);
-        sourceRows[i - missingCount] = sourceRows[i];
+        // A value that many rows repeat may be long, so it is copied once.
+        if (foundCount == 0 || sourceRows[foundCount - 1] != sourceRows[i]) {
+          sourceRows[foundCount++] = sourceRows[i];
+        }
+        positions[i] = ~(foundCount - 1);
       }
     }
     Column found =
-        rows.gatherRows(call.arguments().subList(0, 1), sourceRows, rowCount - missingCount)
-            .getColumn(0);
-    if (missingCount == 0) {
+        rows.gatherRows(call.arguments().subList(0, 1), sourceRows, foundCount).getColumn(0);
+    if (foundCount == rowCount) {
       return found;
     }
     ColumnBuilder values = ColumnBuilder.create(call.type());

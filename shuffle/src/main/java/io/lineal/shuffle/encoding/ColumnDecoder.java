@@ -25,6 +25,9 @@ public sealed interface ColumnDecoder permits NumberDecoder, StringDecoder, Nest
   /** Returns the number of bytes by which opening the page has expanded it. */
   long openPage(int run, ByteReader chunk, int rowCount);
 
+  /** Drops all references to the run's current page. */
+  void closePage(int run);
+
   void skipRows(int run, int rowCount);
 
   /** Loads the bytes that {@link #readRows} will decode. */

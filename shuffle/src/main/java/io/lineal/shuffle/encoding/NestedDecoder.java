@@ -5,6 +5,7 @@ import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.type.DataType;
 
 /** Decodes the output of {@link NestedEncoder}. */
@@ -24,6 +25,11 @@ final class NestedDecoder implements ColumnDecoder {
     pages[run] = ColumnCodec.readColumn(chunk);
     nextRows[run] = 0;
     return pages[run].getRetainedBytes();
+  }
+
+  @Override
+  public void closePage(int run) {
+    pages[run] = ConstantColumn.createNulls(type, 0);
   }
 
   @Override

@@ -50,6 +50,13 @@ final class NumberDecoder implements ColumnDecoder {
   }
 
   @Override
+  public void closePage(int run) {
+    for (PackedLongReader[] wordReaders : readers) {
+      wordReaders[run] = new PackedLongReader();
+    }
+  }
+
+  @Override
   public void skipRows(int run, int rowCount) {
     for (PackedLongReader[] wordReaders : readers) {
       wordReaders[run].skipValues(rowCount);

@@ -94,6 +94,14 @@ final class StringDecoder implements ColumnDecoder {
   }
 
   @Override
+  public void closePage(int run) {
+    numberReaders[run] = new PackedLongReader();
+    Arrays.setAll(fieldReaders[run], _ -> new PackedLongReader());
+    byteReaders[run] = new ByteReader(new byte[0], 0);
+    decompressedPages[run] = new ByteWriter();
+  }
+
+  @Override
   public void skipRows(int run, int rowCount) {
     if (headers[run].mergedIds() != null) {
       numberReaders[run].skipValues(rowCount);

@@ -1,11 +1,13 @@
 package io.lineal.shuffle.read;
 
 import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.Frames;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.shuffle.encoding.ColumnDecoder;
 import io.lineal.shuffle.memory.ByteRange;
 import io.lineal.shuffle.segment.PageFrames;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -13,6 +15,9 @@ import java.util.List;
  */
 final class RunCursor {
   static final int END = Integer.MAX_VALUE;
+
+  /** Only rows far longer than the writer's page size make a page this large. */
+  private static final int MIN_LARGE_PAGE_BYTES = 256 << 10;
 
   private final int run;
   private final List<Extent> extents;
@@ -26,6 +31,15 @@ final class RunCursor {
   private long bytesPerRow;
   private int partition;
   private int availableRowCount;
+  private int pageExtentIndex;
+  private int pagePosition;
+  private int pageRowCount;
+  private long pageBytes;
+
+  /** The rows of the current page before the cursor. */
+  private int passedRowCount;
+
+  private boolean isSuspended;
 
   RunCursor(int run, Slice slice, ColumnDecoder[] decoders) {
     this.run = run;
@@ -48,8 +62,31 @@ final class RunCursor {
     return bytesPerRow;
   }
 
+  /** Returns the memory that {@link #suspendPage} would free, or 0 if that is not worth it. */
+  long getLargePageBytes() {
+    return isSuspended || pageBytes < MIN_LARGE_PAGE_BYTES ? 0 : pageBytes;
+  }
+
+  /** Frees the current page until {@link #resumePage}. */
+  void suspendPage() {
+    isSuspended = true;
+    for (ColumnDecoder decoder : decoders) {
+      decoder.closePage(run);
+    }
+  }
+
+  /** Makes the decoders ready to read at the cursor. */
+  void resumePage() {
+    if (isSuspended) {
+      ByteRange frame = extents.get(pageExtentIndex).loadFrame(pagePosition);
+      openColumns(frame, PageFrames.readChunks(frame.bytes(), frame.offset()));
+      skipDecodedRows(passedRowCount);
+    }
+  }
+
   /** Advances past rows that the decoders have read. */
   void consumeRows(int rowCount) {
+    passedRowCount += rowCount;
     availableRowCount -= rowCount;
     if (availableRowCount == 0) {
       advanceEntry();
@@ -61,9 +98,14 @@ final class RunCursor {
     int skippedRowCount = 0;
     while (partition < firstPartition) {
       skippedRowCount = remainingEntryCount == 0 ? 0 : skippedRowCount + availableRowCount;
+      passedRowCount += availableRowCount;
       advanceEntry();
     }
-    if (skippedRowCount > 0) {
+    skipDecodedRows(skippedRowCount);
+  }
+
+  private void skipDecodedRows(int skippedRowCount) {
+    if (skippedRowCount > 0 && !isSuspended) {
       for (ColumnDecoder decoder : decoders) {
         decoder.skipRows(run, skippedRowCount);
       }
@@ -72,6 +114,10 @@ final class RunCursor {
 
   private void advanceEntry() {
     if (remainingEntryCount == 0) {
+      if (getLargePageBytes() > 0) {
+        // The decoders would keep buffers of this size for the run's later pages.
+        suspendPage();
+      }
       if (extentIndex == extents.size()) {
         partition = END;
         return;
@@ -84,6 +130,8 @@ final class RunCursor {
   }
 
   private ByteRange loadNextFrame() {
+    pageExtentIndex = extentIndex;
+    pagePosition = extentPosition;
     Extent extent = extents.get(extentIndex);
     ByteRange frame = extent.loadFrame(extentPosition);
     extentPosition += frame.length();
@@ -99,17 +147,36 @@ final class RunCursor {
     for (ByteRange chunk : chunks) {
       prefetcher.prefetchBytes(frame.bytes(), chunk.offset(), chunk.offset());
     }
-    ByteReader directory = new ByteReader(frame.bytes(), chunks[0].offset());
-    int rowCount = directory.readVarInt();
+    ByteReader directory = openDirectory(frame, chunks[0]);
+    pageRowCount = directory.readVarInt();
+    passedRowCount = 0;
     remainingEntryCount = directory.readVarInt();
     partitions.openValues(directory, remainingEntryCount);
     rowCounts.openValues(directory, remainingEntryCount);
-    long byteCount = frame.length();
-    for (int column = 0; column < decoders.length; column++) {
-      byteCount +=
-          decoders[column].openPage(
-              run, new ByteReader(frame.bytes(), chunks[column + 1].offset()), rowCount);
+    openColumns(frame, chunks);
+  }
+
+  /**
+   * A large frame's directory is copied, with room for word loads, so that the frame can be freed.
+   */
+  private static ByteReader openDirectory(ByteRange frame, ByteRange chunk) {
+    if (frame.length() < MIN_LARGE_PAGE_BYTES) {
+      return new ByteReader(chunk.bytes(), chunk.offset());
     }
-    bytesPerRow = byteCount / rowCount + 1;
+    return new ByteReader(
+        Arrays.copyOfRange(
+            chunk.bytes(), chunk.offset(), chunk.offset() + chunk.length() + Frames.TRAILER_BYTES),
+        0);
+  }
+
+  private void openColumns(ByteRange frame, ByteRange[] chunks) {
+    isSuspended = false;
+    pageBytes = frame.length();
+    for (int column = 0; column < decoders.length; column++) {
+      pageBytes +=
+          decoders[column].openPage(
+              run, new ByteReader(frame.bytes(), chunks[column + 1].offset()), pageRowCount);
+    }
+    bytesPerRow = pageBytes / pageRowCount + 1;
   }
 }

@@ -15,6 +15,9 @@ final class SliceMerger {
   /** Bounds output pages of wide rows. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
+  /** Beyond this total, a large page is decoded again when its rows are read. */
+  private static final int MAX_OPEN_LARGE_PAGE_BYTES = 16 << 20;
+
   private final ColumnDecoder[] decoders;
   private final RunCursor[] cursors;
 
@@ -24,6 +27,7 @@ final class SliceMerger {
   private final RowSelection selection;
   private final Prefetcher prefetcher = new Prefetcher();
   private int nextRun;
+  private long openLargePageBytes;
 
   SliceMerger(List<Slice> slices, List<DataType> types) {
     decoders = new ColumnDecoder[types.size()];
@@ -34,9 +38,11 @@ final class SliceMerger {
                 types.get(column),
                 slices.stream().map(slice -> slice.headerChunks()[column + 1]).toList()));
     cursors = new RunCursor[slices.size()];
-    Arrays.setAll(cursors, run -> new RunCursor(run, slices.get(run), decoders));
     nextPartitions = new int[cursors.length];
-    Arrays.setAll(nextPartitions, run -> cursors[run].getPartition());
+    for (int run = 0; run < cursors.length; run++) {
+      cursors[run] = new RunCursor(run, slices.get(run), decoders);
+      recordPosition(run);
+    }
     selection = new RowSelection(cursors.length);
   }
 
@@ -59,9 +65,18 @@ final class SliceMerger {
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
       cursors[run].consumeRows(selection.getRowCount(i));
-      nextPartitions[run] = cursors[run].getPartition();
+      recordPosition(run);
     }
     return new Page(selection.getTotalRowCount(), columns);
+  }
+
+  private void recordPosition(int run) {
+    RunCursor cursor = cursors[run];
+    nextPartitions[run] = cursor.getPartition();
+    if (openLargePageBytes + cursor.getLargePageBytes() > MAX_OPEN_LARGE_PAGE_BYTES) {
+      cursor.suspendPage();
+    }
+    openLargePageBytes += cursor.getLargePageBytes();
   }
 
   /** Visits each run at most once, continuing where the previous page stopped. */
@@ -71,10 +86,13 @@ final class SliceMerger {
     int run = nextRun;
     for (int visited = 0; visited < cursors.length; visited++) {
       if (nextPartitions[run] < start) {
+        openLargePageBytes -= cursors[run].getLargePageBytes();
         cursors[run].skipToPartition(start);
-        nextPartitions[run] = cursors[run].getPartition();
+        recordPosition(run);
       }
       if (nextPartitions[run] < end) {
+        openLargePageBytes -= cursors[run].getLargePageBytes();
+        cursors[run].resumePage();
         int rowCount =
             Math.min(
                 cursors[run].getAvailableRowCount(),
