@@ -39,6 +39,15 @@ class PlanShapeTest {
   }
 
   @Test
+  void ignoresABroadcastHintOnlyForAWholeTableThatNoWorkerHolds() {
+    catalog.addTable("large", 5_000_000_000L, "a int, v bigint");
+    String sql = "SELECT /*+ BROADCAST(large) */ b, v FROM t JOIN large USING (a)";
+
+    assertThat(explainQuery(sql)).doesNotContain("BroadcastRead");
+    assertThat(explainQuery(sql + " WHERE v % 7 > 1")).contains("BroadcastRead");
+  }
+
+  @Test
   void prunesColumnsAndPushesATransitivePredicateIntoBothScans() {
     JobPlan plan =
         catalog.planJob("SELECT f FROM (SELECT * FROM t WHERE a = 5L) x JOIN u ON x.a = u.a");

@@ -15,6 +15,7 @@ import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinPlanner {
   /** Below this size a broadcast is cheaper than a shuffle, even if the other side needs none. */
   private static final long TINY_BYTE_COUNT = 256 << 10;
+
+  /** No worker holds a larger join table, so every task would read the whole broadcast again. */
+  private static final long MAX_HINTED_BYTE_COUNT = 2L << 30;
 
   /** An input with a column for each join key. */
   private record Side(
@@ -123,10 +127,17 @@ final class JoinPlanner {
     return left ? join.kind() == JoinKind.INNER : join.kind() != JoinKind.FULL;
   }
 
-  private static boolean hasHint(LogicalNode plan) {
-    return plan instanceof BroadcastHint
+  private boolean hasHint(LogicalNode plan) {
+    return (plan instanceof BroadcastHint hint && !isOversizedTable(hint.input()))
         || ((plan instanceof Project || plan instanceof Filter)
             && hasHint(plan.getInputs().getFirst()));
+  }
+
+  /** A hint overrides estimates, so only the size of a whole table counts against it. */
+  private boolean isOversizedTable(LogicalNode plan) {
+    return getByteCount(plan) > MAX_HINTED_BYTE_COUNT
+        && (plan instanceof Scan
+            || (plan instanceof Project project && isOversizedTable(project.input())));
   }
 
   private double getByteCount(LogicalNode plan) {
