@@ -1,7 +1,6 @@
 package io.lineal.execution;
 
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.type.Layout;
 import io.lineal.execution.aggregate.AggregateOperator;
 import io.lineal.execution.aggregate.AggregateTable;
 import io.lineal.execution.aggregate.DistinctOperator;
@@ -15,6 +14,7 @@ import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.PrunedExpressions;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.execution.sort.ExternalSorter;
 import io.lineal.execution.streaming.ExpandOperator;
 import io.lineal.execution.streaming.ExplodeOperator;
@@ -69,9 +69,7 @@ final class OperatorFactory {
           PlanNode.Join _,
           PlanNode.Explode _,
           PlanNode.Window _ ->
-          plan.outputTypes().stream()
-              .anyMatch(
-                  type -> type.getLayout() != Layout.LONG && type.getLayout() != Layout.INT128);
+          plan.outputTypes().stream().anyMatch(RowSizes::hasVariableWidth);
       default -> false;
     };
   }

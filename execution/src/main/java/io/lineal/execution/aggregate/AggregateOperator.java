@@ -75,7 +75,8 @@ public final class AggregateOperator implements Operator {
       }
       if (!hasRoom && table.getRetainedBytes() > checkedBytes + checkedBytes / 4) {
         checkedBytes = table.getRetainedBytes();
-        HeapGuard.checkGrowth("The state of one group, such as a COLLECT_LIST,", checkedBytes);
+        HeapGuard.checkCopies(
+            "The state of one group, such as a COLLECT_LIST,", checkedBytes, /* copyCount= */ 2);
       }
     }
     return true;

@@ -8,8 +8,8 @@ import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.PeekingSource;
-import io.lineal.execution.runtime.SharedValue;
 import io.lineal.execution.runtime.RowSizes;
+import io.lineal.execution.runtime.SharedValue;
 
 /** Build rows and their indexes. Several threads may read a table once it is indexed. */
 final class JoinTable {

@@ -46,7 +46,18 @@ public final class BatchResources implements AutoCloseable {
   }
 
   public RowSelector compilePredicate(Expression predicate) {
-    return functions.compilePredicate(predicate, environment);
+    RowSelector selector = functions.compilePredicate(predicate, environment);
+    if (!createsVariableWidthValues(predicate)) {
+      return selector;
+    }
+    SlicedEvaluation evaluation = new SlicedEvaluation();
+    return (page, rows) -> evaluation.selectRows(selector, page, rows);
+  }
+
+  private static boolean createsVariableWidthValues(Expression expression) {
+    return expression instanceof Expression.Call call
+        && (RowSizes.hasVariableWidth(call.type())
+            || call.arguments().stream().anyMatch(BatchResources::createsVariableWidthValues));
   }
 
   public Accumulator createAccumulator(String name, List<DataType> argumentTypes) {

@@ -9,6 +9,8 @@ import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumn;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
 import java.util.function.IntUnaryOperator;
 
 /** The sizes that rows have once they are copied without dictionary or constant encoding. */
@@ -17,6 +19,10 @@ public final class RowSizes {
   public static final long MAX_PAGE_BYTES = 8 << 20;
 
   private RowSizes() {}
+
+  public static boolean hasVariableWidth(DataType type) {
+    return type.getLayout() != Layout.LONG && type.getLayout() != Layout.INT128;
+  }
 
   /**
    * Like {@link PageSource#slice}, but a page of several rows also has at most {@code

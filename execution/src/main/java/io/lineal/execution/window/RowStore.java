@@ -6,6 +6,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.execution.runtime.SpillFile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ final class RowStore {
   private @Nullable SpillFile file;
   private int[] pageStarts = new int[8];
   private int pageCount;
+  private long maxRowBytes = 1;
 
   RowStore(WindowMemory memory, List<DataType> types) {
     this.memory = memory;
@@ -43,6 +45,7 @@ final class RowStore {
     pageStarts = Columns.ensureLength(pageStarts, pageCount + 2);
     pageStarts[pageCount + 1] = getRowCount() + page.rowCount();
     pageCount++;
+    maxRowBytes = Math.max(maxRowBytes, page.getRetainedBytes() / page.rowCount());
     if (file == null && memory.tryReserve(page.getRetainedBytes())) {
       residentPages.add(page);
       return;
@@ -59,6 +62,11 @@ final class RowStore {
 
   int getRowCount() {
     return pageStarts[pageCount];
+  }
+
+  /** Returns how many rows may be gathered at once, judging by the page with the longest ones. */
+  int getMaxGatherCount() {
+    return Math.clamp(RowSizes.MAX_PAGE_BYTES / maxRowBytes, 1, Page.TARGET_ROW_COUNT);
   }
 
   int getPageCount() {

@@ -65,12 +65,13 @@ final class SegmentTree {
   private void addNodes(Target target, int level, int[] starts, int[] ends) {
     int[] nodes = aggregate.getNodeBuffer();
     int[] groupIds = aggregate.getGroupBuffer();
+    int maxCount = levels.get(level).getMaxGatherCount();
     int count = 0;
     for (int group = 0; group < starts.length; group++) {
       for (int node = starts[group]; node < ends[group]; node++) {
         nodes[count] = node;
         groupIds[count++] = group;
-        if (count == nodes.length) {
+        if (count == maxCount) {
           flushNodes(target, level, count);
           count = 0;
         }
@@ -94,8 +95,9 @@ final class SegmentTree {
     RowStore parents = new RowStore(memory, aggregate.getStateTypes());
     Accumulator accumulator = aggregate.getNodeAccumulator();
     int parentCount = levels.get(level).getRowCount() / FAN_OUT;
-    for (int first = 0; first < parentCount; first += Page.TARGET_ROW_COUNT) {
-      int count = Math.min(Page.TARGET_ROW_COUNT, parentCount - first);
+    int maxCount = levels.get(level).getMaxGatherCount();
+    for (int first = 0; first < parentCount; first += maxCount) {
+      int count = Math.min(maxCount, parentCount - first);
       RowRanges children = RowRanges.allocateRanges(count);
       for (int i = 0; i < count; i++) {
         children.starts()[i] = (first + i) * FAN_OUT;

@@ -1,0 +1,44 @@
+package io.lineal.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.testing.process.LinealCommand;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each query handles more than the heap in long values. Exhausting the heap ends the process. */
+class SmallHeapTest {
+  private static final LinealCommand COMMAND =
+      new LinealCommand(Map.of("LINEAL_JAVA_OPTIONS", "-Xmx256m"));
+  private static final String LONG_ROWS =
+      "WITH t AS (SELECT id, repeat(CAST(id AS STRING), 250000) AS s FROM range(1000, 1300)) ";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT count(*) FROM t WHERE length(s) = 1000000                                            | 300
+          SELECT count(DISTINCT s) FROM t                                                             | 300
+          SELECT sum(length(s)) FROM (SELECT /*+ REPARTITION(2, s) */ s FROM t)                       | 300000000
+          SELECT sum(length(v)) FROM (SELECT max(s) OVER (ORDER BY id) AS v FROM t)                   | 300000000
+          SELECT count(DISTINCT concat(s, e)) FROM t LATERAL VIEW explode(sequence(1, 300)) x AS e WHERE id = 1000 | 300
+          """)
+  void processesLongValues(String query, String expected) {
+    assertThat(runQuery(LONG_ROWS + query).getCheckedOutput().lines()).last().isEqualTo(expected);
+  }
+
+  @Test
+  void namesAGroupThatExceedsTheHeap() {
+    LinealCommand.Result result = runQuery(LONG_ROWS + "SELECT size(collect_list(s)) FROM t");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("OUT_OF_MEMORY", "COLLECT_LIST");
+  }
+
+  private static LinealCommand.Result runQuery(String query) {
+    return COMMAND.runCommand("query", query, "--worker-cores=1", "--format=csv");
+  }
+}
