@@ -191,6 +191,17 @@ public enum Workload {
           WHERE DELAY_ROW(a.visit_id + COALESCE(b.salt, 0))""",
           "SELECT *, digest AS joined_digest FROM visits")),
 
+  /** An outer join on overlapping ranges, which searches a sorted index of each key's rows. */
+  RANGE_JOIN(
+      "",
+      new Output(
+          Kind.PLAIN,
+          """
+          SELECT c.click_id, o.order_id
+          FROM clicks c LEFT JOIN orders o
+          ON c.click_id % 8 = o.order_id % 8 AND c.click_ts > o.order_ts AND c.click_ts <= o.order_ts + INTERVAL 5 MINUTE
+          WHERE DELAY_ROW(c.click_id + COALESCE(o.order_id, 0))""")),
+
   /** This and the next two workloads write overlapping partitions of one table at the same time. */
   PARTITION_OVERWRITE(
       createDrawnView("FLOOR(RAND() * 64)"),
