@@ -174,6 +174,24 @@ Copying 140,000 rows of 600 columns into a table, on 4 cores of a loaded machine
 
 The reads are slow for another reason: each batch that starts inside one of these 330 MB row groups decompresses its pages again.
 
+At first a column was the unit, so one wide struct had the old problem. Each leaf is now spilled with the lists and structs above it, reduced to
+that one field, and the parts are merged when they are read. That repeats offsets and null flags per leaf, but needs no second format for levels.
+Copying DuckDB's files into a table on one worker with 512 MiB per core, one run each:
+
+| Column | Cores | By column | By leaf |
+| --- | --- | --- | --- |
+| Struct of 600 doubles, 1.18 GB | 1 | `OUT_OF_MEMORY` | 16.0 s |
+| | 4 | 10 workers died | 14.1 s |
+| List of structs of 300 strings, 291 MB | 1 | `OUT_OF_MEMORY` | 22.1 s |
+| | 4 | 10 workers died | 23.5 s |
+
+## Failures that are not corruption
+
+Malformed bytes surface as almost any exception, so the Parquet and Iceberg readers report an untyped one as `CORRUPT_INPUT`, which is not retried.
+A closed connection pool failed a job that way. Listing a store's exceptions would never be complete. Instead, each request made under a decoder
+passes through `StoreErrors`, which gives any failure a code. The cost is that a bug in a store is retried as an outage. Iceberg also has
+its own thread pool, so `DecodingErrors` looks for interrupts and rejected tasks among the causes.
+
 ## Remote reads
 
 A 4 MB row group decodes in about 12 ms, less than one request to S3 takes, so the reader prefetches

@@ -104,8 +104,9 @@ A tool then rewrote one CSV and one JSON Lines sample in 125 ways in which peopl
 value, before or after the fixes. Seven are refused with the cause. Numbers with a Unicode minus, brackets, units or full-width digits
 stay `STRING` columns with their text unchanged, and spreadsheet date serials stay numbers.
 
-Left as they are: `1,234` in a tab-separated file is 1234; a row of totals or a repeated header outside the sample is data if it fits
-the types; and `\\` is two backslashes in a file of Spark's whose first rows have no `\"`.
+This review left three misreads. `1,234` in a tab-separated file, and totals or a repeated header outside the sample, were
+[fixed later](text-formats.md#decimal-separators). `\\` is still two backslashes in a file of Spark's whose first rows have no `\"`,
+since such a file is also valid under RFC 4180.
 
 ## Structure
 

@@ -62,3 +62,39 @@ JSON predicts each key from the previous one, and compares bytes instead of look
 Converting eight digits at a time, and booleans without a `String`, took CSV from 0.71 s to 0.66 s.
 On JSON the difference was within the noise. We did not build a variant on Jackson: it decodes strings
 to UTF-16, which our columns would have to encode again.
+
+## Decimal separators
+
+Every file without semicolons was taken to have a decimal point, so `1,234` between tabs became 1234. A column of zip codes also counted as
+evidence of a point, only because `01067` does not fit the comma's syntax, and a comma won if two columns disagreed.
+
+| Option for tabs and bars | Outcome |
+| --- | --- |
+| Treat them as semicolons | The list `1,10` becomes 1.1, and a clean file of `%.3f` values such as `48.137` is refused |
+| Refuse only `1,234` | `1.200` beside `980` stays wrong by a factor of 1,000 |
+| **Refuse both, unless every value of the column has a point** | Chosen |
+
+The choice keeps two conventions, which `docs/formats.md` states: `"1,234"` between commas is 1234, and outside files with semicolons `12.500`
+is 12.5 if every value of its column has a point and no column has decimal commas. Such a column of grouped integers has the same bytes as a clean one.
+
+## Rows that are not data
+
+The checks for a row of totals and a repeated header ran on the sample. So they missed the end of any large compressed file, every file
+that was not sampled, and all declared schemas, which we recommend for recurring jobs. `RowChecker` now sees every group of rows in
+the sampler and in the scan. It only fails: dropping a row could lose a real `Total`.
+
+A label that recurs is a category, which a batch cannot know from its own split. Rather than share state among batches, the one that
+finds a label in what may be the last row parses the file again from its start. Other files pay one test per group.
+
+The header test runs on each row. With 500,000 rows of 6 columns, in 100 passes that alternate with `check_rows=false`, on a loaded machine:
+
+| Filter before a row is decoded | Slowdown of the best pass | Of the median |
+| --- | --- | --- |
+| Compare the last column with its name | 6.3%, 4.2% | 4.4%, 4.3% |
+| **Compare its last byte first** | 0.9%, -0.3%, 1.8% | 0.4%, 2.1%, 1.5% |
+
+`FormatBenchmark.readCsv` could not resolve this on that machine: unchanged code took from 220 to 464 ns per row.
+
+Rewriting four samples in 246 ways showed one more row that was read as data: a second line of names or units. It is checked on the whole sample,
+because 50 rows of each of 1,000 files would often have a lone `unknown` in the first. Reading the header rules for it showed the opposite
+fault: `1,NaN` above `2,2`, or `Rome,n/a,` below a header without the trailing comma, was taken for the header, and the row was lost.

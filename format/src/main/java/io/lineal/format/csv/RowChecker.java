@@ -52,18 +52,30 @@ final class RowChecker {
     if (!isEnabled) {
       return;
     }
-    for (int row = 0; probeColumn > 0 && row < rowCount; row++) {
-      if (mayHaveProbeName(row) && isHeader(row)) {
-        throw input.createError(
-            getRowStart(row),
-            "the file repeats its header %s. %s".formatted(layout.names(), REMEDY));
-      }
+    if (probeColumn > 0) {
+      checkRepeatedHeader(rowCount);
     }
     if (isRestOfWindowBlank() && hasTotalsLabel(input, records, rowCount - 1) && endsWithTotals()) {
       throw input.createError(
           getRowStart(rowCount - 1),
           "the last row starts with '%s' and looks like a row of totals. %s"
               .formatted(findLabel(input, records, rowCount - 1), REMEDY));
+    }
+  }
+
+  private void checkRepeatedHeader(int rowCount) {
+    byte[] bytes = input.getBytes();
+    CsvTokenizer fields = records.getFields();
+    int stride = records.getColumnCount();
+    int expected = probeName[probeName.length - 1] | 0x20;
+    for (int row = 0; row < rowCount; row++) {
+      // One byte rules out nearly every row; see journal/text-formats.md.
+      int last = bytes[fields.getEnd(row * stride + probeColumn) - 1] | 0x20;
+      if ((last == expected || last == ' ') && mayHaveProbeName(row) && isHeader(row)) {
+        throw input.createError(
+            getRowStart(row),
+            "the file repeats its header %s. %s".formatted(layout.names(), REMEDY));
+      }
     }
   }
 
