@@ -41,16 +41,63 @@ Two suspected defects were real. The worker's tests for both fail when the fixes
 | SIGTERM while there is no leader | The worker exited with its segments | It waits for the next leader, and drains |
 | One task runs longer than `progress.timeout_seconds` | The job failed | Workers report a batch's steps. Only a new maximum counts, so a task that keeps restarting still times out |
 
+## Edge cases against Spark
+
+The review left two wrong results and several false errors. While fixing them, a model wrote 600 queries from a reading of the
+analyzer, over tables of up to six rows. Each ran on Spark 4.3.0, and here with and without broadcast joins. Of the first 414, 84
+differed where Spark had an answer. Random queries had missed them because their reference is DuckDB and their names are unique.
+
+| Case | Fault | Fix |
+| --- | --- | --- |
+| A subquery correlated by other than equality | Grouping the outer values turned `-0.0` into `0.0` | Floating-point values, nested ones too, are grouped and matched as text, and decoded once per group |
+| A large `EXISTS` or `IN` subquery | Its deduplication did the same | Only if the conditions are plain comparisons |
+| `ROLLUP('x')` with `'x'` in the select list or `HAVING` | The literal was folded before the keys were known | Keys are recognized by their text first |
+| `SELECT k + 1 AS k ... GROUP BY k + 1 HAVING k + 1 = 3` | `k` was the alias | The same recognition |
+| `1 + k` beside the key `k + 1`; `k BETWEEN 1 AND 2` beside the key `k >= 1` | The first was not matched, and half of the second was | As in Spark |
+| `grouping_id()` with `GROUPING SETS` beside other keys | Bits in the order of the expanded sets | In the order of the text |
+| `GROUP BY ALL` | Grouped by a generator's output, which multiplied counts; ignored a sole constant key | As in Spark |
+| `LIMIT` over an ordered CTE with two readers, or over an ordered derived table in a correlated subquery | The order was lost | Each reader repeats the sort |
+| `lag(x, 1, default)`, `PIVOT` values | Both sides took a common type, so `lag('01', 1, 0)` was 1 | The column's type |
+| `x / (1 + 2)` on a decimal | The folded operand counted as a literal: 6 digits instead of 13 | Only a written literal counts |
+| `x = 1` on a `DECIMAL(38, 30)` | The literal took 10 digits, and `x` was rounded | It takes 1 |
+| `(a, b) NOT IN ((1, 2))`; `t.*` after `USING`; `count` in an empty `PIVOT` cell; `+'01'`; an alias `all` | Differed from Spark | As in Spark |
+| `QUALIFY k = 1`, where `k` is a window's alias and an input column | Filtered by the column | Refused; Spark refuses it or takes the alias, depending on the select list |
+
+Wrong guesses: Spark also rounds a `DECIMAL(38, 18)` that is compared with a `DECIMAL(38, 0)`, in joins, `IN` and `INTERSECT` too, so
+that stays. A test expected a second `'x'` to keep its value beside the key `'x' AS k`; Spark gives NULL for both. And Spark is no
+reference for `-0.0`: it lost the sign in three correlated subqueries, and a row in a join.
+
+The remaining differences are refusals, those in `docs/`, and four in which Lineal follows the text of the query: `1 < k` is not the
+key `k > 1`, `-1::string` negates a string, `-(3)` is a literal in decimal arithmetic, and a `RANGE` frame of one month includes rows
+that Spark's frame has already passed at the end of February.
+
+## Filters that can fail
+
+`a JOIN b ... WHERE 10 / a.x > 1` failed on rows that the join would have removed, as it does in Spark.
+
+| Option | Verdict |
+| --- | --- |
+| Do not push such a filter | Every filter with integer arithmetic or a cast of a string would shuffle the whole table. Not built |
+| Push it with `try_` functions | Few functions have one, and `int(s) IS NOT NULL` would drop malformed rows silently. Not built |
+| Push a `prefilter` that keeps the failing rows, and `recheck` above the last join | Chosen. The surviving rows carry the filter's columns through the joins, and are evaluated twice |
+
+Filters of functions that cannot fail move as before, and the plans of the 22 TPC-H queries, the examples and the Parquet
+pipeline benchmarks are unchanged. Beside a distinct aggregate, a `BIGINT` is now summed as a decimal, so a subtotal cannot overflow; a decimal
+of over 28 digits or an interval gets its own pass. CPU milliseconds on one thread of a loaded machine, three alternating runs:
+
+| Query | Before | After |
+| --- | --- | --- |
+| Broadcast join of 30 million rows, half of which pass `id + 1 > n` | 169, 148, 212 | 236, 191, 190 |
+| `sum(id), count(DISTINCT id % 1000)` of 30 million rows | 202, 198, 271 | 278, 263, 257 |
+| Join of 1 million rows, half of which fail the prefilter | Error | 1,642, 1,650, 2,056 |
+
+The cost of shuffling a wide column for its recheck is not measured.
+
 ## Left as they are
 
 | Case | Behavior |
 | --- | --- |
-| A subquery correlated by other than equality | Sees an outer `-0.0` as `0.0` |
-| A literal written directly in `ROLLUP('x')` and again in the select list | Keeps its value in the totals |
-| A filter that can fail, above an inner join or in `HAVING` | May run on rows that would have been removed, and fail the query |
-| `sum` beside `count(DISTINCT ...)` | A subtotal can overflow, which is an error |
-| `try_cast` of a map with an invalid key; `grouping(alias)` | Errors |
-| `DECIMAL(38, 18)` compared with `DECIMAL(38, 0)` | Rounds to their common type |
+| A join key that can fail; a conjunct that can fail after one with a subquery | Runs on rows that would have been removed |
 | 64 MiB of heap per core | Wide rows can end the worker. A heap dump showed no leak, but about 21 MiB of buffers per slot beside its operators: Parquet chunks and pages, compression and spilling |
 | A `BROADCAST` hint on a table that exceeds memory | Correct, but every task reads the table again |
 

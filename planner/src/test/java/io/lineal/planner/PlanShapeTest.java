@@ -63,6 +63,18 @@ class PlanShapeTest {
         .containsExactlyInAnyOrder(List.of(0), List.of(0, 2));
   }
 
+  @Test
+  void rechecksOnlyThePushedFiltersThatCanFail() {
+    String sql = "SELECT count(*) FROM t JOIN dimension d ON t.a = d.a WHERE ";
+
+    assertThat(explainQuery(sql + "int(name) > 1"))
+        .containsPattern("Filter .*prefilter")
+        .containsPattern("Join .*recheck");
+    assertThat(explainQuery(sql + "length(name) > 1"))
+        .containsPattern("Filter .*length")
+        .doesNotContain("recheck");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -136,11 +136,16 @@ final class Grouping {
   void analyzeKeys(SqlNodeList group, SelectList selectList, ExpressionAnalyzer analyzer) {
 
     if (SelectList.isAll(group, analyzer.scope())) {
-      keys =
-          Lists.removeDuplicates(
-              Lists.filter(
-                  Lists.map(selectList.getExpressions(), builder::replaceGenerator),
-                  this::isImplicitKey));
+      List<Expression> items =
+          Lists.filter(
+              Lists.map(selectList.getExpressions(), builder::replaceGenerator),
+              this::isImplicitKey);
+      List<Expression> variables =
+          Lists.filter(
+              items,
+              item -> !builder.findSourceColumns(item).isEmpty() || Expressions.isVolatile(item));
+      // A constant key matters only if it is the sole reason for an empty input to have no group.
+      keys = Lists.removeDuplicates(variables.isEmpty() ? items : variables);
       keySets = List.of(keys);
     } else {
       Map<SqlNode, Expression> values = new LinkedHashMap<>();

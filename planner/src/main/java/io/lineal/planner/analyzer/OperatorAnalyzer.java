@@ -118,8 +118,20 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
     return callFunction(call, "negate");
   }
 
+  /** Analyzes the operand of an operator that expands to several comparisons. */
+  private Expression analyzeSharedOperand(SqlNode node) {
+    Expression value = analyzer.analyzeExpression(node);
+    GroupKeyMatcher matcher = analyzer.clause().keyMatcher();
+    // With a column of its own, no comparison is mistaken for another key of the grouping sets.
+    return matcher != null
+            && matcher.matchesNullableKey(node)
+            && LambdaScope.getScope(analyzer.clause()).parameters().isEmpty()
+        ? analyzer.builder().deferColumn(value)
+        : analyzer.builder().evaluateOnce(value);
+  }
+
   private Expression analyzeBetween(SqlCall call) {
-    Expression value = analyzer.builder().evaluateOnce(analyzer.analyzeExpression(call.operand(0)));
+    Expression value = analyzeSharedOperand(call.operand(0));
     Expression inside =
         Expressions.createPredicate(
             "and",
@@ -142,7 +154,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
       throw SqlErrors.createInvalid(
           call, "LIKE with ANY or ALL takes at least one pattern and no ESCAPE");
     }
-    Expression value = analyzer.builder().evaluateOnce(analyzer.analyzeExpression(call.operand(0)));
+    Expression value = analyzeSharedOperand(call.operand(0));
     List<Expression> matches =
         Lists.map(
             quantifier.arguments(),
@@ -171,10 +183,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
   }
 
   private Expression analyzeRowIn(SqlCall row, SqlNodeList candidates) {
-    List<Expression> values =
-        Lists.map(
-            row.getOperandList(),
-            node -> analyzer.builder().evaluateOnce(analyzer.analyzeExpression(node)));
+    List<Expression> values = Lists.map(row.getOperandList(), this::analyzeSharedOperand);
     List<Expression> matches = new ArrayList<>();
     for (SqlNode node : candidates) {
       if (!(node instanceof SqlCall candidate)

@@ -15,18 +15,22 @@ public final class Fallibility {
   public static final String PREFILTER = "prefilter";
   public static final String RECHECK = "recheck";
 
-  /** The common functions that accept every value of their first argument. */
+  /** The common functions that accept all values. */
   private static final Set<String> TOTAL_FUNCTIONS =
       Set.of(
           """
           = <> < <= > >= <=> in between and or not is_null is_not_null case if coalesce nullif \
-          greatest least isnan like ilike rlike contains startswith endswith instr locate length \
+          greatest least isnan contains startswith endswith instr locate length \
           lower upper trim ltrim rtrim substring substring_index left right concat concat_ws replace \
-          split regexp_extract regexp_replace get_json_object from_json get_field size \
+          get_json_object from_json get_field size \
           array_contains map_contains_key hash xxhash64 md5 year quarter month weekofyear dayofyear \
-          dayofmonth dayofweek weekday hour minute second datediff date_trunc trunc date_format \
+          dayofmonth dayofweek weekday hour minute second datediff date_trunc trunc \
           try_cast try_add try_subtract try_multiply try_divide"""
               .split(" "));
+
+  /** These fail only on a malformed pattern, which a literal is for all rows or for none. */
+  private static final Set<String> PATTERN_FUNCTIONS =
+      Set.of("like", "ilike", "rlike", "split", "regexp_extract", "regexp_replace", "date_format");
 
   private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "negate", "abs");
   private static final Set<DataType> DATE_TIME_TYPES =
@@ -41,6 +45,9 @@ public final class Fallibility {
   }
 
   private static boolean isTotal(Call call) {
+    if (PATTERN_FUNCTIONS.contains(call.function())) {
+      return call.arguments().stream().skip(1).allMatch(Expression.Literal.class::isInstance);
+    }
     return switch (call.function()) {
       case "cast" -> {
         DataType source = call.arguments().getFirst().type();
