@@ -69,7 +69,8 @@ reference for `-0.0`: it lost the sign in three correlated subqueries, and a row
 
 The remaining differences are refusals, those in `docs/`, and four in which Lineal follows the text of the query: `1 < k` is not the
 key `k > 1`, `-1::string` negates a string, `-(3)` is a literal in decimal arithmetic, and a `RANGE` frame of one month includes rows
-that Spark's frame has already passed at the end of February.
+that Spark's frame has already passed at the end of February. An integer that repeats a key of `ROLLUP` counts as a column in decimal
+arithmetic, so a quotient gets more digits than in Spark. An unused scalar subquery with several rows fails only here.
 
 ## Filters that can fail
 
