@@ -114,6 +114,7 @@ final class BatchExecution {
   BatchOutcome runBatch(Runnable slotRelease) {
     startNanos = System.nanoTime();
     startCpuNanos = resources.cpuClock().getThreadNanos();
+    resources.cpuClock().startBatch(getId().stage().jobId());
     try (inputs) {
       checkNotCancelled();
       inputs.prefetchInputs();
@@ -121,6 +122,7 @@ final class BatchExecution {
     } catch (Throwable e) {
       return new BatchOutcome(createFailureReport(e), null);
     } finally {
+      resources.cpuClock().finishBatch();
       stage.releaseReference();
       if (spillDirectory != null) {
         DataDirectory.deleteTree(spillDirectory);
@@ -237,7 +239,7 @@ final class BatchExecution {
     return new BatchMetrics(
         System.nanoTime() - startNanos,
         resources.cpuClock().getThreadNanos() - startCpuNanos,
-        resources.cpuClock().takeProcessNanos(),
+        resources.cpuClock().takeProcessNanos(getId().stage().jobId()),
         inputs.getRowCount(),
         inputs.getScanBytes(),
         inputs.sumShuffleCounter(ShuffleInput::getFetchedBytes),

@@ -177,7 +177,7 @@ final class WorkerState {
   private void startJob(StartJob start) {
     if (jobs.isEmpty()) {
       // The CPU time of an idle worker belongs to no job.
-      resources.cpuClock().takeProcessNanos();
+      resources.cpuClock().takeProcessNanos(start.jobId());
     }
     jobs.computeIfAbsent(start.jobId(), _ -> new JobState(start, resources));
   }

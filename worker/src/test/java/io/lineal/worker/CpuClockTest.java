@@ -1,0 +1,33 @@
+package io.lineal.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+class CpuClockTest {
+  private static final long BUSY_CPU_NANOS = 300_000_000;
+
+  private final CpuClock clock = new CpuClock();
+
+  @Test
+  void anIdleJobDoesNotTakeTheTimeOfABusyOne() throws Exception {
+    try (ExecutorService busyThread = Executors.newSingleThreadExecutor()) {
+      clock.startBatch("idle");
+      busyThread.submit(this::startBusyBatch).get();
+
+      long idleNanos = clock.takeProcessNanos("idle");
+      clock.finishBatch();
+
+      assertThat(clock.takeProcessNanos("busy")).isGreaterThan(idleNanos);
+    }
+  }
+
+  private void startBusyBatch() {
+    clock.startBatch("busy");
+    while (clock.getThreadNanos() < BUSY_CPU_NANOS) {
+      Thread.onSpinWait();
+    }
+  }
+}
