@@ -132,17 +132,18 @@ public final class ClusterSupervisor {
   private synchronized void saveState(LocalCluster cluster) {
     cluster.saveState(
         new ClusterState(
-            new ClusterState.Member(ProcessHandle.current().pid(), config.directory().toString()),
+            ClusterState.Member.describeProcess(
+                ProcessHandle.current().pid(), config.directory().toString()),
             coordinatorsByUrl.entrySet().stream()
                 .map(
                     entry ->
-                        new ClusterState.Member(
+                        ClusterState.Member.describeProcess(
                             entry.getValue().getProcess().pid(), entry.getKey()))
                 .toList(),
             workers.stream()
                 .map(
                     worker ->
-                        new ClusterState.Member(
+                        ClusterState.Member.describeProcess(
                             worker.getProcess().pid(), String.valueOf(worker.getDataDirectory())))
                 .toList()));
   }

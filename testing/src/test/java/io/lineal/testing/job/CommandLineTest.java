@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.cli.launch.ChildProcesses;
+import io.lineal.cli.launch.ClusterState;
 import io.lineal.client.JobRequest;
 import io.lineal.client.LinealClient;
 import io.lineal.core.Serialization;
@@ -216,6 +217,27 @@ class CommandLineTest {
       assertThat(clusterDirectory).isDirectoryNotContaining("glob:**/lineal-scratch-*");
     } finally {
       LINEAL.runCommand("cluster", "stop", directoryOption).getCheckedOutput();
+    }
+  }
+
+  @Test
+  void stopIgnoresAProcessThatReusesAPid() throws IOException {
+    Path liveDirectory = directory.resolve("live");
+    Path staleDirectory = Files.createDirectory(directory.resolve("stale"));
+    try (ProcessCluster _ =
+        new ProcessCluster(LINEAL, liveDirectory, "--workers=1", "--worker-cores=1")) {
+      ClusterState live =
+          Serialization.JSON.readValue(
+              liveDirectory.resolve("cluster.json").toFile(), ClusterState.class);
+      ClusterState.Member staleSupervisor =
+          new ClusterState.Member(live.supervisor().pid(), "", live.workers().getFirst().startId());
+      Serialization.JSON.writeValue(
+          staleDirectory.resolve("cluster.json").toFile(),
+          new ClusterState(staleSupervisor, List.of(), List.of()));
+
+      LINEAL.runCommand("cluster", "stop", "--directory=" + staleDirectory).getCheckedOutput();
+
+      assertThat(live.supervisor().findProcess()).isPresent();
     }
   }
 
