@@ -11,8 +11,11 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -50,7 +53,13 @@ public final class ClientOptions {
               Serialization.preloadJsonCodecs(
                   LocalCredentials.class, Readiness.class, JobRequest.class));
       threads.start(() -> Serialization.preloadJsonCodecs(JobStatus.class));
+      threads.start(ClientOptions::initializeJdkClasses);
     }
+  }
+
+  /** Initializes what the JSON parser, the submission key and the status table need. */
+  private static void initializeJdkClasses() {
+    var _ = String.format(Locale.ROOT, "%.1f %s %,d", BigDecimal.ONE, UUID.randomUUID(), 1000);
   }
 
   public boolean hasCoordinator() {
