@@ -8,6 +8,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | Entry | Subject |
 | --- | --- |
 | [rollback-rule](rollback-rule.md) | What runs again when the output of a random stage is lost |
+| [failure-limits](failure-limits.md) | When a job on failing disks ends |
 | [job-log](job-log.md) | A log on an object store that fences a paused leader, also after truncation |
 | [failover](failover.md) | When a standby takes over |
 | [commit-protocol](commit-protocol.md) | Atomic publication with unknown outcomes, and cleanup by ownership |

@@ -38,3 +38,31 @@ with 6; 13.6 / 201 and 12.8 / 188 with 14. Pre-touching the heap gave 12.7 / 188
 At first each task partitioned the whole broadcast to disk again. With a hint that broadcast 25 million
 clicks to a scan of orders, the operators took 39.8 CPU s. A task's own rows are nearly always the smaller
 side in that situation, so the task now hashes those and streams the broadcast: 4.9 CPU s, without a spill.
+
+## Small heaps and long values
+
+A slot has about 21 MiB of buffers outside the budgets, which leave 30% of the heap. Workers accepted 16 MiB per core.
+They now use one slot per 96 MiB. Refusing such a configuration would have broken those that work for narrow rows. One slot
+aggregated 2 million keys on a heap of 48 MiB and not on 32 MiB, so 48 MiB is the minimum.
+
+Next, one worker with two slots and 512 MiB ran jobs on 0.5 to 1 GB of values of 1 to 10 MB. Scans survived, as did 600 columns,
+100,000 shuffle partitions and a write of 5,000 table partitions. Elsewhere a limit counted rows, and so bounded no bytes:
+
+| Holder | It held | Now |
+| --- | --- | --- |
+| Sort | At least 64 rows per page, of 32 runs | 1 MiB per page, and fewer runs per merge |
+| Shuffle reader | One page of every run, which is most of the input when a run has three rows | 16 MiB of large pages; the others are decoded again when read |
+| Join, explode, `FIRST_VALUE` | One value, copied for 4,096 rows by the consumer | Pages are split. A dictionary's longest entry is cached, so short values cost no lookup per row |
+| `REPEAT` and its kind; predicates that compute strings | Results for 4,096 rows | Slices grow from one row while the thread's allocations stay small |
+| Range bounds | A whole key per partition: 229 x 8 MB | Prefixes, 16 MiB in all |
+| `MAX`, `FIRST` | 64 replaced values | Compaction by bytes too |
+| One `COLLECT_LIST` | Everything, until the worker died | `OUT_OF_MEMORY` after 10 s, and no worker lost |
+
+What failed, or was rejected:
+
+- Sizing slices by the result missed `md5(repeat(...))`, whose result is short. Only the allocation counter sees the intermediate.
+- A check for six times an output row's size in free heap refused a 25 MiB row with 120 MiB free, yet passed a 48 MB
+  array that then exhausted the heap in the Parquet writer. It was removed, and the writer skips its dictionary for such a row.
+- Without `ExitOnOutOfMemoryError`, five failing jobs ended in 5 to 12 s, against 36 to 62 s and ten lost workers each.
+  But the error can strike any thread in the middle of changing shared state, and a wrong result is worse than a slow failure.
+- Slices for a window's `COLLECT_LIST` would aggregate a frame that covers its whole partition once per slice. It remains a limit.

@@ -99,8 +99,8 @@ The cost of shuffling a wide column for its recheck is not measured.
 | Case | Behavior |
 | --- | --- |
 | A join key that can fail; a conjunct that can fail after one with a subquery | Runs on rows that would have been removed |
-| 64 MiB of heap per core | Wide rows can end the worker. A heap dump showed no leak, but about 21 MiB of buffers per slot beside its operators: Parquet chunks and pages, compression and spilling |
-| A `BROADCAST` hint on a table that exceeds memory | Correct, but every task reads the table again |
+| 64 MiB of heap per core ([since prevented](operator-memory.md#small-heaps-and-long-values)) | Wide rows can end the worker. A heap dump showed no leak, but about 21 MiB of buffers per slot beside its operators: Parquet chunks and pages, compression and spilling |
+| A `BROADCAST` hint on a table that exceeds memory | Correct, but every task reads the table again. The hint is now ignored for a whole table above 2 GiB; a filtered input keeps it, because overriding such estimates is its purpose |
 
 ## Structure
 

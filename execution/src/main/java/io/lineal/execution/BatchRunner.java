@@ -11,18 +11,13 @@ import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.TaskFingerprints;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
-import io.lineal.execution.runtime.HeapGuard;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
-import io.lineal.execution.runtime.RowSizes;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of one batch, fingerprints their rows and passes them to the sink. */
 final class BatchRunner {
-  /** A writer gathers, encodes and compresses a row, in buffers that double. */
-  private static final int WRITER_COPY_COUNT = 6;
-
   private final BatchResources resources;
   private final OperatorFactory factory;
   private final TaskRange tasks;
@@ -51,7 +46,7 @@ final class BatchRunner {
       for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
         int[] pagePartitions = assignPartitions(taskIndex, page);
         fingerprints.addPage(taskIndex, page, pagePartitions);
-        writePage(page, pagePartitions);
+        sink.addPage(page, pagePartitions);
       }
     }
     resources.finishInputs();
@@ -86,19 +81,11 @@ final class BatchRunner {
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex += tasksPerRun) {
       PageSource pages = partial.openTask(taskIndex);
       for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
-        writePage(page, assignPartitions(taskIndex, page));
+        sink.addPage(page, assignPartitions(taskIndex, page));
       }
     }
     resources.finishInputs();
     return fingerprints.getResults();
-  }
-
-  private void writePage(Page page, int @Nullable [] pagePartitions) {
-    long rowBytes = page.rowCount() == 1 ? RowSizes.sumBytes(page) : 0;
-    if (rowBytes > 2 * RowSizes.MAX_PAGE_BYTES) {
-      HeapGuard.checkCopies("One output row", rowBytes, WRITER_COPY_COUNT);
-    }
-    sink.addPage(page, pagePartitions);
   }
 
   private PageSource openTask(Operator operator, int taskIndex) {

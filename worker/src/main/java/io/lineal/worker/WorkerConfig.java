@@ -32,7 +32,7 @@ public record WorkerConfig(
   /** Fits in the shortest common preemption notice, which is 30 seconds. */
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(25);
 
-  private static final long MIN_MEMORY_BYTES = 64 << 20;
+  private static final long MIN_MEMORY_BYTES = 48 << 20;
 
   /**
    * Keeps a slot's 21 MiB of unaccounted buffers within the part of the heap that has no budget.

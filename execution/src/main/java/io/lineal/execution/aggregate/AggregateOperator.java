@@ -75,8 +75,7 @@ public final class AggregateOperator implements Operator {
       }
       if (!hasRoom && table.getRetainedBytes() > checkedBytes + checkedBytes / 4) {
         checkedBytes = table.getRetainedBytes();
-        HeapGuard.checkCopies(
-            "The state of one group, such as a COLLECT_LIST,", checkedBytes, /* copyCount= */ 2);
+        HeapGuard.checkGrowth("The state of one group, such as a COLLECT_LIST,", checkedBytes);
       }
     }
     return true;

@@ -10,13 +10,13 @@ import io.lineal.core.error.LinealException;
 public final class HeapGuard {
   private HeapGuard() {}
 
-  /** Throws {@code OUT_OF_MEMORY} unless {@code copyCount} more copies of the state fit. */
-  public static void checkCopies(String stateName, long stateBytes, int copyCount) {
-    if (getFreeBytes() < copyCount * stateBytes) {
+  /** Throws {@code OUT_OF_MEMORY} unless state of {@code stateBytes} can be doubled or copied. */
+  public static void checkGrowth(String stateName, long stateBytes) {
+    if (getFreeBytes() < 2 * stateBytes) {
       // Garbage counts as used until it is collected.
       System.gc();
       long freeBytes = getFreeBytes();
-      if (freeBytes < copyCount * stateBytes) {
+      if (freeBytes < 2 * stateBytes) {
         throw new LinealException(
             ErrorCode.OUT_OF_MEMORY,
             "%s has %d MiB and cannot spill, and %d MiB of the heap are free"

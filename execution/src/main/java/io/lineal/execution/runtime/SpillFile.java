@@ -69,7 +69,7 @@ public final class SpillFile implements PageFile {
           ErrorCode.DISK_FULL,
           "write",
           e,
-          "Free disk space on the worker, or raise shuffle.partitions.");
+          "Free disk space on the worker, or raise shuffle.partitions");
     }
     if (++pageCount == pageOffsets.length) {
       pageOffsets = Arrays.copyOf(pageOffsets, 2 * pageCount);
@@ -94,7 +94,7 @@ public final class SpillFile implements PageFile {
       }
       return PageCodec.decodePage(buffer.getBytes(), 0, length);
     } catch (IOException | CorruptFrameException e) {
-      throw createFailure(ErrorCode.DISK_FAILED, "read", e, "Check the worker's disk.");
+      throw createFailure(ErrorCode.DISK_FAILED, "read", e, "Check the worker's disk");
     }
   }
 
@@ -113,7 +113,7 @@ public final class SpillFile implements PageFile {
     try {
       closeChannel();
     } catch (IOException e) {
-      throw createFailure(ErrorCode.DISK_FULL, "close", e, "Free disk space on the worker.");
+      throw createFailure(ErrorCode.DISK_FULL, "close", e, "Free disk space on the worker");
     }
   }
 
@@ -126,7 +126,7 @@ public final class SpillFile implements PageFile {
         Files.deleteIfExists(path);
       }
     } catch (IOException e) {
-      throw createFailure(ErrorCode.DISK_FAILED, "delete", e, "Check the worker's disk.");
+      throw createFailure(ErrorCode.DISK_FAILED, "delete", e, "Check the worker's disk");
     }
   }
 

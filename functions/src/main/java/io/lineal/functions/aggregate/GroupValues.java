@@ -12,6 +12,7 @@ import java.util.Arrays;
  */
 final class GroupValues {
   private static final int MIN_COMPACTED_COUNT = 64;
+  private static final int MIN_COMPACTED_BYTES = 4 << 20;
 
   private final DataType type;
   private ColumnBuilder builder;
@@ -22,6 +23,9 @@ final class GroupValues {
 
   private int liveCount;
   private int groupLimit;
+
+  /** Above this size, fewer replaced values justify a compaction. */
+  private long compactionBytes = MIN_COMPACTED_BYTES;
 
   GroupValues(DataType type) {
     this.type = type;
@@ -39,6 +43,7 @@ final class GroupValues {
     values = builder.build();
     liveCount = 0;
     groupLimit = 0;
+    compactionBytes = MIN_COMPACTED_BYTES;
   }
 
   boolean hasValue(int group) {
@@ -50,8 +55,11 @@ final class GroupValues {
   }
 
   void setValue(int group, Column column, int row) {
-    if (builder.getRowCount() > liveCount + groupLimit + MIN_COMPACTED_COUNT) {
+    int excessCount = builder.getRowCount() - liveCount - groupLimit;
+    if (excessCount > MIN_COMPACTED_COUNT
+        || (excessCount > 0 && values.getRetainedBytes() > compactionBytes)) {
       compactValues();
+      compactionBytes = MIN_COMPACTED_BYTES + 2 * builder.getRetainedBytes();
     }
     liveCount += hasValue(group) ? 0 : 1;
     groupLimit = Math.max(groupLimit, group + 1);

@@ -60,6 +60,14 @@ final class BytesEncoder implements ValueEncoder {
   @Override
   public void addValues(Column column) {
     int count = column.rowCount();
+    // A page holds whole rows, so the dictionary would copy a very long array twice before its
+    // limit applies.
+    if (usesDictionary
+        && idCount == 0
+        && column instanceof BytesColumn flat
+        && flat.offsets()[count] - flat.offsets()[0] > MAX_EXPANDED_PAGE_BYTES) {
+      abandonDictionary();
+    }
     if (!usesDictionary) {
       BytesColumn values = (BytesColumn) column.flatten();
       bounds.addValues(values);
@@ -110,13 +118,17 @@ final class BytesEncoder implements ValueEncoder {
     BytesColumn values = dictionary.getEntries().gatherRows(ids, 0, count);
     bounds.addValues(values);
     writePlain(values, output);
+    abandonDictionary();
+    return Encoding.PLAIN;
+  }
+
+  private void abandonDictionary() {
     usesDictionary = false;
     reservation.shrinkTo(acceptedEntries.getRetainedBytes());
     dictionary = new BytesDictionary();
     ids = new int[0];
     translatedEntries = null;
     translatedIds = new int[0];
-    return Encoding.PLAIN;
   }
 
   @Override
