@@ -16,6 +16,7 @@ import io.lineal.client.JobSummary;
 import io.lineal.client.LinealClient;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.Store;
 import io.lineal.table.JobCleaner;
 import java.io.IOException;
 import java.net.URI;
@@ -23,6 +24,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +74,21 @@ class HttpApiTest {
     String jobId = runJob(client, "SELECT 1").jobId();
     new JobCleaner(cluster.createStore().asStore())
         .deleteDirectory(cluster.getUri("state/results/" + jobId));
+    assertThatThrownBy(() -> client.readResult(jobId, 0, _ -> {}))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_UNAVAILABLE);
+  }
+
+  @Test
+  void missingLaterResultFileKeepsItsErrorCode() {
+    JobRequest request =
+        createRequest("SELECT id FROM range(3000)").withSettings(Map.of("scan.tasks", "2"));
+    String jobId =
+        client.waitForJob(client.submitJob(request).jobId(), Duration.ofMinutes(1)).jobId();
+    Store store = cluster.createStore().asStore();
+    List<Store.ObjectInfo> files = store.listObjects(cluster.getUri("state/results/" + jobId));
+    assertThat(files).hasSize(2);
+    store.deleteObjects(List.of(files.getLast().uri()));
+
     assertThatThrownBy(() -> client.readResult(jobId, 0, _ -> {}))
         .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_UNAVAILABLE);
   }

@@ -119,16 +119,25 @@ final class ApiRoutes {
     JsonGenerator generator =
         Serialization.JSON.createGenerator(exchange.openStream(Exchange.JSON_TYPE));
     generator.writeStartArray();
-    jobs.readResult(
-        jobId,
-        offset,
-        row -> {
-          try {
-            ResultJson.writeValue(generator, row);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    try {
+      jobs.readResult(
+          jobId,
+          offset,
+          row -> {
+            try {
+              ResultJson.writeValue(generator, row);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (LinealException e) {
+      // With all rows so far, a client resumes at the failing one, and then gets this error's
+      // status.
+      if (exchange.isResponseStarted()) {
+        generator.flush();
+      }
+      throw e;
+    }
     generator.writeEndArray();
     generator.close();
   }

@@ -140,6 +140,11 @@ final class Exchange {
         }
         exchange.getResponseBody().write(bytes, offset, length);
       }
+
+      @Override
+      public void flush() throws IOException {
+        exchange.getResponseBody().flush();
+      }
     };
   }
 
