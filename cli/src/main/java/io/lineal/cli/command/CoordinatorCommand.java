@@ -109,7 +109,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             historyRetention,
             false);
     if (supervised) {
-      ChildProcesses.onParentExit(() -> Runtime.getRuntime().halt(ExitCodes.SUCCESS));
+      ChildProcesses.exitWithParent();
     }
     // A signal needs no handler: all state is in the store, and a standby takes over.
     try (Coordinator coordinator = Coordinator.start(config)) {

@@ -101,7 +101,7 @@ public final class WorkerCommand implements Callable<Integer> {
         Worker worker = Worker.startWorker(config, store)) {
       Termination.addSignalAction(worker::drainAndClose);
       if (supervised) {
-        ChildProcesses.onParentExit(worker::close);
+        ChildProcesses.exitWithParent();
       }
       worker.awaitShutdown();
     }

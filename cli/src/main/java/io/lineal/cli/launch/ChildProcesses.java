@@ -1,10 +1,15 @@
 package io.lineal.cli.launch;
 
+import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Main;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.protocol.Secret;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,11 +17,14 @@ import java.util.List;
 
 /** Builds {@code lineal} commands that run with this process's JDK, options and class path. */
 public final class ChildProcesses {
-  /** Makes a child exit when its standard input closes, so that it never outlives its parent. */
+  /** Makes a child call {@link #exitWithParent}. */
   public static final String SUPERVISED_OPTION = "--supervised";
 
   /** Makes a child run {@link SampleJobs} in the given directory before it serves. */
   public static final String WARM_UP_OPTION = "--warm-up-directory";
+
+  private static final int PR_SET_PDEATHSIG = 1;
+  private static final long SIGKILL = 9;
 
   private ChildProcesses() {}
 
@@ -57,19 +65,39 @@ public final class ChildProcesses {
     return new SupervisedProcess(command, dataDirectory);
   }
 
-  /** In a supervised child, runs {@code action} once the parent has exited. */
-  public static void onParentExit(Runnable action) {
+  /**
+   * Ends this supervised child when the parent's thread that started it ends. The kernel's SIGKILL
+   * also reaches a paused child, which could otherwise write a file after its job's last cleanup.
+   * The end of the standard input covers a parent that exited before this call.
+   */
+  public static void exitWithParent() {
     Thread.ofPlatform()
         .daemon()
         .name("parent-monitor")
         .start(
             () -> {
+              requestKillOnParentExit();
               try {
                 System.in.transferTo(OutputStream.nullOutputStream());
               } catch (IOException _) {
                 // A broken pipe means the same as its end.
               }
-              action.run();
+              Runtime.getRuntime().halt(ExitCodes.SUCCESS);
             });
+  }
+
+  @SuppressWarnings("restricted")
+  private static void requestKillOnParentExit() {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle prctl =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("prctl"),
+            FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    try {
+      prctl.invokeExact(PR_SET_PDEATHSIG, SIGKILL);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call prctl", e);
+    }
   }
 }

@@ -27,7 +27,7 @@ final class SupervisedProcess {
 
   /**
    * Starts the process with {@code firstStartArguments} appended; {@code onRestart} runs after each
-   * later start.
+   * later start. The process is killed if the calling thread ends.
    */
   void startSupervising(List<String> firstStartArguments, Duration restartDelay, Runnable onRestart)
       throws IOException {

@@ -85,9 +85,7 @@ class CommandLineTest {
     Files.writeString(
         job, "INSERT OVERWRITE t SELECT md5(CAST(id AS STRING)) AS d FROM range(10000000000)");
     LinealCommand.Execution killedRun = LINEAL.startCommand(run);
-    while (killedRun.process().isAlive() && listStagingDirectories(table).isEmpty()) {
-      Thread.sleep(20);
-    }
+    waitForStagedFile(killedRun.process(), table);
     killedRun.process().toHandle().destroyForcibly();
     killedRun.waitForExit();
     File stagingDirectory = listStagingDirectories(table).getFirst();
@@ -103,6 +101,46 @@ class CommandLineTest {
 
     assertThat(stagingDirectory).doesNotExist();
     assertThat(scratch).isEmptyDirectory();
+  }
+
+  @Test
+  @Timeout(300)
+  void pausedWorkerDoesNotOutliveAKilledRun() throws Exception {
+    Path job =
+        Files.writeString(
+            directory.resolve("job.sql"),
+            "INSERT OVERWRITE t SELECT md5(CAST(id AS STRING)) AS d FROM range(10000000000)");
+    Process run =
+        LINEAL
+            .startCommand(
+                List.of(
+                    "run",
+                    job.toString(),
+                    "--warehouse=" + directory,
+                    "--scratch-directory=" + directory,
+                    "--workers=1",
+                    "--worker-cores=1"))
+            .process();
+    waitForStagedFile(run, directory.resolve("t"));
+    ProcessHandle worker = run.children().findAny().orElseThrow();
+    try {
+      LinealCommand.sendSignal("STOP", List.of(worker.pid()));
+      run.toHandle().destroyForcibly();
+
+      // An exited process that is not reaped yet has no command.
+      while (worker.info().command().isPresent()) {
+        Thread.sleep(20);
+      }
+      assertThat(run.waitFor()).isEqualTo(137);
+    } finally {
+      worker.destroyForcibly();
+    }
+  }
+
+  private static void waitForStagedFile(Process run, Path table) throws InterruptedException {
+    while (run.isAlive() && listStagingDirectories(table).isEmpty()) {
+      Thread.sleep(20);
+    }
   }
 
   private static List<File> listStagingDirectories(Path table) {
