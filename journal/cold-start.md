@@ -58,11 +58,41 @@ beyond the job's own time:
 | The same, and only the C1 compiler | 0.89, 0.88 |
 | The same, with a second cache that loads classes on demand and can hold picocli's | 0.77 |
 
-The launcher applies all but the native reflection and the second cache, which would add 69 MB and its creation to each installation.
+The launcher first applied all but the native reflection and the second cache, which would have added 69 MB.
+
+### A cache for the client
+
+That left 0.6 s around a job of 0.2 s. `-Xlog:class+load,class+init` on a loaded machine showed 0.35 s before `main`, in which the JVM
+loads and links all classes of the cache; 0.23 s until picocli had parsed, with 175 of its classes read from the jar; and 0.07 s to
+generate method handles for the constructors that Jackson calls, one of which has 26 parameters. The launcher script, the long poll
+and the exit were not the cause.
+
+The client now has its own cache of 2,900 classes and 29 MB, trained by a second JVM against the training run's coordinator. The build
+rewrites picocli in Java 6's class format, so that both caches can hold it. Seconds beyond the job's own time on an otherwise idle 8-core VM,
+medians of 9 to 19 alternating runs. The VM's speed drifted between the series, so compare within a row.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| picocli in the cache | 0.415 | 0.301 | Yes |
+| An initial heap of 0.1% of the memory instead of 1.5% | 0.419 | 0.362 | Yes |
+| Reflection without method handles, which the noise had hidden above | 0.403 | 0.362 | Yes |
+| The log manager, whose service lookup opens all 83 jars, starts on another thread | 0.420 | 0.380 | Yes |
+| `BigDecimal`, `SecureRandom` and `Formatter` are initialized on another thread | 0.333 | 0.301 | Yes |
+| A class path of the 19 jars that a client needs | 0.380 | 0.357 | No: a missing jar would fail only on a rare path |
+| The serial collector | 0.362 | 0.359 | No |
+| Lower tier 3 thresholds | 0.328 | 0.331 | No |
+| The replay of the cache's profiles | 0.328 | 0.328 | No |
+| The interpreter alone | 0.362 | 0.665 | No |
+| **All that were kept, with the client's cache** | **0.598** | **0.301** | |
+
+The gains overlap, and those under 0.04 s are near the noise. The client's cache was measured alone only at a load average of 50, where
+it gained nothing (0.74 and 0.73 s); with it, `main` starts after 0.11 s on the idle VM. The whole command fell from 0.82 s (0.66 to 1.03) to
+0.54 s (0.39 to 0.64), so the median still misses 0.5 s. Most of the rest is reflection in picocli and Jackson, and JDK 25's cache cannot hold
+their objects. A cold `lineal run` on a slower VM took 2.35 s before and 2.21 s after (9 runs each, overlapping ranges). There the first command after
+an installation, which creates the caches, took 43 s instead of 25 s.
 
 ## Not improved
 
-- picocli's classes are compiled for Java 5, which the cache excludes. Loading them and building the command model takes about 0.1 s of every command.
 - Adding the HTTP client and server to the cache's training run changed the overhead of `run --coordinator` by less than the noise (0.83 and 0.94 s before, 0.78 and 0.99 s after). `lineal --version` alone takes 0.55 s on that machine.
 - On 4 cores the JIT compilers use 56% of the CPU of such a run.
 - A cold run on 2 cores, at a load average near 30 (median and best of 7 alternating runs): 5.6 and 2.2 s at `f2ecef1`; 4.7 and 1.7 s at `3dba480`; 4.7 and 2.1 s without the replay of profiles; 5.5 and 2.2 s with the compiler threads at nice 10; 3.0 and 1.4 s with C1 alone. C1 alone is not the default, because the launcher cannot know that a job is small, and a large one needs C2.
@@ -99,3 +129,43 @@ With G1, and with the Parquet writer's pages in blocks that it does not copy, th
 | 76, 89 | 155, 198 | 2.2 |
 
 Each busy sample has only 24 to 32 queries. With 2 workers of 4 cores and the earlier compilation thresholds, three clusters gave 3.9, 4.4 and 2.4 for their first main job, and 2.4, 3.5 and 2.6 for their second. The slow queries then waited for the log's fsync on the shared disk, or for a pause of up to 0.11 s. Keeping the log in memory cut their p95 from 443 and 214 ms to 247 and 170.
+
+### Where the tail comes from
+
+Two otherwise idle 8-core VMs, A and the slower B, each with a coordinator and 2 workers of 4 cores, and the main job on 50 million clicks.
+A main job gives only 35 to 80 samples, so a p95 is about the third slowest query. Scheduler traces (`perf record -e sched:sched_switch`), JFR
+and the safepoint log showed three independent causes. The ratio stays near 3 or above until all are removed.
+
+- **Run queues.** While the main job shuffles, up to 32 carriers of fetching and serving virtual threads compete with 8 slots. On average 5 to 11
+  threads wait for a core, and one wake-up waits up to 50 ms. A batch with 10 ms of CPU time took up to 320 ms, pauses included.
+- **Collection pauses** of 70 to 170 ms, up to four per worker and job. In a worker's first large job they are system time, from first-touch page faults.
+  Later they are mostly the time to reach the safepoint, up to 140 ms.
+- **The disk.** A query needs nine fsyncs in sequence: two for each of three log entries (submit, seal, end), and three for the result file and its
+  directory. Single waits inside one reached 270 ms, and most runs had one query of 0.5 to 1.3 s. The guess that ext4's journal makes them wait
+  for the main job's dirty data was wrong here: this file system has no journal, and they wait for the device.
+
+No query was seen to wait for a slot, since a small stage's batches start on extra threads. Alternating runs, in milliseconds:
+
+| Option | VM | p50 without | p50 with | p95 without | p95 with |
+| --- | --- | --- | --- | --- | --- |
+| Slot threads at nice 19 | A | 120, 112 | 114, 97 | 173, 318 | 237, 220 |
+| Slot threads in `SCHED_IDLE` | A | 120, 112 | 108, 82 | 173, 318 | 237, 174 |
+| Slot threads in `SCHED_BATCH`, with a slice of 20 ms | A | 120, 112 | 144, 116 | 173, 318 | 261, 250 |
+| An fsync after each MiB of a data file (write stage only, 3 jobs pooled) | A | 122 | 122 | 182 | 192 |
+| The same | B | 160 | 156 | 286 | 212 |
+| The same, with one such fsync at a time per worker | A | 122 | 102 | 182 | 146; 241 in a later series |
+| The same | B | 160 | 138 | 286 | 197; 358 in a later series |
+| `-XX:+AlwaysPreTouch` | B | 207, 197 | 194, 180 | 349, 515 | 344, 399 |
+| 4 carrier threads instead of 16 | A | 132 to 156 | 118 to 156 | 377, 310, 298, 425, 325, 361 | 262, 347, 308, 258, 257, 263 |
+| 4 carriers, `SCHED_IDLE` and an fsync per MiB | B | 172 to 204 | 124 to 149 | 492, 356, 386, 448, 484, 441 | 286, 379, 345, 350, 308, 320 |
+
+The last row lowers the ratio of busy to idle p95 from 2.9 to 4.2 only to 2.3 to 3.7. None was adopted:
+
+- A lower priority gives the main job's cores to any other process in the cgroup, and a carrier that a slot thread starts would inherit it.
+- The extra fsyncs left the slowest queries as they were, and each costs a round trip on a network file system.
+- Four carriers gained about 20% at p95 (ratio 3.3 to 5.0), and the main job was no slower: 9.1 to 13.5 s against 11.0 to 14.3 s. But a read from the disk blocks a
+  carrier, and four slow reads would stop a worker's shuffle server. That was not measured with a shuffle larger than the page cache.
+  Where shuffles fit in memory, use `LINEAL_JAVA_OPTIONS=-Djdk.virtualThreadScheduler.parallelism=4`.
+
+With the state directory on tmpfs, B's ratio was 3.1 in the cluster's first main job, and 2.0 and 2.1 in later ones. So a device of its own for the state
+is the likeliest remedy. Not built: a small result stored in the job's last log record, which would save three of the nine fsyncs.
