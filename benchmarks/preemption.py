@@ -3,10 +3,12 @@
 The schedule is 10 minutes compressed so that the failure-free job spans --rounds rounds. A killed
 worker loses its disk and is replaced after a tenth of a round. Slowdowns are relative to the fastest
 failure-free configuration. A configuration is a comma-separated list of settings.
+The exit code is 1 if a run exceeds P5's 2.5x or has no kill.
 """
 import argparse
 import math
 import statistics
+import sys
 import tempfile
 from pathlib import Path
 
@@ -14,6 +16,7 @@ import common
 from cpu_profile import CpuProfile
 
 WARM_UP_RUN_COUNT = 2
+MAX_SLOWDOWN = 2.5
 NO_REPLACEMENT_MILLIS = 86_400_000
 
 
@@ -87,6 +90,15 @@ def measure_with_kills(args: argparse.Namespace, base_seconds: float) -> None:
         print(f"{pattern} {configuration}: median {statistics.median(seconds) / base_seconds:.2f}x, "
               f"worst {max(seconds) / base_seconds:.2f}x, rollbacks {sum(run['rollback_count'] for run in runs)}, "
               f"verified: {format_seconds(seconds)}")
+    check_promise([run for runs in reports.values() for run in runs], base_seconds)
+
+
+def check_promise(runs: list[dict], base_seconds: float) -> None:
+    """Exit with code 1 unless every run had a kill and stayed within MAX_SLOWDOWN."""
+    if any(run["killed_count"] == 0 for run in runs):
+        sys.exit("A run ended before its first kill; raise --rounds or --clicks")
+    if (slowdown := max(run["wall_seconds"] for run in runs) / base_seconds) > MAX_SLOWDOWN:
+        sys.exit(f"The slowest run took {slowdown:.2f}x the failure-free time; P5 allows {MAX_SLOWDOWN}x")
 
 
 def format_seconds(runs: list[float]) -> str:
