@@ -8,13 +8,11 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.storage.file.FileStore;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,23 +29,6 @@ class FileStoreTest extends StoreContract {
   void createStore() {
     store = Stores.create(Map.of());
     root = Uris.convertToUri(directory);
-  }
-
-  /** Direct I/O takes the whole blocks of an aligned buffer, and refuses an unaligned one. */
-  @ParameterizedTest
-  @CsvSource({"0,0", "0,100", "0,8192", "0,3000001", "4096,3000001", "1,3000001"})
-  void writesOffHeapBuffersAtAnyAlignment(int position, int length) {
-    byte[] expected = new byte[length];
-    new Random(length).nextBytes(expected);
-    try (Arena arena = Arena.ofShared()) {
-      ByteBuffer content = arena.allocate(position + length, 4096).asByteBuffer();
-      content.put(position, expected).position(position);
-
-      store.putObject(root + "/object", List.of(content));
-
-      assertThat(content.position()).isEqualTo(position);
-    }
-    assertThat(store.readObject(root + "/object")).isEqualTo(expected);
   }
 
   @Test

@@ -93,11 +93,8 @@ public final class AtomicFiles {
   private static void writeAndSync(Path file, List<ByteBuffer> content) throws IOException {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      int directBytes =
-          content.size() == 1 ? DirectWrites.writePrefix(file, content.getFirst()) : 0;
-      channel.position(directBytes);
       for (ByteBuffer buffer : content) {
-        for (int position = buffer.position() + directBytes; position < buffer.limit(); ) {
+        for (int position = buffer.position(); position < buffer.limit(); ) {
           int length = Math.min(FileStore.TRANSFER_BYTES, buffer.limit() - position);
           position += channel.write(buffer.slice(position, length));
         }
