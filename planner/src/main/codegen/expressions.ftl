@@ -5,16 +5,16 @@ SqlBinaryOperator BinaryRowOperator() :
     final SqlBinaryOperator operator;
 }
 {
-    <DOUBLE_EQUALS> { return SqlStdOperatorTable.EQUALS; }
-|   <NULL_SAFE_EQUALS> { return SqlStdOperatorTable.IS_NOT_DISTINCT_FROM; }
+    <DOUBLE_EQUALS> { return ScriptParser.adjustPrecedence(SqlStdOperatorTable.EQUALS); }
+|   <NULL_SAFE_EQUALS> { return ScriptParser.withPrecedence(SqlStdOperatorTable.IS_NOT_DISTINCT_FROM, 40); }
 |   <DIV> { return ScriptParser.createOperator("div", 60); }
-|   <CONCAT> { return ScriptParser.createOperator("concat", 40); }
-|   <LEFTSHIFT> { return ScriptParser.createOperator("shiftleft", 38); }
-|   LOOKAHEAD(2) <GT> <GT> { return ScriptParser.createOperator("shiftright", 38); }
-|   <AMPERSAND> { return ScriptParser.createOperator("&", 36); }
-|   <CARET> { return ScriptParser.createOperator("^", 34); }
-|   <VERTICAL_BAR> { return ScriptParser.createOperator("|", 32); }
-|   operator = CalciteBinaryRowOperator() { return operator; }
+|   <CONCAT> { return ScriptParser.createOperator("concat", 50); }
+|   <LEFTSHIFT> { return ScriptParser.createOperator("shiftleft", 48); }
+|   LOOKAHEAD(2) <GT> <GT> { return ScriptParser.createOperator("shiftright", 48); }
+|   <AMPERSAND> { return ScriptParser.createOperator("&", 46); }
+|   <CARET> { return ScriptParser.createOperator("^", 44); }
+|   <VERTICAL_BAR> { return ScriptParser.createOperator("|", 42); }
+|   operator = CalciteBinaryRowOperator() { return ScriptParser.adjustPrecedence(operator); }
 }
 
 SqlNode Expression3(ExprContext context) :

@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
 /** Analyzes one call of a scalar, aggregate or window function. */
@@ -271,7 +273,8 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
   static Expression analyzeStruct(
       SqlNode node, List<SqlNode> arguments, ExpressionAnalyzer analyzer) {
     List<ExpressionAnalyzer.NamedValue> fields = new ArrayList<>();
-    for (SqlNode argument : arguments) {
+    for (int i = 0; i < arguments.size(); i++) {
+      SqlNode argument = arguments.get(i);
       if (argument instanceof SqlIdentifier star && star.isStar()) {
         fields.addAll(analyzer.expandStar(star, List.of()));
       } else if (Syntax.unwrap(argument) instanceof Syntax.SelectItem item) {
@@ -279,13 +282,24 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
             new ExpressionAnalyzer.NamedValue(
                 item.aliases().getFirst(), analyzer.analyzeExpression(item.expression())));
       } else {
-        String name =
-            argument instanceof SqlIdentifier column
-                ? column.names.getLast()
-                : "col" + (fields.size() + 1);
+        String name = getFieldName(argument, i);
         fields.add(new ExpressionAnalyzer.NamedValue(name, analyzer.analyzeExpression(argument)));
       }
     }
     return analyzer.createStruct(node, fields);
+  }
+
+  private static String getFieldName(SqlNode argument, int index) {
+    return switch (argument) {
+      case SqlIdentifier column -> column.names.getLast();
+      case SqlCall access when access.getKind() == SqlKind.DOT ->
+          getFieldName(access.operand(1), index);
+      case SqlCall access
+          when access.getKind() == SqlKind.ITEM
+              && Syntax.unwrap(access.operand(1)) instanceof Syntax.Constant(Literal key)
+              && key.type().equals(DataType.STRING) ->
+          String.valueOf(key.value());
+      default -> "col" + (index + 1);
+    };
   }
 }

@@ -1,7 +1,9 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +53,19 @@ final class InsertColumns {
             ? table.getNames()
             : Lists.concat(renamed.getNames(), statement.partitionValues().keySet());
     List<Assignment> assignments = new ArrayList<>();
-    for (String name : names) {
+    for (int i = 0; i < names.size(); i++) {
+      String name = names.get(i);
+      DataType type = table == null ? DataType.NULL : table.getColumns().get(i).type();
       Expression source =
-          Objects.requireNonNullElse(sources.remove(name), Expressions.createNull(DataType.NULL));
+          Objects.requireNonNullElse(sources.remove(name), Expressions.createNull(type));
+      if (statement.byName()
+          && statement.mode() != WriteMode.OVERWRITE
+          && !hasSameFieldNames(source.type(), type)) {
+        throw SqlErrors.createInvalid(
+            node,
+            "BY NAME does not match nested fields: column '%s' has type %s, but the query gives %s; list the fields in the table's order"
+                .formatted(name, type, source.type()));
+      }
       assignments.add(new Assignment(context.registry().createColumn(name, source), source));
     }
     if (!sources.isEmpty()) {
@@ -61,5 +74,50 @@ final class InsertColumns {
     }
     Project project = new Project(query.plan(), assignments);
     return Relation.create(project, names, project.getColumns());
+  }
+
+  private static boolean hasSameFieldNames(DataType source, DataType target) {
+    return IntStream.range(0, Math.min(source.children().size(), target.children().size()))
+        .allMatch(
+            i -> {
+              Field given = source.children().get(i);
+              Field expected = target.children().get(i);
+              return given.name().equalsIgnoreCase(expected.name())
+                  && hasSameFieldNames(given.type(), expected.type());
+            });
+  }
+
+  /**
+   * Refuses a query that is written for Spark's Parquet tables, which move their partition columns
+   * to the end, if matching by position would store a partition's value in another column.
+   */
+  static void checkPartitionPositions(
+      Statement.Write statement,
+      List<String> queryNames,
+      List<String> tableNames,
+      List<String> partitionNames) {
+    if (statement.byName() || !statement.columns().isEmpty()) {
+      return;
+    }
+    List<String> targetNames =
+        Lists.filter(
+            tableNames,
+            name ->
+                statement.partitionValues().keySet().stream().noneMatch(name::equalsIgnoreCase));
+    List<String> movedNames =
+        Lists.concat(
+            Lists.filter(targetNames, name -> !partitionNames.contains(name)),
+            Lists.filter(partitionNames, targetNames::contains));
+    for (int i = 0; i < Math.min(queryNames.size(), movedNames.size()); i++) {
+      String name = movedNames.get(i);
+      if (partitionNames.contains(name)
+          && name.equalsIgnoreCase(queryNames.get(i))
+          && !name.equals(targetNames.get(i))) {
+        throw SqlErrors.createInvalid(
+            statement.table(),
+            "The query's column '%s' would be stored in '%s'; select the columns in the order %s, or use BY NAME"
+                .formatted(name, targetNames.get(i), targetNames));
+      }
+    }
   }
 }

@@ -12,12 +12,15 @@ import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -26,12 +29,49 @@ import org.jspecify.annotations.Nullable;
 /** The views and tables of a script. A statement sees what earlier statements wrote. */
 final class Namespace {
   /** An analyzed view, valid until one of the names that it reads is redefined or written. */
-  private record ResolvedView(SharedRelation relation, Set<String> dependencies) {}
+  private record ResolvedView(SharedRelation relation, Set<Dependency> dependencies) {}
+
+  private record Dependency(String key, boolean isView) {}
+
+  /** A view's definition, and what its first analysis fixes for the later ones. */
+  private static final class View {
+    final Statement.CreateView statement;
+
+    /** The names that denote tables in this view, even if a later view has one of them. */
+    final Set<String> tableKeys = new HashSet<>();
+
+    private @Nullable List<String> queryNames;
+
+    View(Statement.CreateView statement) {
+      this.statement = statement;
+    }
+
+    /** Selects the original columns by name, because a star may expand differently by now. */
+    Relation selectColumns(Relation query) {
+      List<String> names = query.getNames();
+      if (queryNames == null || queryNames.equals(names)) {
+        queryNames = names;
+        return query;
+      }
+      List<Integer> indexes = new ArrayList<>();
+      for (String name : queryNames) {
+        List<Integer> matches = Lists.findIndexes(names, name::equalsIgnoreCase);
+        if (matches.size() != 1 || indexes.contains(matches.getFirst())) {
+          throw SqlErrors.createInvalid(
+              statement.name(),
+              "View '%s' was defined with the columns %s, but its query now has %s; define it again"
+                  .formatted(getKey(statement.name()), queryNames, names));
+        }
+        indexes.add(matches.getFirst());
+      }
+      return Relation.create(query.plan(), queryNames, Lists.select(query.getColumns(), indexes));
+    }
+  }
 
   private final Catalog catalog;
-  private final Map<String, Statement.CreateView> views = new HashMap<>();
+  private final Map<String, View> views = new HashMap<>();
   private final Map<String, ResolvedView> resolvedViews = new HashMap<>();
-  private final Map<String, Set<String>> dependenciesOfOpenViews = new HashMap<>();
+  private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
   private final Map<String, SharedRelation> writtenTables = new HashMap<>();
   private final Map<String, Optional<Catalog.Table>> pinnedTables = new HashMap<>();
 
@@ -43,14 +83,17 @@ final class Namespace {
     return String.join(".", name.names).toLowerCase(Locale.ROOT);
   }
 
-  void defineView(Statement.CreateView view, QueryContext context) {
-    String key = getKey(view.name());
-    if (views.put(key, view) != null && !view.replace()) {
+  void defineView(Statement.CreateView statement, QueryContext context) {
+    String key = getKey(statement.name());
+    View view = new View(statement);
+    if (views.put(key, view) == null) {
+      view.tableKeys.add(key);
+    } else if (!statement.replace()) {
       throw SqlErrors.createInvalid(
-          view.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
+          statement.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
     }
-    invalidateViews(key);
-    resolveView(key, view, context);
+    invalidateViews(new Dependency(key, true));
+    resolveView(view, context);
   }
 
   void dropView(Statement.DropView drop) {
@@ -59,7 +102,7 @@ final class Namespace {
       throw SqlErrors.createInvalid(
           drop.name(), "View '" + key + "' does not exist; use DROP VIEW IF EXISTS");
     }
-    invalidateViews(key);
+    invalidateViews(new Dependency(key, true));
   }
 
   boolean isView(SqlIdentifier name) {
@@ -68,25 +111,33 @@ final class Namespace {
 
   void setTableContent(SqlIdentifier name, Relation content) {
     writtenTables.put(getKey(name), new SharedRelation(getKey(name), content));
-    invalidateViews(getKey(name));
+    invalidateViews(new Dependency(getKey(name), false));
   }
 
-  private void invalidateViews(String key) {
-    resolvedViews.remove(key);
-    resolvedViews.values().removeIf(view -> view.dependencies().contains(key));
+  private void invalidateViews(Dependency changed) {
+    resolvedViews.values().removeIf(view -> view.dependencies().contains(changed));
+  }
+
+  private void addDependencies(Set<Dependency> added) {
+    dependenciesOfOpenViews.values().forEach(dependencies -> dependencies.addAll(added));
   }
 
   Relation readRelation(SqlIdentifier name, QueryContext context) {
     String key = getKey(name);
-    dependenciesOfOpenViews.values().forEach(dependencies -> dependencies.add(key));
-    Statement.CreateView view = views.get(key);
-    if (view != null) {
-      ResolvedView resolved = resolveView(key, view, context);
-      dependenciesOfOpenViews
-          .values()
-          .forEach(dependencies -> dependencies.addAll(resolved.dependencies()));
+    View reader =
+        dependenciesOfOpenViews.isEmpty()
+            ? null
+            : dependenciesOfOpenViews.sequencedKeySet().getLast();
+    View view = views.get(key);
+    if (view != null && (reader == null || !reader.tableKeys.contains(key))) {
+      ResolvedView resolved = resolveView(view, context);
+      addDependencies(resolved.dependencies());
       return resolved.relation().createRead(context.registry());
     }
+    if (reader != null) {
+      reader.tableKeys.add(key);
+    }
+    addDependencies(Set.of(new Dependency(key, false)));
     Relation table = findTable(name, context.registry());
     if (table == null) {
       throw createTableNotFoundError(name);
@@ -136,19 +187,23 @@ final class Namespace {
         .orElse(null);
   }
 
-  private ResolvedView resolveView(String key, Statement.CreateView view, QueryContext context) {
+  private ResolvedView resolveView(View view, QueryContext context) {
+    SqlIdentifier name = view.statement.name();
+    String key = getKey(name);
     ResolvedView resolved = resolvedViews.get(key);
     if (resolved == null) {
-      Set<String> dependencies = new HashSet<>();
-      if (dependenciesOfOpenViews.put(key, dependencies) != null) {
-        throw SqlErrors.createInvalid(view.name(), "View '" + key + "' refers to itself");
+      Set<Dependency> dependencies = new HashSet<>(Set.of(new Dependency(key, true)));
+      if (dependenciesOfOpenViews.put(view, dependencies) != null) {
+        throw SqlErrors.createInvalid(name, "View '" + key + "' refers to itself");
       }
-      Relation relation = QueryAnalyzer.analyzeQuery(view.query(), context.getTopLevel());
+      Relation relation =
+          view.selectColumns(
+              QueryAnalyzer.analyzeQuery(view.statement.query(), context.getTopLevel()));
       resolved =
           new ResolvedView(
-              new SharedRelation(key, relation.withNames(view.columns(), view.name())),
+              new SharedRelation(key, relation.withNames(view.statement.columns(), name)),
               dependencies);
-      dependenciesOfOpenViews.remove(key);
+      dependenciesOfOpenViews.remove(view);
       resolvedViews.put(key, resolved);
     }
     return resolved;

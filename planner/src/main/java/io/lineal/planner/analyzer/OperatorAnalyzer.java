@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -169,6 +170,11 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
 
   private Expression analyzeIn(SqlCall call) {
     if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+      if (call.operand(1) instanceof SqlCall right
+          && right.getOperator() instanceof SqlBinaryOperator
+          && !right.isA(SqlKind.QUERY)) {
+        throw SqlErrors.createInvalid(call, "An IN predicate needs parentheses to be an operand");
+      }
       return new SubqueryAnalyzer(analyzer).analyzeIn(call, false);
     }
     SqlNode value = call.operand(0);

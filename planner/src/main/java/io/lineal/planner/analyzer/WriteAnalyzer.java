@@ -61,9 +61,17 @@ final class WriteAnalyzer {
     if (content != null && statement.ifNotExists() && statement.mode() == WriteMode.CREATE) {
       return;
     }
+    List<String> queryNames = query.getNames();
     query = InsertColumns.arrangeColumns(statement, query, content, context);
     PendingWrite earlier = findLastWrite(Namespace.getKey(name));
     TableTarget target = planTarget(statement, query, earlier);
+    if (keepsRows(statement.mode())) {
+      InsertColumns.checkPartitionPositions(
+          statement,
+          queryNames,
+          Lists.map(target.schema(), Field::name),
+          getPartitionColumnNames(target));
+    }
     target = target.withClearedPartitions(findStaticPartition(statement, target));
     SharedRelation rows = new SharedRelation(target.name(), castToSchema(query, target, name));
     context.namespace().setTableContent(name, applyWrite(content, rows, target));

@@ -112,6 +112,21 @@ public final class ScriptParser {
     return new SqlBinaryOperator(function, SqlKind.OTHER, precedence, true, null, null, null);
   }
 
+  /** Comparisons bind more strongly than IN, BETWEEN and LIKE, whose precedence is 32. */
+  static SqlBinaryOperator adjustPrecedence(SqlBinaryOperator operator) {
+    return switch (operator.getKind()) {
+      case PLUS, MINUS -> withPrecedence(operator, 50);
+      case EQUALS, NOT_EQUALS, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
+          withPrecedence(operator, 40);
+      default -> operator;
+    };
+  }
+
+  static SqlBinaryOperator withPrecedence(SqlBinaryOperator operator, int precedence) {
+    return new SqlBinaryOperator(
+        operator.getName(), operator.getKind(), precedence, true, null, null, null);
+  }
+
   /** Returns whether the statement that starts at {@code first} is {@code WITH ... INSERT}. */
   static boolean isInsertAfterWith(Token first) {
     if (first.kind != SparkGrammarConstants.WITH) {

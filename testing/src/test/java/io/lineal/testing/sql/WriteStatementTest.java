@@ -73,6 +73,62 @@ class WriteStatementTest {
   }
 
   @Test
+  void refusesNestedFieldsInAnotherOrderByName() {
+    runJob("CREATE TABLE paths (points ARRAY<STRUCT<x: INT, y: INT>>)");
+    runJob("INSERT INTO paths BY NAME SELECT array(struct(1 AS X, 2L AS y)) AS points");
+
+    assertThatThrownBy(
+            () ->
+                runJob("INSERT INTO paths BY NAME SELECT array(struct(4 AS y, 3 AS x)) AS points"))
+        .hasMessageContaining("BY NAME does not match nested fields");
+    assertThat(readRows("SELECT points[0].x FROM paths")).containsExactly("1");
+  }
+
+  @Test
+  void keepsTheTypeOfAColumnThatAnOverwriteOmits() {
+    runJob("CREATE TABLE omitted (x INT, y INT)");
+    runJob("INSERT OVERWRITE omitted (y) SELECT 1");
+
+    assertThat(readRows("SELECT typeof(x), y FROM omitted")).containsExactly("int|1");
+  }
+
+  @Test
+  void refusesATrailingPartitionColumnThatTheTableHasEarlier() {
+    runJob("CREATE TABLE hourly (hour INT, total INT) USING parquet PARTITIONED BY (hour)");
+    String insert = "INSERT OVERWRITE hourly PARTITION (hour) %s SELECT 500 AS total, 7 AS hour";
+
+    assertThatThrownBy(() -> runJob(insert.formatted("")))
+        .hasMessageContaining("'hour' would be stored in 'total'");
+    runJob(insert.formatted("BY NAME"));
+    assertThat(readRows("TABLE hourly")).containsExactly("7|500");
+  }
+
+  @Test
+  void keepsReadingATableThatALaterViewShadows() {
+    runJob("CREATE TABLE shadowed AS SELECT 1 AS x");
+
+    assertThat(
+            readRows(
+                """
+                CREATE TEMP VIEW earlier AS SELECT * FROM shadowed;
+                INSERT INTO shadowed VALUES (2);
+                CREATE TEMP VIEW shadowed AS SELECT x * 10 AS x FROM shadowed;
+                TABLE earlier UNION ALL TABLE shadowed"""))
+        .containsExactly("1", "10", "2", "20");
+  }
+
+  @Test
+  void refusesAViewWhoseColumnNoLongerExists() {
+    runJob("CREATE TABLE renamed AS SELECT 1 AS x");
+
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    "CREATE TEMP VIEW v AS TABLE renamed; INSERT OVERWRITE renamed SELECT 2 AS y; TABLE v"))
+        .hasMessageContaining("columns [x], but its query now has [y]");
+  }
+
+  @Test
   void createsATableOnlyOnce() {
     runJob("CREATE TABLE single USING iceberg AS SELECT 1 AS x");
 
