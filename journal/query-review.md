@@ -72,6 +72,33 @@ key `k > 1`, `-1::string` negates a string, `-(3)` is a literal in decimal arith
 that Spark's frame has already passed at the end of February. An integer that repeats a key of `ROLLUP` counts as a column in decimal
 arithmetic, so a quotient gets more digits than in Spark. An unused scalar subquery with several rows fails only here.
 
+## Scripts and syntax against Spark
+
+A second model read the filter pushdown and most of the fixes above, and found no wrong result in them. It then ran 317 scripts on
+Spark 4.3.0, and here through a coordinator and a worker with two plan settings. Coercion, window frames, empty aggregates, outer joins
+with filters that can fail, and nested keys gave no wrong answer. Nor did 29 filters across a change of daylight saving time, on three
+Iceberg tables and three directories that Spark wrote. The faults were in the grammar and between statements.
+
+| Case | Fault | Fix |
+| --- | --- | --- |
+| `a = b IN (...)`, and the same with `BETWEEN`, `LIKE` or `IS DISTINCT FROM` | Calcite's precedence | The comparison binds first, so `x IN (1) = true` needs parentheses, as in Spark |
+| `a CROSS JOIN b PIVOT (...)` | Pivoted only `b` | Pivots the join |
+| `"a""b"` | Lost the quote | Keeps it |
+| `collect_list(x) RESPECT NULLS` | Dropped the NULLs | Refused |
+| `struct(m['a'], f(x).y, *, 1)` | Other field names, which `to_json` shows | As in Spark |
+| A view with `*` whose input is redefined | Gained columns, and its column list named the wrong ones | Keeps its columns, by name |
+| A view that takes a table's name | Earlier views read it instead of the table | They keep the table |
+| `INSERT ... BY NAME` of a struct with reordered fields | Swapped the values | Refused |
+| `INSERT OVERWRITE t (y)` | Omitted columns became `STRING` | They keep their types |
+| An `INSERT` that gives a partition column last, although it was declared earlier | Swapped the values, unlike a Spark table `USING parquet` | Refused if the query's column has the partition column's name |
+
+Moving partition columns to the end was rejected: existing scripts that insert in the declared order would then swap values
+instead. So an unnamed value, as in `VALUES`, still goes by the declared order.
+
+Not imitated: Spark truncates the key in `map(1, 'a')[1.4]`, stores an empty partition value as NULL, and types `NULL / 1.0` as
+`DOUBLE`. In the repeated hour it merges two timestamp partitions, and drops a row from `CAST(t AS TIMESTAMP_NTZ) <= constant`. In the
+skipped hour, its `timestampdiff` of two `TIMESTAMP_NTZ` values an hour apart is 0.
+
 ## Filters that can fail
 
 `a JOIN b ... WHERE 10 / a.x > 1` failed on rows that the join would have removed, as it does in Spark.

@@ -150,7 +150,7 @@ SqlNode FunctionCall() :
         name = Identifier() { span = span(); name = name.toLowerCase(Locale.ROOT); } <LPAREN>
         [ <DISTINCT> { distinct = true; } | <ALL> ]
         [ AddArgument(arguments) ( ( <COMMA> | <FROM> | <FOR> ) AddArgument(arguments) )* ]
-        [ ignoreNulls = SparkNullTreatment() ]
+        [ ignoreNulls = SparkNullTreatment(name) ]
     )
     <RPAREN>
     [
@@ -158,7 +158,7 @@ SqlNode FunctionCall() :
         { arguments.add(0, ScriptParser.getWithinGroupArgument(name, order)); }
     ]
     [ <FILTER> <LPAREN> <WHERE> filter = Expression(ExprContext.ACCEPT_SUB_QUERY) <RPAREN> ]
-    [ ignoreNulls = SparkNullTreatment() ]
+    [ ignoreNulls = SparkNullTreatment(name) ]
     [ <OVER> ( window = SimpleIdentifier() | window = WindowSpecification() ) ]
     {
         return new SyntaxNode(
@@ -213,11 +213,11 @@ void PositionArguments(List<SqlNode> arguments) :
     AddArgument(arguments) ( <COMMA> AddArgument(arguments) )*
 }
 
-boolean SparkNullTreatment() : {}
+boolean SparkNullTreatment(String function) : {}
 {
     <IGNORE> Word("NULLS") { return true; }
 |
-    <RESPECT> Word("NULLS") { return false; }
+    <RESPECT> Word("NULLS") { ScriptParser.checkRespectNulls(function, token); return false; }
 }
 
 DataType SparkType() :

@@ -141,7 +141,7 @@ SqlNode JoinOrCommaTable(SqlNode input) :
 |
     input = SparkPivot(input) { return input; }
 |
-    input = CalciteJoinOrCommaTable(input) { return input; }
+    input = CalciteJoinOrCommaTable(input) { return ScriptParser.hoistTrailingPivot(input, token); }
 }
 
 SqlNode TableRef3(ExprContext context, boolean lateral) :

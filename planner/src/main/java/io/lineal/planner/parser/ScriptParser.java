@@ -11,6 +11,7 @@ import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -66,6 +67,45 @@ public final class ScriptParser {
           "WITHIN GROUP, other than for listagg or with one ascending key for percentile_cont or percentile_disc,");
     }
     return key;
+  }
+
+  static void checkRespectNulls(String function, Token token) {
+    if (!Set.of(
+            "any_value", "first", "first_value", "lag", "last", "last_value", "lead", "nth_value")
+        .contains(function)) {
+      throw createError(
+          ErrorCode.SQL_UNSUPPORTED, token, "RESPECT NULLS is not supported for " + function);
+    }
+  }
+
+  /** Applies a PIVOT or UNPIVOT that ends a join, at token {@code last}, to the whole join. */
+  static SqlNode hoistTrailingPivot(SqlNode relation, Token last) {
+    if (!(relation instanceof SqlJoin join)) {
+      return relation;
+    }
+    SqlParserPos position = join.getRight().getParserPosition();
+    if (position.getEndLineNum() != last.endLine || position.getEndColumnNum() != last.endColumn) {
+      return join;
+    }
+    return switch (Syntax.unwrap(join.getRight())) {
+      case Syntax.Pivot pivot -> {
+        join.setRight(pivot.relation());
+        yield new SyntaxNode(
+            new Syntax.Pivot(join, pivot.aggregates(), pivot.column(), pivot.values()), position);
+      }
+      case Syntax.Unpivot unpivot -> {
+        join.setRight(unpivot.relation());
+        yield new SyntaxNode(
+            new Syntax.Unpivot(
+                join,
+                unpivot.includeNulls(),
+                unpivot.valueColumn(),
+                unpivot.nameColumn(),
+                unpivot.columns()),
+            position);
+      }
+      case null, default -> join;
+    };
   }
 
   static boolean isWord(Token token, String word) {

@@ -7,20 +7,20 @@ import java.util.regex.Pattern;
 final class StringEscapes {
   private static final Pattern ESCAPE =
       Pattern.compile(
-          "\\\\(u\\p{XDigit}{4}|U(?:000\\p{XDigit}|0010)\\p{XDigit}{4}|[01][0-7]{2}|.)|''",
+          "\\\\(u\\p{XDigit}{4}|U(?:000\\p{XDigit}|0010)\\p{XDigit}{4}|[01][0-7]{2}|.)|''|\"\"",
           Pattern.DOTALL);
 
   private StringEscapes() {}
 
   /** Returns the value of {@code literal}, which includes its quotes. */
   static String decodeLiteral(String literal) {
-    String doubledQuote = literal.charAt(0) == '\'' ? "'" : "''";
+    String quote = literal.substring(0, 1);
     return ESCAPE
         .matcher(literal.substring(1, literal.length() - 1))
         .replaceAll(
             match ->
                 match.group(1) == null
-                    ? doubledQuote
+                    ? match.group().replace(quote + quote, quote)
                     : Matcher.quoteReplacement(decodeEscape(match.group(1))));
   }
 
