@@ -38,6 +38,15 @@ class SmallHeapTest {
     assertThat(result.errorOutput()).contains("OUT_OF_MEMORY", "COLLECT_LIST");
   }
 
+  @Test
+  void doesNotReportAnExhaustedHeapAsCancellation() {
+    LinealCommand.Result result =
+        runQuery("SELECT md5(lpad('', CAST(id AS INT), 'x')) FROM range(260000000, 260000001)");
+
+    assertThat(result.exitCode()).isEqualTo(137);
+    assertThat(result.errorOutput()).contains("OutOfMemoryError");
+  }
+
   private static LinealCommand.Result runQuery(String query) {
     return COMMAND.runCommand("query", query, "--worker-cores=1", "--format=csv");
   }
