@@ -67,13 +67,13 @@ loads and links all classes of the cache; 0.23 s until picocli had parsed, with 
 generate method handles for the constructors that Jackson calls, one of which has 26 parameters. The launcher script, the long poll
 and the exit were not the cause.
 
-The client now has its own cache of 2,900 classes and 29 MB, trained by a second JVM against the training run's coordinator. The build
-rewrites picocli in Java 6's class format, so that both caches can hold it. Seconds beyond the job's own time on an otherwise idle 8-core VM,
+The client now has its own cache of 2,900 classes and 29 MB, trained by a second JVM against the training run's coordinator. Commit 3a0aa6b also
+rewrote picocli in Java 6's class format, so that both caches could hold it. Seconds beyond the job's own time on an otherwise idle 8-core VM,
 medians of 9 to 19 alternating runs. The VM's speed drifted between the series, so compare within a row.
 
 | Change | Without | With | Kept |
 | --- | --- | --- | --- |
-| picocli in the cache | 0.415 | 0.301 | Yes |
+| picocli in the cache | 0.415 | 0.301 | No: see below |
 | An initial heap of 0.1% of the memory instead of 1.5% | 0.419 | 0.362 | Yes |
 | Reflection without method handles, which the noise had hidden above | 0.403 | 0.362 | Yes |
 | The log manager, whose service lookup opens all 83 jars, starts on another thread | 0.420 | 0.380 | Yes |
@@ -83,13 +83,15 @@ medians of 9 to 19 alternating runs. The VM's speed drifted between the series, 
 | Lower tier 3 thresholds | 0.328 | 0.331 | No |
 | The replay of the cache's profiles | 0.328 | 0.328 | No |
 | The interpreter alone | 0.362 | 0.665 | No |
-| **All that were kept, with the client's cache** | **0.598** | **0.301** | |
+| **All that were kept, with the client's cache and picocli in it** | **0.598** | **0.301** | |
 
 The gains overlap, and those under 0.04 s are near the noise. The client's cache was measured alone only at a load average of 50, where
 it gained nothing (0.74 and 0.73 s); with it, `main` starts after 0.11 s on the idle VM. The whole command fell from 0.82 s (0.66 to 1.03) to
 0.54 s (0.39 to 0.64), so the median still misses 0.5 s. Most of the rest is reflection in picocli and Jackson, and JDK 25's cache cannot hold
 their objects. A cold `lineal run` on a slower VM took 2.35 s before and 2.21 s after (9 runs each, overlapping ranges). There the first command after
 an installation, which creates the caches, took 43 s instead of 25 s.
+
+The rewrite of picocli was then removed. It would have shipped a library whose bytecode its makers had not tested, for 0.11 s that did not reach the target.
 
 ## Not improved
 

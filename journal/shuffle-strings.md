@@ -80,3 +80,9 @@ before once C2 vectorized the conversion to digits and the loop over a pattern's
 This helps only a column with one dominant pattern. The benchmarks' URLs and user agents are generated from one each;
 those of real traffic mostly are not, and keep the symbol table or zstd. A field takes the bits of its page's largest value,
 so one with mostly short and a few long numbers can be larger than its symbols. That case was not measured.
+
+## Hundreds of columns
+
+Shuffling and writing 40,000 rows of 600 columns, half of them MD5 digests, took 292 CPU s on 20 cores under the profiler. Each of the 80 tasks has only 500 rows, so the
+costs per column and run dominate: the search for a pattern had 17% of the Java samples, other work on the abandoned dictionaries 9%, and the Parquet reader's memory check, which
+visits every column for every page, 6%. Nothing was changed.
