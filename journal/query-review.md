@@ -74,16 +74,17 @@ arithmetic, so a quotient gets more digits than in Spark. An unused scalar subqu
 
 ## Scripts and syntax against Spark
 
-A second model read the filter pushdown and most of the fixes above, and found no wrong result in them. It then ran 317 scripts on
+A second model read the filter pushdown and most of the fixes above, and found no wrong result in them. It then ran 328 scripts on
 Spark 4.3.0, and here through a coordinator and a worker with two plan settings. Coercion, window frames, empty aggregates, outer joins
 with filters that can fail, and nested keys gave no wrong answer. Nor did 29 filters across a change of daylight saving time, on three
-Iceberg tables and three directories that Spark wrote. The faults were in the grammar and between statements.
+Iceberg tables and three directories that Spark wrote. Most faults were in the grammar and between statements.
 
 | Case | Fault | Fix |
 | --- | --- | --- |
 | `a = b IN (...)`, and the same with `BETWEEN`, `LIKE` or `IS DISTINCT FROM` | Calcite's precedence | The comparison binds first, so `x IN (1) = true` needs parentheses, as in Spark |
 | `a CROSS JOIN b PIVOT (...)` | Pivoted only `b` | Pivots the join |
 | `"a""b"` | Lost the quote | Keeps it |
+| `1 <> 2` beside the `ROLLUP` key `1 != 2`; likewise `=` and `==` | Kept its value in the totals | NULL. A constant key that is respelled otherwise, as with `::` for `CAST`, is still not matched |
 | `collect_list(x) RESPECT NULLS` | Dropped the NULLs | Refused |
 | `struct(m['a'], f(x).y, *, 1)` | Other field names, which `to_json` shows | As in Spark |
 | A view with `*` whose input is redefined | Gained columns, and its column list named the wrong ones | Keeps its columns, by name |

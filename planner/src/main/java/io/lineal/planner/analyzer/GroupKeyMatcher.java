@@ -71,7 +71,12 @@ final class GroupKeyMatcher {
     if (Syntax.unwrap(node) instanceof Syntax.Constant constant) {
       return constant;
     }
-    String text = context.source().getText(SqlErrors.getPosition(node));
+    String text =
+        context
+            .source()
+            .getText(SqlErrors.getPosition(node))
+            .replace("==", "=")
+            .replace("!=", "<>");
     char[] characters =
         IGNORED_TEXT.matcher(text).replaceAll("").toLowerCase(Locale.ROOT).toCharArray();
     // The operands of a commutative operator may be in either order.
