@@ -7,6 +7,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,12 @@ final class Node {
     INBOUND,
     STORE
   }
+
+  /**
+   * A supervised process is killed when the thread that started it ends, which this one never does.
+   */
+  private static final ExecutorService STARTER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
 
   private final String name;
   private final Path dataDirectory;
@@ -76,7 +85,11 @@ final class Node {
 
   void startIfStopped() throws IOException {
     if (process == null || !process.isAlive()) {
-      process = command.start();
+      try {
+        process = STARTER.submit(command::start).get();
+      } catch (ExecutionException | InterruptedException e) {
+        throw new IOException("Cannot start " + name, e);
+      }
     }
   }
 
