@@ -99,3 +99,38 @@ simultaneous pairs, with one worker of 4 cores and the coordinator:
 
 A cold run on 2 cores did not gain: medians of 2.7 and 3.1 s, with a best run of 1.8 s for both. What would remove the remaining
 cost is a cache of compiled code, which JDK 25 does not have.
+
+## Notification intervals
+
+The thresholds above did not govern most compilations. The log showed C2 compiling class generators and the ZIP reader in a worker's first seconds.
+A method that reached C2 in training goes from tier 2 to C2 at the first notification of its counters: after 2^11 calls or 2^14 loop iterations.
+So `Tier2InvokeNotifyFreqLog` and `Tier2BackedgeNotifyFreqLog` are its thresholds.
+
+User CPU seconds of a fresh one-core worker, from its start to the end of three jobs with 5 million clicks each. Means of three workers; the rows of a
+series ran simultaneously on a loaded machine, so compare only within a series.
+
+| Series | Log2 of calls and iterations | C1 | C2 | Tasks | Total |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 11, 14 (JDK default) | 1.4 | 3.6 | 14.2 | 22.5 |
+| 1 | **16, 20** | 1.2 | 2.2 | 14.5 | 21.2 |
+| 1 | Default, with interpreter intervals 8 times longer | 1.3 | 3.7 | 14.1 | 22.9 |
+| 2 | 15, 19 | 1.2 | 2.6 | 13.7 | 20.9 |
+| 2 | **16, 20** | 1.2 | 2.3 | 14.3 | 21.2 |
+| 2 | 18, 20 | 1.1 | 2.0 | 14.0 | 20.5 |
+| 2 | 18, 21 | 1.2 | 1.8 | 14.8 | 21.2 |
+
+The optimum is flat, and the launcher sets 16 and 20. C2 compilations fall from about 1,080 to 460.
+[The job under preemption](recovery-tuning.md#a-cheaper-replacement) gains about 10%. The price is a longer warm-up: in their third job, 40 one-core workers
+still compile for 19 CPU s against 13, at the same wall time. TPC-H at scale factor 3 showed no difference beyond the noise (geometric means of 0.65, 0.68 and
+0.65 s before; 0.70, 0.59 and 0.57 s after, with the zstd change below).
+
+What did not help:
+
+- On-stack copies are now nearly half of C2's time. Notifying calls first (9, 22) to avoid them raised C2's time from 2.5 to 3.0 s.
+- Fewer loop optimizations saved 0.4 s in C2 and cost 2 s in the tasks.
+- Within the noise: less inlining in C1, no escape analysis, longer tier 3 intervals, native reflection, excluding the class generators from compilation,
+  no relocation of the cache, and 4 carrier threads. Without the replay of profiles the total rose from 20.0 to 21.4 s.
+- zstd-jni 1.6 generates classes to link its functions at each start. Version 1.5.7-9 uses JNI and starts in 0.96 CPU s against 1.15. **Rejected:** it reads a
+  truncated zstd file without an error, which `TextSplitTest.failsOnDamagedCompressedFiles` caught.
+
+A cache trained on a worker alone was not tried.

@@ -90,6 +90,43 @@ and 36.0 s with 26, 18 and 20: a median of 1.74x. The compiler still used 139 to
 runs, so in two of them the cores were idle for over 10 s. The cause was not found. The suspect is the one disk that takes all 40 workers' segments and
 the checkpoints, which are synced.
 
+### A cheaper replacement
+
+A trace of every batch on 12 workers confirmed that CPU time is the limit: the surviving slots had almost no gaps, and cancelled duplicates used under 0.4 CPU s
+per job. A replacement started its first batch 1.3 to 2 s after its JVM. So the scheduler stayed as it is, and two CPU costs were attacked:
+compilation, with [longer notification intervals](jit-compilation.md#notification-intervals), and the copy of checkpoints into the page cache, with direct I/O.
+
+100 million clicks on a 32-core VM, rounds fixed at 1.3 s, variants alternating. Each cluster ran two warm-ups, one job without kills or checkpoints, and three
+with kills. Outputs were not verified in these series. The host was contended during the first two series, mostly at their start, and their
+changed variants also used zstd-jni 1.5.7.
+
+| Series | Variant | Failure-free s | With kills, s, by cluster | Compiler CPU s |
+| --- | --- | --- | --- | --- |
+| 20 workers, 20 cores | Before | 13.2, 9.2, 8.0 | 19.6, 22.2, 16.7; 13.8, 16.7, 12.8; 12.5, 11.7, 12.3 | 37 to 90 |
+| | Intervals | 12.8, 9.7, 8.2 | 15.9, 16.7, 16.6; 13.1, 15.5, 12.1; 11.7, 10.2, 10.9 | 22 to 44 |
+| | Intervals, direct I/O of 32 MiB | 12.3, 11.1, 7.9 | 18.5, 15.3, 17.0; 15.4, 16.2, 14.1; 11.0, 10.9, 11.0 | 20 to 47 |
+| 40 workers, 32 cores | Before | 10.7, 9.1, 8.4 | 17.5, 19.4, 18.4; 13.7, 13.7, 13.8; 12.4, 11.9, 12.8 | 62 to 149 |
+| | Intervals, direct I/O of 1 MiB | 9.8, 9.4, 8.8 | 14.3, 13.6, 14.2; 13.2, 13.9, 14.0; 13.4, 12.9, 13.3 | 46 to 69 |
+| 40 workers, quiet host | Before | 8.4, 8.4, 8.1 | 13.6, 13.2, 14.3; 11.7, 12.4, 12.8; 12.6, 12.4, 12.2 | 60 to 113 |
+| | **Intervals** | 8.3, 8.6, 7.9 | 10.8, 11.8, 11.7; 10.4, 11.7, 11.0; 11.2, 11.3, 11.8 | 34 to 56 |
+
+In the last series the median fell from 12.6 to 11.3 s, or from 1.50x to 1.36x. That still misses 1.3x.
+
+**A wrong guess: direct I/O makes checkpoints nearly free.** Alone it does. Twenty threads wrote and synced 2 GB from a mapped file, three times each:
+
+| Writes | CPU s | Longest sync of a small file meanwhile |
+| --- | --- | --- |
+| Through the page cache | 1.3 to 1.8 | 0.30 to 0.35 s |
+| Direct, 32 MiB each | 0.06 to 0.07 | 0.27 to 0.28 s |
+| Direct, 1 MiB each | 0.30 to 0.42 | 0.05 to 0.06 s |
+
+A job with `checkpoint=always` and no kills also saved 4 to 9 CPU s outside its tasks, on 20 workers. But with kills it gained nothing there, and with 40 workers the
+variant lost all that the intervals had gained. The probable cause, not profiled, is that a lost worker's segments are then read from the disk instead of the page cache that all
+local workers share. Commit f73b939 has the code, and the next commit reverts it. It may pay where workers have separate machines and a shared file system.
+
+The series on 250 million clicks was not repeated, so its idle cores remain unexplained. On 100 million, the disk receives only checkpoints and output, at most 9.4 GB.
+An untested explanation is that 16 GB of unsynced segments beside 40 heaps exceed the kernel's limit on dirty pages, which throttles the writers.
+
 ## The leader's cost
 
 The scheduler alone, without network, encoding or log I/O, for 6 x 60,000 tasks on 1,000 simulated workers with
