@@ -84,7 +84,7 @@ Iceberg tables and three directories that Spark wrote. Most faults were in the g
 | `a = b IN (...)`, and the same with `BETWEEN`, `LIKE` or `IS DISTINCT FROM` | Calcite's precedence | The comparison binds first, so `x IN (1) = true` needs parentheses, as in Spark |
 | `a CROSS JOIN b PIVOT (...)` | Pivoted only `b` | Pivots the join |
 | `"a""b"` | Lost the quote | Keeps it |
-| `1 <> 2` beside the `ROLLUP` key `1 != 2`; likewise `=` and `==` | Kept its value in the totals | NULL. A constant key that is respelled otherwise, as with `::` for `CAST`, is still not matched |
+| `1 <> 2` beside the `ROLLUP` key `1 != 2`; likewise `=` and `==` | Kept its value in the totals | NULL. A constant key that is respelled otherwise, as with `::` for `CAST`, is refused |
 | `collect_list(x) RESPECT NULLS` | Dropped the NULLs | Refused |
 | `struct(m['a'], f(x).y, *, 1)` | Other field names, which `to_json` shows | As in Spark |
 | A view with `*` whose input is redefined | Gained columns, and its column list named the wrong ones | Keeps its columns, by name |

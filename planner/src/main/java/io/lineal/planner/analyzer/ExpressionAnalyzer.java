@@ -66,9 +66,15 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
 
   Expression analyzeExpression(SqlNode node) {
     GroupKeyMatcher matcher = clause.keyMatcher();
-    if (matcher != null && matcher.matchesKey(node)) {
-      return matcher.analyzeKey(node, this);
+    if (matcher == null) {
+      return analyzeSyntax(node);
     }
+    return matcher.matchesKey(node)
+        ? matcher.analyzeKey(node, this)
+        : matcher.recordUnmatched(node, analyzeSyntax(node));
+  }
+
+  private Expression analyzeSyntax(SqlNode node) {
     if (node instanceof SqlIdentifier identifier) {
       return resolveIdentifier(identifier);
     }

@@ -8,6 +8,8 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +30,8 @@ final class GroupKeyMatcher {
   private final Set<Object> keyTexts;
   private final boolean nullableKeys;
   private final Map<List<Object>, ColumnReference> constantColumns = new HashMap<>();
+  private final Set<Expression> foldedKeys = new HashSet<>();
+  private final Map<Expression, SqlNode> unmatchedFoldedValues = new LinkedHashMap<>();
 
   /** {@code nullableKeys} says that there are several grouping sets. */
   GroupKeyMatcher(
@@ -58,6 +62,9 @@ final class GroupKeyMatcher {
         clause.withAliases(new LambdaScope(scope.parameters(), scope.nextId(), inputFirst));
     Expression value = analyzer.withClause(keyClause).analyzeExpression(node);
     if (nullableKeys && value instanceof Literal) {
+      if (isFolded(node, value)) {
+        foldedKeys.add(value);
+      }
       // A literal would keep its value in the grouping sets that omit it.
       return constantColumns.computeIfAbsent(
           List.of(normalizeText(node), value), _ -> analyzer.builder().deferColumn(value));
@@ -65,6 +72,30 @@ final class GroupKeyMatcher {
     return grouping.hasKeys() && !grouping.isKey(value)
         ? analyzer.withClause(clause).analyzeExpression(node)
         : value;
+  }
+
+  /** Returns {@code value}, the analyzed form of a {@code node} that matches no key. */
+  Expression recordUnmatched(SqlNode node, Expression value) {
+    if (isFolded(node, value)) {
+      unmatchedFoldedValues.putIfAbsent(value, node);
+    }
+    return value;
+  }
+
+  /** After folding, another spelling of a key cannot be told from an unrelated, equal constant. */
+  void refuseAmbiguousConstants() {
+    unmatchedFoldedValues.forEach(
+        (value, node) -> {
+          if (foldedKeys.contains(value)) {
+            throw SqlErrors.createInvalid(
+                node,
+                "This constant equals a key of the grouping sets that is written differently; use the key's text, or a literal for an unrelated value");
+          }
+        });
+  }
+
+  private static boolean isFolded(SqlNode node, Expression value) {
+    return value instanceof Literal && !(Syntax.unwrap(node) instanceof Syntax.Constant);
   }
 
   private Object normalizeText(SqlNode node) {

@@ -78,6 +78,9 @@ final class SelectAnalyzer {
           shadowedWindow,
           "This name in QUALIFY is both an input column and the alias of a window function; rename the alias");
     }
+    if (matcher != null) {
+      matcher.refuseAmbiguousConstants();
+    }
     ExpressionAnalyzer orderAnalyzer =
         createAnalyzer(new Clause("ORDER BY", grouping, windows, selectList::resolveOutputFirst));
     OrderAnalyzer order = new OrderAnalyzer(clauses, selectList.getColumns(), orderAnalyzer);
