@@ -206,6 +206,20 @@ class RecoveryTest {
     assertThat(cluster.getStage(1).speculativeBatchCount()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000,1", "1000000000,0"})
+  void duplicatesTheOnlyBatchOfAStageIfItsInputIsSmall(long inputBytes, int duplicateCount) {
+    PlanBuilder plan = new PlanBuilder(320);
+    plan.addStage(DETERMINISTIC).setTaskCount(1).setEstimatedBytes(inputBytes);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+
+    cluster.advanceTime(2000);
+    assertThat(cluster.getStage(1).speculativeBatchCount()).isZero();
+    cluster.advanceTime(20_000);
+    assertThat(cluster.getStage(1).speculativeBatchCount()).isEqualTo(duplicateCount);
+  }
+
   @Test
   void aPauseOfTheLeaderLosesNoWorker() {
     cluster.pauseLeader(60_000);

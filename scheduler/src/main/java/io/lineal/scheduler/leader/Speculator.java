@@ -61,7 +61,17 @@ final class Speculator {
   }
 
   private boolean isStraggler(StageRun run, Execution execution) {
-    return isLate(run, execution, context.config.speculationDelayMillis(), SLOWDOWN_FACTOR);
+    return isLate(run, execution, context.config.speculationDelayMillis(), SLOWDOWN_FACTOR)
+        || isLateWithoutEstimate(run, execution);
+  }
+
+  /** No other batch predicts the duration of a small stage's only batch, such as a broadcast. */
+  private boolean isLateWithoutEstimate(StageRun run, Execution execution) {
+    return run.isSmall()
+        && execution.getBatch().tasks().getTaskCount() == run.attempt.getTaskCount()
+        && context.workers.getFreeSlotCount() > 0
+        && execution.findReport() == null
+        && execution.getAgeMillis(context.getNowMillis()) > context.config.speculationDelayMillis();
   }
 
   /** Here the worker explains the delay, not the data, so an idle slot need not wait to be sure. */
