@@ -99,7 +99,7 @@ shares the fastest store used its core for 10.4 s and the slowest for 21.6 s, a 
 An object has one server, so the slowest of 30 machines sets the pace, where 10 workers depend on the slowest of 3. Only replicated input could avoid that.
 The shuffle stages have the same form, with every worker as a server. More stores would therefore not reach 80%: deduplication alone is at 58%.
 
-The run on 1,000 machines was not repeated, because these changes were too small to approach its target.
+The run on 1,000 machines was not repeated then, because these changes were too small to approach its target.
 
 ## Latency of the store
 
@@ -107,3 +107,73 @@ With 30 to 50 ms added to the stores' replies, 4 workers of 4 cores scanned 100 
 Row groups were prefetched within a file, but a slot waited for the footer and first rows of every file. Opening the next file, and a queued
 batch's first file, in the background took the scan to 7.7, 7.7 and 7.4 s. The two series ran one after the other, and the second build
 also had changes to the Parquet writer and the handling of wide files.
+
+## Tracing the fetches (commit 6426c22)
+
+The question was why a shuffle stage on 784 workers takes 11 s for 0.5 s of task CPU per worker. A trial build logged each fetch with the
+quantiles of its requests, and every machine sampled its CPU and TCP counters once a second. A job setting switched the candidates,
+so that they could alternate on the same warm JVMs. The trial build is not in the repository.
+
+### 100 workers
+
+A worker starts the fetches of its running and its queued batch together, with 25 requests each per input. In deduplication both ended after
+a median of 2.3 s, for 46 MB. At their peak the core was 46% in the kernel, 29% taken by the host and 4% idle, with 104 TCP retransmissions per second.
+Later fetches, which run alone, took 0.33 s for 13 MB. `all_to_all.py` moved 60 MB per machine in a median of 1.1 s, and at most 1.7 s.
+
+In the order of the runs, after two others:
+
+| Candidate | Job s | Deduplicate s | Join s |
+| --- | --- | --- | --- |
+| None | 26.8 | 5.7 | 4.4 |
+| 128 requests per fetch, the last wave queued, batch sizes rounded up | 27.7 | 6.3 | 4.1 |
+| None | 27.3 | 6.0 | 4.3 |
+| The same three changes | 25.2 | 6.0 | 3.6 |
+| None | 24.5 | 5.2 | 4.1 |
+| 4 requests per fetch | 26.4 | 4.9 | 3.6 |
+| 8 requests per fetch | 23.6 | 4.6 | 3.5 |
+
+**Wrong guess: the limit on concurrent requests is too low.** With 4 requests, retransmissions fell to 38 per second and the shuffle stages got faster.
+But each lower limit ran once, on a cluster that was still speeding up, so neither was kept. The scan of the run with 4 requests idled for 3 s, for an unknown reason.
+
+The 10-worker baseline took 15.2 s on these machines and 13.7 s on those of 03852db. That, and no gain at 100 workers, raised the ratio from 52% to 56%.
+
+### 784 workers
+
+**Wrong guess: the cores are idle while they fetch.** The samples cover only the cluster's first job, so their user time includes compilation.
+
+| Seconds | Phase | User % | Kernel % | Host % | Idle % | Received MB/s per worker |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3.5 | Scan; 121 of 213 stores saturated | 44 | 15 | 3 | 39 | 17 |
+| 18.5 | 614,000 connections open | 20 | 47 | 23 | 0 | 0 |
+| 21.5 | First fetch of deduplication | 37 | 38 | 24 | 1 | 4 |
+| 39.5 | Its last batches | 4 | 9 | 1 | 87 | 0 |
+| 45.5 | First fetch of the join | 36 | 40 | 24 | 0 | 6 |
+| 69.5 | First fetch of the write stage | 30 | 43 | 25 | 2 | 10 |
+| 87 to 108 | One straggler, duplicated at 104 s | 2 to 3 | 8 to 17 | 1 to 2 | 79 to 91 | 0 |
+
+A stage therefore has two parts. First all cores are saturated by requests: a join batch sends about 1,550 of them for 31 MB, and each passes through a tunnel process
+on both machines. Then nearly all workers wait for the last few. The first fetch of a warm job took about 6 s on a sampled worker and the later ones 1 to 2 s,
+so opening connections costs up to 4 s per job. Keeping them between jobs was built but not run.
+
+| Warm runs, `checkpoint=never` | Job s | CPU s | Scan s | Deduplicate s | Join s | Write s | Failed batches |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| At most 32 requests per worker, oldest batch first | 126.4 | 11,713 | 10.5 | 15.6 | 24.5 | 30.7 | 3 |
+| No change | 106.0 | 11,565 | 10.8 | 14.0 | 27.9 | 24.7 | 13 |
+| The limit of 32, and one wave of batches (64 KiB slices, sizes rounded up) | 105.5 | 7,577 | 14.7 | 27.9 | 8.5 | 49.3 | 2 |
+| No change | 57.6 | 9,318 | 11.3 | 13.5 | 11.0 | 17.4 | 0 |
+
+Machines with failing tunnels spoiled the first three runs; two of them were removed after the second. One wave halves the requests, and saved 19% of the CPU time and 2.5 s of the join.
+It also lengthens the wait for a duplicate, and larger batches had gained nothing on 100 workers, so it was not kept.
+
+### Partly connected machines
+
+These failures were not planned. The affected workers kept sending heartbeats.
+
+- **A stage of one batch was never duplicated,** because no finished batch predicted its duration. In two consecutive jobs, the broadcast of the hot visitors ran on a worker that could not
+  reach its store, and failed after 42 s. The only batch of a small stage is now duplicated after 3 s if a slot is free (a2d5a08). That change ran in the simulator, not on this cluster.
+- **Other stragglers are duplicated late.** With one wave, the write stage was 99% complete after 15 s. Its last two batches were duplicated after 45 s, and the stage ended 5 s later.
+  A lower slowdown factor while nearly all slots are idle is the first thing to try next.
+- **The run with 5% kills gave no usable time.** Up to 16 machines, one of them a store, had failing links. The 39 killed workers were declared lost at 64 s, and the join completed almost no task until 81 s.
+  The cluster had no time left for another job, so this one also got the leader kill (at 216 s; takeover 2 s later) and a lasting partition of 20 workers, 15 of them those with failing links.
+  It committed the expected row count after 412 s without a rollback. Its timeline shows 107 batches failed with `SEGMENT_UNAVAILABLE` and 93 with `STORE_UNAVAILABLE`.
+  The checksum query had not returned when the cluster ended. How much of the delay the kills alone cause on this commit is unknown.

@@ -1,14 +1,12 @@
 """Measure the network's limit for a shuffle: every host sends an equal share of --megabytes to every other.
 
-Start it on all hosts before --start-time. Each prints the seconds until it had received all of its bytes.
+Start it on all hosts before --start-time. Each prints the seconds that it took to connect, and to receive all of its bytes.
 """
 import argparse
 import random
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-CONCURRENT_TRANSFER_COUNT = 16
 
 
 def send_on_request(connection: socket.socket, content: bytes) -> None:
@@ -30,22 +28,27 @@ def sleep_until(unix_time: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--peers", required=True, help="the other hosts, comma-separated")
-    parser.add_argument("--start-time", type=float, required=True, help="Unix time; connections open 5 s earlier")
+    parser.add_argument("--start-time", type=float, required=True, help="Unix time of the first request")
+    parser.add_argument("--connect-seconds", type=float, default=5, help="connections open this long before --start-time")
+    parser.add_argument("--concurrency", type=int, default=16, help="concurrent requests per host")
     parser.add_argument("--megabytes", type=int, default=80)
     parser.add_argument("--port", type=int, default=7410)
     args = parser.parse_args()
     peers = args.peers.split(",")
     random.shuffle(peers)
     content = random.randbytes(args.megabytes * 10**6 // len(peers))
-    with socket.create_server(("", args.port), backlog=len(peers)) as listener, ThreadPoolExecutor(len(peers)) as senders:
-        sleep_until(args.start_time - 5)
-        connections = [socket.create_connection((peer, args.port)) for peer in peers]
+    with socket.create_server(("", args.port), backlog=len(peers)) as listener, ThreadPoolExecutor(2 * len(peers)) as threads:
+        connect_time = args.start_time - args.connect_seconds
+        sleep_until(connect_time)
+        attempts = [threads.submit(socket.create_connection, (peer, args.port)) for peer in peers]
         for _ in peers:
-            senders.submit(send_on_request, listener.accept()[0], content)
+            threads.submit(send_on_request, listener.accept()[0], content)
+        connections = [attempt.result() for attempt in attempts]
+        connect_seconds = time.time() - connect_time
         sleep_until(args.start_time)
-        with ThreadPoolExecutor(CONCURRENT_TRANSFER_COUNT) as receivers:
+        with ThreadPoolExecutor(args.concurrency) as receivers:
             list(receivers.map(lambda connection: fetch_share(connection, len(content)), connections))
-        print(f"{time.time() - args.start_time:.2f}", flush=True)
+        print(f"{connect_seconds:.2f} {time.time() - args.start_time:.2f}", flush=True)
         for connection in connections:
             connection.close()
 
