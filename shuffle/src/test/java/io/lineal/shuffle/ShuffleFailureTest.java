@@ -110,6 +110,22 @@ class ShuffleFailureTest {
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE));
   }
 
+  @Test
+  void refusesASegmentThatIsTruncatedDuringItsCheckpoint() {
+    Runnable truncateFile =
+        () -> {
+          try {
+            Files.write(segments.getFirst().getFile(), new byte[0]);
+          } catch (IOException e) {
+            throw new AssertionError(e);
+          }
+        };
+    assertThatThrownBy(() -> fixture.checkpoints.writeCheckpoint(segments.getFirst(), truncateFile))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE));
+  }
+
   @ParameterizedTest
   @EnumSource
   void reportsADamagedCheckpoint(Damage damage) throws IOException {

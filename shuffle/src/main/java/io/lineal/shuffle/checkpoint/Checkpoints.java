@@ -15,9 +15,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,15 +52,14 @@ public final class Checkpoints {
   public void writeCheckpoint(LocalSegment segment, Runnable cancellationCheck) {
     try (SegmentFile file = segment.openFile();
         Arena arena = Arena.ofShared()) {
-
-      MemorySegment content =
-          file.channel().map(FileChannel.MapMode.READ_ONLY, 0, segment.getByteCount(), arena);
-      for (long offset = 0; offset < content.byteSize(); offset += objectBytes) {
+      // A mapping would save a copy, but turns a disk fault into an InternalError in the store's
+      // client.
+      long byteCount = segment.getByteCount();
+      ByteBuffer part = arena.allocate(Math.min(objectBytes, byteCount)).asByteBuffer();
+      for (long offset = 0; offset < byteCount; offset += objectBytes) {
         cancellationCheck.run();
-        ByteBuffer part =
-            content
-                .asSlice(offset, Math.min(objectBytes, content.byteSize() - offset))
-                .asByteBuffer();
+        file.readBytes(offset, part.clear().limit((int) Math.min(objectBytes, byteCount - offset)));
+        part.flip();
         store.putObject(getObjectUri(segment.getId(), offset), List.of(part));
       }
       // A check before the upload would miss damage that occurs during it.

@@ -42,11 +42,15 @@ final class PooledHttpClient implements SdkHttpClient {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("s3-write-timeout").daemon().factory());
   private final Duration socketTimeout;
-  private final CloseableHttpClient client;
+  private volatile CloseableHttpClient client;
 
   PooledHttpClient(Duration socketTimeout) {
     this.socketTimeout = socketTimeout;
     timer.setRemoveOnCancelPolicy(true);
+    client = createClient(socketTimeout);
+  }
+
+  private static CloseableHttpClient createClient(Duration socketTimeout) {
     ConnectionConfig connectionConfig =
         ConnectionConfig.custom()
             .setConnectTimeout(Timeout.of(socketTimeout.dividedBy(3)))
@@ -54,13 +58,12 @@ final class PooledHttpClient implements SdkHttpClient {
             // A connection is replaced now and then, so that it follows changes in DNS.
             .setTimeToLive(TimeValue.ofMinutes(5))
             .build();
-    client =
-        HttpClients.createMinimal(
-            PoolingHttpClientConnectionManagerBuilder.create()
-                .setMaxConnTotal(MAX_CONNECTION_COUNT)
-                .setMaxConnPerRoute(MAX_CONNECTION_COUNT)
-                .setDefaultConnectionConfig(connectionConfig)
-                .build());
+    return HttpClients.createMinimal(
+        PoolingHttpClientConnectionManagerBuilder.create()
+            .setMaxConnTotal(MAX_CONNECTION_COUNT)
+            .setMaxConnPerRoute(MAX_CONNECTION_COUNT)
+            .setDefaultConnectionConfig(connectionConfig)
+            .build());
   }
 
   @Override
@@ -82,8 +85,14 @@ final class PooledHttpClient implements SdkHttpClient {
     return new ExecutableHttpRequest() {
       @Override
       public HttpExecuteResponse call() throws IOException {
-        return convertResponse(
-            request, client.executeOpen(HttpHost.create(source.getUri()), request, null));
+        try {
+          return convertResponse(
+              request, client.executeOpen(HttpHost.create(source.getUri()), request, null));
+        } catch (Error e) {
+          // HttpClient closes its pool after any Error, which would fail all later requests.
+          client = createClient(socketTimeout);
+          throw e;
+        }
       }
 
       @Override

@@ -52,7 +52,7 @@ final class S3Retrier {
       try {
         return request.sendRequest();
       } catch (IllegalStateException e) {
-        // A stopping process has closed the connection pool, which says nothing about the object.
+        // The connection pool is closed, which says nothing about the object.
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
             "S3 %s of %s failed: %s".formatted(operation, location, e.getMessage()),
