@@ -14,7 +14,9 @@ import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,17 @@ class RestCommitTest extends CommitContract {
         () -> warehouse.committer.publishCommit(intent));
     assertThat(warehouse.committer.publishCommit(intent)).isTrue();
     assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void snapshotIsNotAheadOfTheCatalogsClock() {
+    Instant catalogTime = Instant.parse("2020-01-01T00:00:00Z");
+    server.setDateClock(Clock.fixed(catalogTime, ZoneOffset.UTC));
+
+    warehouse.commitRow(CREATE, "a", 1);
+
+    assertThat(warehouse.openMaintenance().listHistory().getFirst().commitTimeMillis())
+        .isEqualTo(catalogTime.plusSeconds(1).toEpochMilli());
   }
 
   @Test

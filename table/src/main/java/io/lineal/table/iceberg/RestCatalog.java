@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
@@ -28,6 +29,7 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.rest.responses.ConfigResponseParser;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,7 @@ public final class RestCatalog implements MetadataCatalog {
 
   private final Store store;
   private final String tableUrl;
+  private volatile long maxLoadTimeMillis = Long.MAX_VALUE;
 
   public RestCatalog(Store store, String tableUrl) {
     this.store = store;
@@ -83,6 +86,7 @@ public final class RestCatalog implements MetadataCatalog {
   @Override
   public @Nullable TableMetadata loadMetadata() {
     Response response = RestClient.fetchResource(tableUrl);
+    maxLoadTimeMillis = response.getMaxTimeMillis();
     return response.isCatalogError(404) ? null : parseMetadata(response);
   }
 
@@ -117,9 +121,11 @@ public final class RestCatalog implements MetadataCatalog {
 
   @Override
   public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
+    long maxTimeMillis = Math.max(maxLoadTimeMillis, base == null ? 0 : base.lastUpdatedMillis());
+    List<MetadataUpdate> changes =
+        updated.changes().stream().map(update -> limitTimestamp(update, maxTimeMillis)).toList();
     if (base != null) {
-      return new Proposal(
-          tableUrl, encodeRequest(createRequirements(base, updated), updated.changes()));
+      return new Proposal(tableUrl, encodeRequest(createRequirements(base, updated), changes));
     }
     checkNamespaceExists();
     // The builder's own changes omit whatever equals the Java library's defaults.
@@ -136,7 +142,7 @@ public final class RestCatalog implements MetadataCatalog {
                 new MetadataUpdate.SetDefaultSortOrder(LAST_ADDED),
                 new MetadataUpdate.SetLocation(updated.location()),
                 new MetadataUpdate.SetProperties(updated.properties())));
-    updated.changes().stream()
+    changes.stream()
         .dropWhile(update -> !(update instanceof MetadataUpdate.AddSnapshot))
         .forEach(updates::add);
     return new Proposal(
@@ -165,6 +171,17 @@ public final class RestCatalog implements MetadataCatalog {
       throw new CommitRefusedException(response.createException());
     }
     throw response.createException();
+  }
+
+  /** A catalog refuses a snapshot that is over a minute ahead of its own clock. */
+  private static MetadataUpdate limitTimestamp(MetadataUpdate update, long maxTimeMillis) {
+    if (!(update instanceof MetadataUpdate.AddSnapshot addition)) {
+      return update;
+    }
+    ObjectNode json =
+        JsonUtil.parse(SnapshotParser.toJson(addition.snapshot()), ObjectNode.class::cast);
+    json.put("timestamp-ms", Math.min(addition.snapshot().timestampMillis(), maxTimeMillis));
+    return new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString()));
   }
 
   private void checkNamespaceExists() {

@@ -10,6 +10,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,7 +24,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests to a REST catalog. It never repeats a POST, so callers see each outcome (F31). */
 final class RestClient {
-  record Response(String url, int status, String body) {
+  record Response(String url, int status, String body, String date) {
+    /**
+     * Returns an upper bound of the server's time at its reply; the Date header has whole seconds.
+     */
+    long getMaxTimeMillis() {
+      try {
+        return DateTimeFormatter.RFC_1123_DATE_TIME
+            .parse(date, Instant::from)
+            .plusSeconds(1)
+            .toEpochMilli();
+      } catch (DateTimeParseException e) {
+        return Long.MAX_VALUE;
+      }
+    }
+
     boolean isSuccess() {
       return status / 100 == 2;
     }
@@ -117,7 +134,11 @@ final class RestClient {
         CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
       HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-      return new Response(url, response.statusCode(), response.body());
+      return new Response(
+          url,
+          response.statusCode(),
+          response.body(),
+          response.headers().firstValue("Date").orElse(""));
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       pending.cancel(true);
       if (e instanceof InterruptedException) {
