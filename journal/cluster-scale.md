@@ -177,3 +177,28 @@ These failures were not planned. The affected workers kept sending heartbeats.
   The cluster had no time left for another job, so this one also got the leader kill (at 216 s; takeover 2 s later) and a lasting partition of 20 workers, 15 of them those with failing links.
   It committed the expected row count after 412 s without a rollback. Its timeline shows 107 batches failed with `SEGMENT_UNAVAILABLE` and 93 with `STORE_UNAVAILABLE`.
   The checksum query had not returned when the cluster ended. How much of the delay the kills alone cause on this commit is unknown.
+
+## Was the 412 s job a regression? (commit a2d5a08)
+
+The faults were repeated on 175 workers, a size at which the tunnels stay open; [performance](../docs/performance.md#cluster-size) has the job times.
+With 5% killed during the join, that stage took 10.3, 16.9 and 13.1 s in place of 6.6 s. The job's median of 1.21x matches the 1.19x of 2e57aba on 784 workers.
+This does not exclude slower restores at full size: these jobs also had copies on peers, while the 412 s job read its copies from the store.
+
+A silent loss was declared after 12 s. In the first such run repairs began after 3 s, and the join took 17.1 s. In the second it took 25.7 s, and 44 batches had been duplicated
+as slow before the fault. The network reported two unresponsive machines during that run, whose effect was not separated from the fault's.
+
+## Silent losses on 24 workers (commit a2d5a08)
+
+| Run | Scan s | Deduplicate s | Join s | Write s | CPU s | All stages copied from | Recomputed tasks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| No fault, 118.1 s | 40.8 | 24.3 | 12.5 | 37.3 | 1,033 | | 0 |
+| First, 216.1 s | 54.8 | 52.1 | 18.4 | 81.6 | 1,690 | 151 s | 893 |
+| Second, 153.7 s | 43.6 | 40.6 | 20.1 | 45.1 | 1,579 | 6 s | 38 |
+| Third, 174.8 s | 49.1 | 45.6 | 25.3 | 49.5 | 1,665 | 4 s | 32 |
+
+- **The loss rate adapts slowly.** It has a memory of 30 minutes, and the cluster had run for 17 minutes without a loss. The first job therefore copied only its random stage for 151 s,
+  and its write stage waited for repairs of the earlier stages.
+- **Those repairs were duplicated in bulk.** The first job duplicated 135 batches of the join; those inspected had one or two tasks each. Why they counted as slow was not established.
+- **With early copies, deduplication is the largest cost:** 16 to 21 s more than without faults or checkpoints. It writes the random stage's copies.
+
+No series with SIGKILL ran on this cluster, so these runs do not isolate the cost of silence.
