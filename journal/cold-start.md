@@ -92,6 +92,7 @@ their objects. A cold `lineal run` on a slower VM took 2.35 s before and 2.21 s 
 an installation, which creates the caches, took 43 s instead of 25 s.
 
 The rewrite of picocli was then removed. It would have shipped a library whose bytecode its makers had not tested, for 0.11 s that did not reach the target.
+Without it, the command took a median of 0.69 s (a2d5a08) against 0.79 s (bf48dcc), in three alternating series of five runs on 16 idle cores.
 
 ## Not improved
 

@@ -38,3 +38,9 @@ method once and moves nothing through sockets.
 Four areas were optimized separately, and each entry has its changes' own gains: [the shuffle and operators](shuffle-memory-traffic.md), about 20 CPU s;
 [the collector](garbage-collection.md), 6 to 15 s; [the Parquet writer](parquet-codec.md), an estimated 5 s; and [the JIT thresholds](jit-compilation.md), 1 to 5%.
 Together they took the job from 197 to 150 CPU s, and from 4.7 to 6.0 times Spark's speed, in two separate side-by-side series.
+
+## A suspected regression
+
+Six rounds beside the peers gave a median of 11.7 s at a2d5a08, where an earlier series had given 10.1 s. The limits on page sizes, the range
+join and new compiler thresholds were suspects. But in nine alternating pairs, bf48dcc took 10.0 to 11.7 s (median 10.8) and bef28c1 9.1 to 12.3 s
+(median 10.5). So the code had not slowed; the baseline itself varied from 13.6 to 18.1 s on that host. The slower rounds are the published ones.

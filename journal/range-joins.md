@@ -35,6 +35,9 @@ unbounded intervals to a page whose bound overflows. Its weakness is one long in
 | 1 million orders, within a second | Not run | 8.1 | 8.0 | 6.0 to 6.8 |
 | A key, and 1,000 ranges for each value | Not run | 1.7 | 1.8 | 18.1 to 23.7 |
 
+On 16 idle cores, a cold `lineal query` that joins 10 million generated values with 1,000 ranges took 13.4, 12.5 and 12.6 s at bf48dcc,
+and 1.8, 1.4 and 1.4 s at a2d5a08, in alternating runs with equal results.
+
 The sort happens only when a probe page has over 16 pairs per row. That threshold is an estimate from 9 ns per pair, and was not tuned.
 
 ## Left as they are
