@@ -242,3 +242,95 @@ Parquet reader takes any untyped exception for corruption. The S3 store now repo
 (`S3StoreTest.closedStoreIsUnavailable`).
 
 With that fix (9f0a00e), seed 204 ran for 5 minutes in place of 8, on 8 cores in place of 4: 126 jobs, 92 faults, no failed job and no violation.
+
+## Third audit
+
+It was done before release 0.2.0 by a model that had written none of the engine, and covers what the second audit left out.
+
+### Further promises and their checks
+
+The checks of the second audit all still run.
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| The pages of a result are the whole result, in its order, also across a failover | P1, P2, API | The client fetches slowly in pages of random sizes, and numbers the rows of a sorted result. Count, checksum and attempt tags |
+| A query that did not succeed has no rows | Operations | Each such query is fetched, and must give `RESULT_UNAVAILABLE` |
+| Commits to a partitioned table are serializable, and an overwrite replaces exactly its partitions | P3, tables | Dynamic and static overwrites and appends run concurrently on overlapping partitions. Every snapshot must be its predecessor with one job's output |
+| A killed `run` publishes a table wholly or not at all, and never over a later job | P3, operations | `--standalone`: its rows may be visible, but are ordered before its exit |
+| The next `run` cleans up after a killed one, and leaves a paused one alone | Operations | Concurrent runs in one warehouse; a last run, then a scan of the warehouse and the scratch directory |
+| The exit code agrees with the report; SIGTERM cancels | Reference | Every run's exit code |
+| A damaged disk is not an `INTERNAL` error | Operations | Every `INTERNAL` is now a violation, and `DISK_FAILED` needs a damaged file |
+| A range join's index loses no pair | P2 | A workload, against DuckDB |
+
+`HistoryCheckerTest` gives each new rule a bad history. An engine with two deliberate bugs, a result offset that is off by one and a static
+overwrite that deletes nothing, was rejected in all 6 queries and all 3 such overwrites.
+
+P5 was only read, not run. The preemption benchmark's method is sound, but it exited with 0 at any slowdown and without a kill (changed in 1ba2fdc).
+Its SIGKILL resets connections, so it does not measure the detection of a silent worker.
+
+Checked with single scripts, without a finding:
+
+- 75 concurrent runs incremented a counter in one table while snapshots were expired; 23 were killed and 30 had a conflict. The counter equalled the number of commits.
+- On MinIO, a killed run and a paused run with invisible locks were left alone at first, and fenced and cleaned after 5 minutes. The paused one then exited with code 4, and committed nothing.
+- Results were deleted 10 minutes after their jobs, although the coordinator was killed in between.
+
+### Runs
+
+Twelve runs before the freeze (seeds 401 to 413, commits bf48dcc to 6737095) had 1,357 jobs and 677 faults. Only seed 406, standalone runs on a REST catalog,
+had violations: findings 1 and 3 below, and one false alarm. The same seed passed after the fixes.
+
+The following runs are of a2d5a08. Five at a time shared 20 cores, at a load average of about 100, and started jobs for 4 to 8 minutes.
+Seeds 204 and 208 had 4 cores each, and the options that the second audit's table implies.
+
+| Seed | Store, catalog, emphasis | Jobs | Affected | Faults | Reads | Succeeded, cancelled, failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 204 | `--store minio --rest-catalog --fault-interval PT2S` | 59 | 55 | 229 | 966 | 56, 2, 1 | 0 |
+| 208 | MinIO; 3,000 clicks, leader and store faults, resets, drains | 122 | 79 | 122 | 1,311 | 113, 9, 0 | 0 |
+| 501 | `--clicks 200000 --fault-interval PT2S` | 205 | 133 | 147 | 1,300 | 192, 13, 0 | 0 |
+| 502 | `--rest-catalog --clicks 50000 --fault-interval PT2S` | 239 | 140 | 180 | 1,357 | 226, 13, 0 | 0 |
+| 503 | `--store minio --clicks 100000` | 184 | 99 | 104 | 930 | 176, 7, 1 | 0 |
+| 504 | The same with `--store-delay PT0.01S` | 143 | 81 | 103 | 836 | 133, 10, 0 | 0 |
+| 505 | `--store minio --clicks 600000 --worker-heap 200m` | 76 | 58 | 126 | 828 | 70, 6, 0 | **1: finding 7** |
+| 506 | MinIO, REST; partitions and queries, mostly leader and catalog faults | 181 | 129 | 139 | 1,501 | 166, 15, 0 | 0 |
+| 507 | Standalone; file | 167 | 132 | 132 | 1,079 | 86, 21, 0 | 0 |
+| 508 | Standalone; MinIO | 148 | 121 | 121 | 946 | 82, 12, 0 | 0 |
+| 509 | Standalone; file, REST | 191 | 140 | 140 | 1,052 | 107, 23, 0 | 0 |
+| 510 | File; 30% or all of 7 workers, drains, leader kills | 226 | 108 | 50 | 935 | 216, 10, 0 | 0 |
+| All | | 1,941 | 1,275 | 1,593 | 13,041 | 1,623, 141, 2 | 1 |
+
+The other 175 jobs are standalone runs that a signal ended before their report. 68 jobs had a rollback, 64 spilled, and 299 reported a commit to the partitioned
+table. A coordinator had a fault during 54 of the 180 fetches. One failure is `ROLLBACK_LIMIT_EXCEEDED` with `checkpoint=never`, and the other
+`CONSUMER_ALREADY_COMMITTED` after a damaged checkpoint. None of the 814 ended and uncancelled jobs with default checkpoint settings failed.
+
+On 17 VMs, laid out as in the second audit, the clocks of two workers and a store were 4 to 5 minutes off, and that of one coordinator was ahead.
+
+| Seed | Catalog, clicks, coordinator's clock | Faults | Jobs | Reads | Succeeded, cancelled, failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 601 | Directory, 1,000,000, 5 minutes | 32: power loss of one or all workers, pauses, partitions (also one-way), clock steps; no job saw a failover | 89 | 568 | 88, 1, 0 | 0 |
+| 602 | REST, 10,000, 5 minutes | 30: power losses, pauses, partitions and clock steps of coordinators; lost catalog replies; paused stores | 386 | 1,124 | 174, 13, 199 | **199: finding 8** |
+| 603 | Directory, 10,000, 5 minutes | 7, mostly of coordinators | 101 | 381 | 98, 3, 0 | 0 |
+| 604 | REST, 10,000, 20 s | 7, mostly of coordinators; no catalog reply for 33 s | 123 | 447 | 122, 1, 0 | 0 |
+
+No read saw a wrong or mixed result, and no run of a2d5a08 left a stray file.
+
+### Findings
+
+| | Finding | Found by | Fix |
+| --- | --- | --- | --- |
+| 1 | A killed `run` with a REST catalog, or without `--warehouse`, left its files in the table permanently. Its log was in the scratch directory, which the next run deleted unread | Reading; seed 406 | c165c6f: the next run replays that log |
+| 2 | A fetch that outlasted the retry timeout failed at its second interruption, and a paused leader stalled a fetch for 2 minutes | Reading | 320b5b2: arriving rows restart the timeout, and the first waits are short |
+| 3 | Of two jobs that created one REST table, the slower submit failed with `STORE_UNAVAILABLE` | Seed 406 | 319db5a: it plans against the new table |
+| 4 | `cluster stop` with a stale state file signalled another cluster's process that had the same id | Reading; a script | 5c17ed4: it compares start times |
+| 5 | A paused worker of a killed `run` resumed after the next run's cleanup, and left a file in 2 of 8 trials | A script | ebf5564: the kernel kills it with its parent; 0 of 8 |
+| 6 | A missing or damaged later file of a result was reported as `COORDINATOR_UNAVAILABLE` | A script | 40850b6: the client gets the cause |
+| 7 | A segment was damaged while its memory mapping was uploaded, which raised an `InternalError`. The HTTP client shuts its pool down on any `Error`, so the worker stayed registered and failed 38 batches with `STORE_UNAVAILABLE` until another fault killed it | Seed 505 | FIX7 |
+| 8 | Iceberg's REST server refuses a snapshot that is over a minute in its future. With the leader's clock ahead, jobs failed at their commit with `TABLE_UNSUPPORTED`, the wrong cause | Seed 602 | FIX8 |
+
+Finding 7 may also be the cause of the closed pool in the repeat of seed 204, which was attributed to a stopping worker. The old checker excused
+an `INTERNAL` error whenever a file had been damaged.
+
+### Wrong guesses
+
+- In seed 406 a paused run ended as `CANCELLED` without a request. The shell that had started the harness in the background exited at that moment. A test
+  with another program showed that a stopped process then gets SIGHUP and SIGCONT. Later runs kept their shell or had their own session.
+- The first script for finding 4 gave the stale id to a `lineal query`, which survived. It took a second cluster to reproduce it.
