@@ -237,9 +237,10 @@ The author of these fixes ran the audit's harness and checker, unchanged, on one
 | 215: as 205, for 5 minutes | 1ac50b5 | 30 | 110 | 0 |
 | 204 | 50fbd79 | 43 | 161 | Every job ended, but **one failed with a wrong cause** |
 
-That job failed with `CORRUPT_INPUT` on a sound file. The read had met a closed connection pool, as in a worker that is stopping, and the
+That job failed with `CORRUPT_INPUT` on a sound file. The read had met a closed connection pool, and the
 Parquet reader takes any untyped exception for corruption. The S3 store now reports a closed pool as `STORE_UNAVAILABLE`, which is retried
-(`S3StoreTest.closedStoreIsUnavailable`).
+(`S3StoreTest.closedStoreIsUnavailable`). A stopping worker was blamed for the closed pool, without evidence. The likely cause is
+finding 7 of the [third audit](#third-audit), whose runs saw a closed pool only on live workers with damaged files.
 
 With that fix (9f0a00e), seed 204 ran for 5 minutes in place of 8, on 8 cores in place of 4: 126 jobs, 92 faults, no failed job and no violation.
 
@@ -323,11 +324,49 @@ No read saw a wrong or mixed result, and no run of a2d5a08 left a stray file.
 | 4 | `cluster stop` with a stale state file signalled another cluster's process that had the same id | Reading; a script | 5c17ed4: it compares start times |
 | 5 | A paused worker of a killed `run` resumed after the next run's cleanup, and left a file in 2 of 8 trials | A script | ebf5564: the kernel kills it with its parent; 0 of 8 |
 | 6 | A missing or damaged later file of a result was reported as `COORDINATOR_UNAVAILABLE` | A script | 40850b6: the client gets the cause |
-| 7 | A segment was damaged while its memory mapping was uploaded, which raised an `InternalError`. The HTTP client shuts its pool down on any `Error`, so the worker stayed registered and failed 38 batches with `STORE_UNAVAILABLE` until another fault killed it | Seed 505 | FIX7 |
-| 8 | Iceberg's REST server refuses a snapshot that is over a minute in its future. With the leader's clock ahead, jobs failed at their commit with `TABLE_UNSUPPORTED`, the wrong cause | Seed 602 | FIX8 |
+| 7 | A segment was damaged while its memory mapping was uploaded, which raised an `InternalError`. The HTTP client shuts its pool down on any `Error`, so the worker stayed registered and failed 38 batches with `STORE_UNAVAILABLE` until another fault killed it | Seed 505 | 7317620: checkpoints read into a buffer, and the pool is rebuilt after an `Error` |
+| 8 | Iceberg's REST server refuses a snapshot that is over a minute in its future. With the leader's clock ahead, jobs failed at their commit with `TABLE_UNSUPPORTED`, the wrong cause | Seed 602 | bef28c1: the catalog's `Date` header limits the snapshot's time |
 
-Finding 7 may also be the cause of the closed pool in the repeat of seed 204, which was attributed to a stopping worker. The old checker excused
-an `INTERNAL` error whenever a file had been damaged.
+The old checker would have missed finding 7, since it excused an `INTERNAL` error whenever a file had been damaged.
+
+### Repeat on bef28c1
+
+Up to five runs shared 16 cores. Repeated seeds kept their options, and seed 602 its clocks and fault schedule.
+
+| Seed | Configuration | Jobs | Affected | Faults | Reads | Succeeded, cancelled, failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 204 | As above | 296 | 171 | 225 | 1,553 | 283, 11, 2 | 0 |
+| 208 | As above | 265 | 112 | 123 | 1,561 | 254, 11, 0 | 0 |
+| 505 | As above | 104 | 80 | 123 | 1,014 | 97, 7, 0 | 0 |
+| 521 | `--rest-catalog --clicks 100000 --fault-interval PT2S` | 153 | 95 | 140 | 993 | 144, 9, 0 | 0 |
+| 522 | `--store minio --rest-catalog --clicks 50000` | 221 | 75 | 92 | 891 | 210, 10, 1 | 0 |
+| 523 | Standalone; MinIO, REST | 151 | 110 | 110 | 786 | 87, 17, 0 | 0 |
+| 524 | `--clicks 200000` | 225 | 104 | 80 | 1,125 | 215, 10, 0 | 0 |
+| 602 | VMs, as above | 407 | 30 | 30 | 1,147 | 392, 15, 0 | 0 |
+| 605 | VMs; REST, 400,000 clicks, coordinators 5 minutes ahead and 3 behind | 100 | 29 | 12 | 528 | 90, 10, 0 | 0 |
+| 606 | VMs; directory, 100,000 clicks, the same clocks | 39 | 13 | 4 | 205 | 37, 2, 0 | 0 |
+| All | | 1,961 | 819 | 939 | 9,803 | 1,809, 102, 3 | 0 |
+
+The three failed jobs had `checkpoint=never`, and named their cause.
+
+### Two runs that still fail
+
+Seeds 511 and 512 were built to hit finding 7. Every 0.7 s they damage a third of the files of one of three workers:
+
+```sh
+bin/fault-test --directory DIR --seed 512 --store minio --store-delay PT0.02S --faults DAMAGE_WORKER_FILES --fault-interval PT0.7S \
+  --workloads LARGE_RANDOM_STAGE,ENCODINGS,PARTITION_OVERWRITE --workers 3 --jobs 1000 --duration PT2M
+```
+
+| Commit | Jobs of both seeds | Faults | Batches that met a closed pool | Jobs that had not ended after 10 minutes |
+| --- | --- | --- | --- | --- |
+| a2d5a08 | 33 | 1,735 | 50, on one worker of seed 512 | 2 |
+| bef28c1 | 20 | 1,733 | 0 | 2 |
+
+The race is rare, so its absence here is weak evidence; the stronger one is that the mapping is gone.
+All four runs exit with 1. In each, one deterministic job with `checkpoint=never` exceeded the harness's timeout, and committed once the faults stopped.
+The checker does not compare the rows of a job without an outcome. The engine's own timeout is 30 minutes, a [stated limit](../docs/guarantees.md) of P4,
+and no run waited for it. Neither the engine nor the harness was changed for this.
 
 ### Wrong guesses
 
