@@ -172,3 +172,8 @@ The last row lowers the ratio of busy to idle p95 from 2.9 to 4.2 only to 2.3 to
 
 With the state directory on tmpfs, B's ratio was 3.1 in the cluster's first main job, and 2.0 and 2.1 in later ones. So a device of its own for the state
 is the likeliest remedy. Not built: a small result stored in the job's last log record, which would save three of the nine fsyncs.
+
+## On a loaded machine
+
+On a slower machine, with a build running on other cores, a cold `lineal run` took up to 3.5 s on 4 cores and 4.2 s on 2. After the client's cache was added,
+it took 3.1 to 3.7 s on 2 cores of a loaded machine. The commits of these runs were not recorded.
