@@ -22,7 +22,10 @@ final class SparkExpressionRun {
   private static final int ROW_COUNT = 16;
   private static final int MAX_ATTEMPTS_PER_SAMPLE = 8;
   private static final List<Pattern> EXPLANATIONS =
-      SampleValues.readLines("explained.txt").stream().map(Pattern::compile).toList();
+      Stream.of("explained.txt", "accepted.txt")
+          .flatMap(name -> SampleValues.readLines(name).stream())
+          .map(Pattern::compile)
+          .toList();
 
   private static final Pattern TRANSCENDENTAL_RESULTS =
       Pattern.compile(
@@ -65,7 +68,7 @@ final class SparkExpressionRun {
     return confirmedTemplates;
   }
 
-  /** Returns the differences that explained.txt lacks, by template. */
+  /** Returns the differences that explained.txt and accepted.txt lack, by template. */
   Map<String, List<SparkComparison>> getUnexplained() {
     return unexplained;
   }
