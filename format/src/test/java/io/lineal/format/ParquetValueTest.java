@@ -65,6 +65,11 @@ class ParquetValueTest {
     "UTC, 0000-12-30T00:00:00.000001Z, 0001-01-01T00:00:00.000001Z",
     "America/Los_Angeles, 0000-12-30T08:00:00Z, 0001-01-01T07:52:58Z",
     "America/Los_Angeles, 1850-01-01T08:00:00Z, 1850-01-01T07:52:58Z",
+    "Asia/Manila, 1800-01-01T00:00:00Z, 1800-01-01T23:56:00Z",
+    "Asia/Manila, 1899-07-01T00:00:00Z, 1899-07-01T00:00:00Z",
+    "Asia/Almaty, 1582-10-14T18:30:00Z, 1582-10-14T19:22:12Z",
+    "America/Yellowknife, 1000-03-05T08:00:00Z, 1000-02-28T01:00:00Z",
+    "CET, 1895-01-01T00:00:00Z, 1895-01-01T00:00:00Z",
     "America/Los_Angeles, 1950-01-01T08:00:00Z, 1950-01-01T08:00:00Z"
   })
   void rebasesLegacyTimestampsInTheWritersZone(String zone, Instant stored, Instant expected) {
@@ -112,8 +117,7 @@ class ParquetValueTest {
     assertFailure(() -> readRows(planScan(file)), ErrorCode.CORRUPT_INPUT, "truncate_nanoseconds");
     assertThat(readValues(planScan(Map.of("truncate_nanoseconds", "true"), file)))
         .containsExactly(expected);
-    assertThat(readValues(planScan(Map.of("schema", "c TIMESTAMP_NTZ"), file)))
-        .containsExactly(expected);
+    assertFailure(() -> readRows(planScan(Map.of("schema", "c TIMESTAMP_NTZ"), file)), ErrorCode.CORRUPT_INPUT, "truncate_nanoseconds");
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.GregorianCalendar;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TimeZone;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -26,10 +27,16 @@ import org.jspecify.annotations.Nullable;
  * proleptic Gregorian values with the same local date and time, as Spark does.
  *
  * @param zone the writer's time zone
+ * @param zoneId its name in the footer, which may be an alias that Spark has no offsets for
  */
 record CalendarRebase(
-    boolean hasLegacyDates, boolean hasLegacyTimestamps, boolean hasLegacyInt96, ZoneId zone) {
-  static final CalendarRebase NONE = new CalendarRebase(false, false, false, ZoneOffset.UTC);
+    boolean hasLegacyDates, boolean hasLegacyTimestamps, boolean hasLegacyInt96, ZoneId zone, String zoneId) {
+  static final CalendarRebase NONE = new CalendarRebase(false, false, false, ZoneOffset.UTC, "UTC");
+
+  private static final long SECONDS_PER_DAY = 86_400;
+
+  /** January 1 of year 1 in the Julian calendar, where the range of {@link LegacyZone} starts. */
+  private static final long FIRST_COMMON_ERA_DAY = LocalDate.of(0, 12, 30).toEpochDay();
 
   private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
 
@@ -47,12 +54,12 @@ record CalendarRebase(
         properties.containsKey("org.apache.spark.legacyINT96")
             || (version != null && version.matches("([12]|3\\.0)\\..*"));
     boolean hasHiveLegacyDates = "false".equals(properties.get("writer.date.proleptic"));
-    String zoneId = properties.get("org.apache.spark.timeZone");
+    String zoneId = properties.getOrDefault("org.apache.spark.timeZone", defaultZone.getId());
     return new CalendarRebase(
         hasLegacyTimestamps || hasHiveLegacyDates,
         hasLegacyTimestamps,
         hasLegacyInt96,
-        zoneId == null ? defaultZone : ZoneId.of(zoneId, ZoneId.SHORT_IDS));
+        ZoneId.of(zoneId, ZoneId.SHORT_IDS), zoneId);
   }
 
   /** Returns the conversion of values that already have their stored SQL type, {@code type}. */
@@ -60,10 +67,8 @@ record CalendarRebase(
     if (!isLegacy(element, type)) {
       return UnaryOperator.identity();
     }
-    boolean isDate = type.kind() == TypeKind.DATE;
-    Calendar calendar = new GregorianCalendar(TimeZone.getTimeZone(isDate ? ZoneOffset.UTC : zone));
     return ValueConversions.mapLongs(
-        isDate ? day -> rebaseDay(day, calendar) : micros -> rebaseMicros(micros, calendar));
+        type.kind() == TypeKind.DATE ? createDayRebase() : createMicrosRebase());
   }
 
   /** Returns whether a value of {@code leaf} may change, given the least stored one if known. */
@@ -86,18 +91,40 @@ record CalendarRebase(
     };
   }
 
-  private static long rebaseDay(long day, Calendar calendar) {
-    if (day >= FIRST_GREGORIAN_DAY) {
-      return day;
-    }
-    calendar.setTimeInMillis(day * (Dates.MICROS_PER_DAY / 1000));
-    return getLocalDate(calendar).toEpochDay();
+  private static LongUnaryOperator createDayRebase() {
+    Calendar calendar = new GregorianCalendar(TimeZone.getTimeZone(ZoneOffset.UTC));
+    return day -> {
+      if (day >= FIRST_GREGORIAN_DAY) {
+        return day;
+      }
+      calendar.setTimeInMillis(day * SECONDS_PER_DAY * 1000);
+      return getLocalDate(calendar).toEpochDay();
+    };
   }
 
-  private long rebaseMicros(long micros, Calendar calendar) {
-    if (micros >= FIRST_UNCHANGED_MICROS) {
-      return micros;
-    }
+  /** Like Spark, uses the JDK's offsets only for the zones and years that have no frozen ones. */
+  private LongUnaryOperator createMicrosRebase() {
+    LegacyZone legacyZone = LegacyZone.findZone(zoneId);
+    LongUnaryOperator dayRebase = createDayRebase();
+    Calendar calendar = new GregorianCalendar(TimeZone.getTimeZone(zone));
+    return micros -> {
+      if (micros >= FIRST_UNCHANGED_MICROS) {
+        return micros;
+      }
+      if (legacyZone != null) {
+        long second = Math.floorDiv(micros, 1_000_000);
+        long day = Math.floorDiv(second + legacyZone.offsetSeconds(), SECONDS_PER_DAY);
+        if (day >= FIRST_COMMON_ERA_DAY) {
+          return micros
+              + (dayRebase.applyAsLong(day) - day) * Dates.MICROS_PER_DAY
+              + legacyZone.getCorrectionSeconds(second) * 1_000_000;
+        }
+      }
+      return rebaseWithJdkOffsets(micros, calendar);
+    };
+  }
+
+  private long rebaseWithJdkOffsets(long micros, Calendar calendar) {
     calendar.setTimeInMillis(Math.floorDiv(micros, 1000));
     LocalTime time =
         LocalTime.of(

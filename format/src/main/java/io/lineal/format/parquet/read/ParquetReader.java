@@ -73,7 +73,7 @@ public final class ParquetReader implements FileReader {
             file,
             request.scan().fieldIds(),
             rebase,
-            options.getFlag("truncate_nanoseconds", !isSchemaInferred),
+            options.getFlag("truncate_nanoseconds", isIceberg),
             decompressor,
             this::checkMemory);
     readers = new FieldReader[request.columns().size()];
