@@ -29,7 +29,11 @@ the deferred check of day and month order, and the second parse of a file to see
 decimal commas, totals and sampling all had to stay for ordinary files. Only dropping one of those features would shorten it much.
 
 Guesses that remain, because the other reading has the bytes of an ordinary file: a first row of data with words in all its numeric columns is a header;
-a header with numbers above numbers is data, unless they are years, dates or 0, 1, 2; `1,5` between semicolons is a number.
+a header with numbers above numbers is data, unless they are years, dates or 0, 1, 2.
+
+Two earlier guesses are now refusals. `1,5` between semicolons was a number, because spreadsheets use that delimiter with decimal commas; but the
+delimiter says nothing about one column, which may hold lists. A blank line in a file of one column was skipped; but DuckDB writes a NULL that way, and people
+leave such lines as padding. To count blank lines, the tokenizer now takes CRLF as one line break.
 
 ## Round trips
 

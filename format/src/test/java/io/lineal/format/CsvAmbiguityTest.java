@@ -112,7 +112,9 @@ class CsvAmbiguityTest {
     assertFailure(() -> planText(list, Map.of()), ErrorCode.INVALID_ARGUMENT, "format.items=text");
     assertThat(readRows(planText(list, Map.of("format.items", "text"))))
         .containsExactly(createRow(1L, "101,205"), createRow(2L, "7"));
-    assertThat(readRows(planText("price;host\n1,5;192.168.100.200\n", Map.of())))
+    assertThat(
+            readRows(
+                planText("price;host\n1,5;192.168.100.200\n", Map.of("decimal_separator", ","))))
         .containsExactly(createRow(1.5, "192.168.100.200"));
     assertFailure(
         () -> planText("id;version\n1;1.100.200\n", Map.of()),
@@ -155,6 +157,64 @@ class CsvAmbiguityTest {
   void trimsOnlyIfEveryDelimiterHasASpace() {
     assertThat(readRows(planText("1, a\n2,b \n", Map.of())))
         .containsExactly(createRow(1L, " a"), createRow(2L, "b "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "\t", "|"})
+  void needsOptionForDecimalCommaThatCanSeparateAList(String delimiter) {
+    String text = "id;n\n1;1,5\n2;7\n".replace(";", delimiter);
+
+    assertFailure(
+        () -> planText(text, Map.of()),
+        ErrorCode.INVALID_ARGUMENT,
+        "'1,5'",
+        "decimal_separator",
+        "format.n=text");
+    assertThat(readRows(planText(text, Map.of("decimal_separator", ","))))
+        .containsExactly(createRow(1L, 1.5), createRow(2L, 7.0));
+    assertThat(readRows(planText(text, Map.of("format.n", "text"))))
+        .containsExactly(createRow(1L, "1,5"), createRow(2L, "7"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void needsOptionForBlankLinesInOneColumn(String lineBreak) {
+    String text = "n\n\n1\n\n\n2\n\n".replace("\n", lineBreak);
+
+    assertFailure(
+        () -> planText(text, Map.of()), ErrorCode.CORRUPT_INPUT, "line 2", "skip_empty_rows=false");
+    Path file = writeText(directory.resolve("t.csv"), text);
+    TableScan keeping = planScan(Map.of("skip_empty_rows", "false"), file);
+    TableScan skipping = planScan(Map.of("skip_empty_rows", "true"), file);
+    for (int taskCount = 1; taskCount <= text.length(); taskCount++) {
+      assertThat(readRows(keeping, taskCount, 1))
+          .map(row -> row.getFirst())
+          .containsExactly(null, 1L, null, null, 2L, null);
+      assertThat(readRows(skipping, taskCount, 1)).containsExactly(createRow(1L), createRow(2L));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n", "nn", "nnn"})
+  void readsCrlfAcrossWindowsAsOneLineBreak(String header) {
+    TableScan scan =
+        planText(header + "\r\n" + "1\r\n".repeat(200_000), Map.of("sample_bytes", "300"));
+
+    assertThat(readRows(scan, 1, 1)).hasSize(200_000);
+  }
+
+  @Test
+  void keepsFileWhoseRowsAreAllNull() {
+    assertFailure(
+        () -> readRows(planText("\n\n", Map.of("schema", "a INT"))),
+        ErrorCode.CORRUPT_INPUT,
+        "skip_empty_rows=false");
+    assertThat(readRows(planText("\n\n", Map.of("schema", "a INT", "skip_empty_rows", "false"))))
+        .hasSize(2);
+    assertThat(
+            readRows(
+                planText(",\n,\n", Map.of("schema", "a INT, b INT", "skip_empty_rows", "false"))))
+        .containsExactly(createRow(null, null), createRow(null, null));
   }
 
   private TableScan planText(String text, Map<String, String> options) {

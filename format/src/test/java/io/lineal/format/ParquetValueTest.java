@@ -117,7 +117,10 @@ class ParquetValueTest {
     assertFailure(() -> readRows(planScan(file)), ErrorCode.CORRUPT_INPUT, "truncate_nanoseconds");
     assertThat(readValues(planScan(Map.of("truncate_nanoseconds", "true"), file)))
         .containsExactly(expected);
-    assertFailure(() -> readRows(planScan(Map.of("schema", "c TIMESTAMP_NTZ"), file)), ErrorCode.CORRUPT_INPUT, "truncate_nanoseconds");
+    assertFailure(
+        () -> readRows(planScan(Map.of("schema", "c TIMESTAMP_NTZ"), file)),
+        ErrorCode.CORRUPT_INPUT,
+        "truncate_nanoseconds");
   }
 
   @Test

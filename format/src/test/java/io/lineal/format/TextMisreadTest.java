@@ -58,7 +58,16 @@ class TextMisreadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DOUBLE,5f", "DOUBLE,0x1p3", "DOUBLE,1e309", "FLOAT,1e39", "DATE,2024-1-1 5"})
+  @CsvSource({
+    "DOUBLE,5f",
+    "DOUBLE,0x1p3",
+    "DOUBLE,1e309",
+    "FLOAT,1e39",
+    "DATE,2024-1-1 5",
+    "TIMESTAMP_NTZ,2024-01-31T10:00:00Z",
+    "TIMESTAMP_NTZ,2024-01-31 10:00:00-05:00",
+    "TIMESTAMP_NTZ,31/01/2024 10:00:00+01:00"
+  })
   void failsOnValueThatADeclaredTypeWouldChange(String type, String value) {
     TableScan scan = planCsv("a,b\n1," + value + "\n", Map.of("schema", "a INT, b " + type));
 
@@ -96,7 +105,7 @@ class TextMisreadTest {
         "a,b\nx,\"1,234\"\n",
         "a;b\nx;1.234\nx;980\n",
         "a;b\n01067;1,234\n",
-        "a;b;c\n1,2;1.234;0.5\n"
+        "a;b;c\n1.000,2;1.234;0.5\n"
       })
   void failsOnNumberWhoseSeparatorNoValueSettles(String text) {
     assertFailure(
@@ -148,7 +157,7 @@ class TextMisreadTest {
         () -> planCsv(text, Map.of("schema", "name STRING, price DOUBLE")),
         ErrorCode.CORRUPT_INPUT,
         "option delimiter");
-    assertThat(readRows(planCsv(text, Map.of("delimiter", ";"))))
+    assertThat(readRows(planCsv(text, Map.of("delimiter", ";", "decimal_separator", ","))))
         .containsExactly(createRow("a", 1.5), createRow("b", 2.5));
   }
 
@@ -285,9 +294,9 @@ class TextMisreadTest {
   }
 
   @Test
-  void readsUnpairedJsonSurrogateAsReplacementCharacter() {
+  void readsUnpairedJsonSurrogateAsSparkDoes() {
     assertThat(readRows(planJson("{\"s\":\"a\\ud83d\\ud83d\\ude00\"}\n")))
-        .containsExactly(createRow("a\uFFFD😀"));
+        .containsExactly(createRow("a?😀"));
   }
 
   /** Expects a failure at the second of {@code rows}, for every split of their file. */

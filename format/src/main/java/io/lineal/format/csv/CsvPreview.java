@@ -36,7 +36,7 @@ final class CsvPreview {
         break;
       } else if (tokenizer.areBlank(bytes, firstField)) {
         tokenizer.truncateFields(firstField);
-        followsBlankRow |= start > 0 && !(bytes[start] == '\n' && bytes[start - 1] == '\r');
+        followsBlankRow = true;
       } else {
         int fieldCount = tokenizer.getFieldCount() - firstField;
         rows.add(new Row(start, lastResult, firstField, fieldCount, followsBlankRow));

@@ -35,7 +35,9 @@ public final class CsvReader {
 
   private CsvReader(FileRequest request, TextInput input) {
     ReadOptions options = new ReadOptions(request.scan().options());
-    CsvLayout layout = new LayoutDetector(input, options).readLayout();
+    CsvLayout layout =
+        new LayoutDetector(input, options)
+            .readLayout(countPositionalColumns(request.scan().schema(), options));
     this.input = input;
     records = new CsvRecords(input, layout, options);
     checker = new RowChecker(input, layout, records, options);
@@ -109,6 +111,17 @@ public final class CsvReader {
                 names.size(),
                 names,
                 declared.stream().map(Field::name).toList()));
+  }
+
+  /** Returns the number of fields in a row without a header; {@code schema} may add partitions. */
+  private static int countPositionalColumns(List<Field> schema, ReadOptions options) {
+    List<Field> declared = options.findSchema();
+    return declared != null
+        ? declared.size()
+        : (int)
+            IntStream.range(0, schema.size())
+                .filter(i -> schema.get(i).name().equals(CsvLayout.createDefaultName(i)))
+                .count();
   }
 
   private Page buildPage(int rowCount) {

@@ -7,6 +7,7 @@ import io.lineal.format.text.RecordSource;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a CSV file as field ranges, a group at a time. */
 final class CsvRecords implements RecordSource {
@@ -27,14 +28,16 @@ final class CsvRecords implements RecordSource {
   private final CsvLayout layout;
   private final CsvTokenizer tokenizer;
   private final int columnCount;
-  private final boolean skipsEmptyRows;
+
+  /** The option skip_empty_rows; null if it is not set. */
+  private final @Nullable Boolean skipsEmptyRows;
 
   CsvRecords(TextInput input, CsvLayout layout, ReadOptions options) {
     this.input = input;
     this.layout = layout;
     tokenizer = new CsvTokenizer(layout.dialect());
     columnCount = layout.names().size();
-    skipsEmptyRows = options.getFlag("skip_empty_rows", true);
+    skipsEmptyRows = options.findFlag("skip_empty_rows");
   }
 
   /** Returns the fields of the last group, row by row. */
@@ -139,7 +142,12 @@ final class CsvRecords implements RecordSource {
       } else if (next < 0) {
         throw createQuoteError(input, tokenizer, next);
       }
-      if (isSkipped(bytes, position, first)) {
+      if (isSkipped(bytes, first)) {
+        if (skipsEmptyRows == null && columnCount == 1) {
+          throw input.createError(
+              position,
+              "a blank line in a file of one column can be a NULL or no row. Set the option skip_empty_rows=false to read it as a row, or skip_empty_rows=true to skip it");
+        }
         tokenizer.truncateFields(first);
       } else if (hasColumnCount(bytes, first)) {
         tokenizer.truncateFields(first + columnCount);
@@ -156,11 +164,10 @@ final class CsvRecords implements RecordSource {
     return rowCount;
   }
 
-  private boolean isSkipped(byte[] bytes, int start, int firstField) {
-    boolean isEmptyLine = bytes[start] == '\n' || bytes[start] == '\r';
-    return isEmptyLine
-        || (tokenizer.areBlank(bytes, firstField)
-            && (skipsEmptyRows || tokenizer.getFieldCount() - firstField != columnCount));
+  private boolean isSkipped(byte[] bytes, int firstField) {
+    return tokenizer.areBlank(bytes, firstField)
+        && (!Boolean.FALSE.equals(skipsEmptyRows)
+            || tokenizer.getFieldCount() - firstField < columnCount);
   }
 
   /** Accepts further fields if they are empty, as after a delimiter at the end of each line. */
@@ -219,8 +226,7 @@ final class CsvRecords implements RecordSource {
         break;
       }
       boolean isRemainderOfRow = position == 0 && tokenizer.getFieldCount() <= columnCount;
-      if (next < 0
-          || !(isRemainderOfRow || isSkipped(text, position, 0) || hasColumnCount(text, 0))) {
+      if (next < 0 || !(isRemainderOfRow || isSkipped(text, 0) || hasColumnCount(text, 0))) {
         return Evidence.CONTRADICTED;
       }
       position = next;

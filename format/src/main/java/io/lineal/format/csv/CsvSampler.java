@@ -85,7 +85,7 @@ public final class CsvSampler {
   private static FileRows readRows(PinnedFile file, ReadOptions options, long byteCount) {
     try (TextInput input = new TextInput(file, options)) {
       LayoutDetector detector = new LayoutDetector(input, options);
-      CsvLayout layout = detector.readLayout();
+      CsvLayout layout = detector.readLayout(0);
       if (layout.hasHeader() && options.checksRows() && !options.hasDeclaredSchema()) {
         detector.checkSecondRow();
       }

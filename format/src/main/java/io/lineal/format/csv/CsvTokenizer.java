@@ -64,7 +64,7 @@ final class CsvTokenizer {
 
   /**
    * Appends the fields of the record at {@code start}, and returns the position after its line
-   * break. CR and LF each end a record, so CRLF ends with an empty one.
+   * break, which is LF, CRLF or CR.
    */
   int parseRecord(byte[] bytes, int start, int limit) {
     int position = start;
@@ -85,7 +85,9 @@ final class CsvTokenizer {
       }
       position = end + 1;
       if (bytes[end] != dialect.delimiter()) {
-        return end == limit ? INCOMPLETE : position;
+        // A CR at the limit may be followed by an LF that is not yet in the window.
+        position += bytes[end] == '\r' && bytes[position] == '\n' ? 1 : 0;
+        return position > limit ? INCOMPLETE : position;
       }
     }
   }

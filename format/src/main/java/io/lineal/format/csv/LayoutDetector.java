@@ -7,6 +7,7 @@ import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -30,7 +31,7 @@ final class LayoutDetector {
     checkFirstCharacter();
     int skippedRowCount = Objects.requireNonNullElse(options.findSkippedRowCount(), 0);
     for (int i = 0; i < skippedRowCount && input.getPosition() < input.getLimit(); i++) {
-      skipLine();
+      input.skipLine(LINE_ENDS);
     }
     preview = new DialectDetector(input, options).detectDialect(readDelimiter());
     rule = new HeaderRule(preview, options);
@@ -52,11 +53,16 @@ final class LayoutDetector {
     };
   }
 
-  /** Leaves the input at the first row of data. */
-  CsvLayout readLayout() {
+  /**
+   * Leaves the input at the first row of data. A file without a header whose rows are all blank
+   * gets {@code defaultColumnCount} columns, because they may be rows of NULLs.
+   */
+  CsvLayout readLayout(int defaultColumnCount) {
     CsvDialect dialect = preview.getDialect();
     if (preview.getRows().isEmpty()) {
-      return new CsvLayout(dialect, false, List.of(), false, false, input.getOffset());
+      int columnCount = options.getFlag("header", false) ? 0 : defaultColumnCount;
+      List<String> names = createNames(Collections.nCopies(columnCount, ""), false);
+      return new CsvLayout(dialect, false, names, false, false, input.getOffset());
     }
     boolean hasHeader = resolveHeader();
     CsvPreview.Row first = preview.getRows().getFirst();
@@ -155,18 +161,8 @@ final class LayoutDetector {
     if (!start.matches("sep=[\\p{ASCII}&&[^\r\n]][\r\n]")) {
       return declared;
     }
-    skipLine();
-    return Objects.requireNonNullElse(declared, (byte) start.charAt(4));
-  }
-
-  private void skipLine() {
     input.skipLine(LINE_ENDS);
-    int position = input.getPosition();
-    if (position < input.getLimit()
-        && input.getBytes()[position - 1] == '\r'
-        && input.getBytes()[position] == '\n') {
-      input.consumeText(position + 1);
-    }
+    return Objects.requireNonNullElse(declared, (byte) start.charAt(4));
   }
 
   private List<String> createNames(List<String> cells, boolean isHeader) {

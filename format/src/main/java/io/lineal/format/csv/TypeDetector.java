@@ -127,13 +127,11 @@ final class TypeDetector {
     if (!fitsPoint && !fitsComma) {
       return null;
     }
-    // One kind of separator may also divide a list, as in 101,205. Spreadsheets, however, write
-    // semicolons because the comma is their decimal separator.
+    // One kind of separator may also divide a list, as in 1,5 or 101,205.
     boolean excludesText =
         separator != null
             || options.hasDeclaredSchema()
-            || (hasValueWith(",")
-                && (hasValueWith(".") || (fitsComma && delimiters.contains((byte) ';'))));
+            || (hasValueWith(",") && hasValueWith("."));
     if ((fitsPoint && fitsComma) || !excludesText) {
       throw createNumberError();
     }

@@ -286,13 +286,8 @@ final class JsonScanner {
                   new String(bytes, position + 2, 4, StandardCharsets.US_ASCII)));
       position += 6;
     } while (bytes[position] == '\\' && bytes[position + 1] == 'u');
-    // The encoder would write an unpaired surrogate as '?', which looks like data.
-    int[] codePoints =
-        units
-            .codePoints()
-            .map(c -> Character.getType(c) == Character.SURROGATE ? 0xFFFD : c)
-            .toArray();
-    byte[] encoded = new String(codePoints, 0, codePoints.length).getBytes(StandardCharsets.UTF_8);
+    // An unpaired surrogate becomes '?', as in Spark.
+    byte[] encoded = units.toString().getBytes(StandardCharsets.UTF_8);
     unescaped.writeBytes(encoded, 0, encoded.length);
   }
 }

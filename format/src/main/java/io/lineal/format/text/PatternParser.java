@@ -54,6 +54,9 @@ final class PatternParser implements ValueParser {
     try {
       TemporalAccessor fields =
           formatter.parse(new String(bytes, start, end - start, StandardCharsets.UTF_8).strip());
+      if (kind == TypeKind.TIMESTAMP_NTZ && fields.query(TemporalQueries.zone()) != null) {
+        return false;
+      }
       LocalDate date = LocalDate.from(fields);
       ((LongColumnBuilder) builder)
           .appendLong(kind == TypeKind.DATE ? date.toEpochDay() : convertToMicros(fields));

@@ -144,12 +144,13 @@ public final class TextInput implements AutoCloseable {
     return true;
   }
 
-  /** Moves past the next byte that {@code lineEnds} finds, or to the end of the file. */
+  /** Moves past the next line break that {@code lineEnds} finds, or to the end of the file. */
   public void skipLine(ByteSearch lineEnds) {
-    int end = lineEnds.findNext(bytes, position);
-    while (end == limit && readMore()) {
+    int end;
+    do {
       end = lineEnds.findNext(bytes, position);
-    }
+      end += bytes[end] == '\r' && bytes[end + 1] == '\n' ? 1 : 0;
+    } while (end == limit && readMore());
     position = Math.min(end + 1, limit);
   }
 

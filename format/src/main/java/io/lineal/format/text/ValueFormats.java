@@ -127,7 +127,10 @@ public final class ValueFormats {
     };
   }
 
-  /** A cast would also accept a year alone, and ignore the time of a DATE. */
+  /**
+   * A cast would also accept a year alone, and ignore the time of a DATE and the zone of a
+   * TIMESTAMP_NTZ.
+   */
   private static boolean hasIsoShape(byte[] bytes, int start, int end, TypeKind kind) {
     int first = start;
     int last = end;
@@ -139,10 +142,24 @@ public final class ValueFormats {
     }
     return last - first >= "2024-1-1".length()
         && bytes[first + 4] == '-'
+        && (kind != TypeKind.TIMESTAMP_NTZ || !hasZone(bytes, first, last))
         && (kind != TypeKind.DATE
             || (last - first <= "2024-01-01".length()
                 && !isTimeSeparator(bytes[last - 1])
                 && !isTimeSeparator(bytes[last - 2])));
+  }
+
+  private static boolean hasZone(byte[] bytes, int start, int end) {
+    int index = start;
+    while (index < end && !isTimeSeparator(bytes[index])) {
+      index++;
+    }
+    for (index++; index < end; index++) {
+      if (bytes[index] != '.' && bytes[index] != ':' && !Character.isDigit(bytes[index])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isTimeSeparator(byte character) {

@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * @param zoneId its name in the footer, which may be an alias that Spark has no offsets for
  */
 record CalendarRebase(
-    boolean hasLegacyDates, boolean hasLegacyTimestamps, boolean hasLegacyInt96, ZoneId zone, String zoneId) {
+    boolean hasLegacyDates,
+    boolean hasLegacyTimestamps,
+    boolean hasLegacyInt96,
+    ZoneId zone,
+    String zoneId) {
   static final CalendarRebase NONE = new CalendarRebase(false, false, false, ZoneOffset.UTC, "UTC");
 
   private static final long SECONDS_PER_DAY = 86_400;
@@ -59,7 +63,8 @@ record CalendarRebase(
         hasLegacyTimestamps || hasHiveLegacyDates,
         hasLegacyTimestamps,
         hasLegacyInt96,
-        ZoneId.of(zoneId, ZoneId.SHORT_IDS), zoneId);
+        ZoneId.of(zoneId, ZoneId.SHORT_IDS),
+        zoneId);
   }
 
   /** Returns the conversion of values that already have their stored SQL type, {@code type}. */
