@@ -226,6 +226,7 @@ public final class AggregateFunctions {
             "percentile_approx(T, DOUBLE or ARRAY<DOUBLE>, BIGINT?) -> T or ARRAY<T>",
             DETERMINISTIC,
             EmptyResult.NULL)
+        .requireLosslessCasts(2)
         .addAliases("approx_percentile")
         .resolveWith(AggregateFunctions::bindApproximatePercentile)
         .implementAggregate((binding, _) -> new PercentileAccumulator(binding, Method.APPROXIMATE));

@@ -47,35 +47,37 @@ public final class FunctionFamily {
   }
 
   /** Adds an overload whose result is stored as a long. */
-  public void defineLong(
+  public Overload defineLong(
       String signature,
       FunctionProperties properties,
       ToLongFunction<Arguments> function,
       String... aliases) {
-    defineKernel(signature, properties, Kernels.computeLong(function), aliases);
+    return defineKernel(signature, properties, Kernels.computeLong(function), aliases);
   }
 
   /** Adds an overload that writes a string or binary result. */
-  public void defineBytes(
+  public Overload defineBytes(
       String signature,
       FunctionProperties properties,
       Kernels.BytesFunction function,
       String... aliases) {
-    defineKernel(signature, properties, Kernels.computeBytes(function), aliases);
+    return defineKernel(signature, properties, Kernels.computeBytes(function), aliases);
   }
 
   /** Adds an overload with a boxed result. */
-  public void defineObject(
+  public Overload defineObject(
       String signature,
       FunctionProperties properties,
       Function<Arguments, @Nullable Object> function,
       String... aliases) {
-    defineKernel(signature, properties, Kernels.computeObject(function), aliases);
+    return defineKernel(signature, properties, Kernels.computeObject(function), aliases);
   }
 
-  private void defineKernel(
+  private Overload defineKernel(
       String signature, FunctionProperties properties, Kernel kernel, String... aliases) {
-    define(signature, properties).addAliases(aliases).implementKernel(kernel);
+    Overload overload = define(signature, properties).addAliases(aliases);
+    overload.implementKernel(kernel);
+    return overload;
   }
 
   public String getTitle() {

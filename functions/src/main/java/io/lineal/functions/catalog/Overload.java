@@ -10,11 +10,15 @@ import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.KernelNode;
+import io.lineal.functions.type.CastPolicy;
 import io.lineal.functions.type.TypeCoercion;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One signature of a function. A family configures it and ends with an implement method. */
@@ -27,6 +31,8 @@ public final class Overload {
   private @Nullable Resolver resolver;
   private @Nullable Function<List<Expression>, DataType> resultRule;
   private int maxCastCost = TypeCoercion.NO_IMPLICIT_CAST - 1;
+  private final Map<Integer, CastPolicy> castPolicies = new HashMap<>();
+  private Predicate<List<DataType>> isRefused = _ -> false;
   private boolean acceptsNulls;
   private boolean refusesMaps;
   private @Nullable Function<CallSite, Node> nodeFactory;
@@ -65,6 +71,26 @@ public final class Overload {
   /** Refuses implicit casts that lose information, such as TIMESTAMP to DATE. */
   public Overload requireWidening() {
     maxCastCost = TypeCoercion.MAX_WIDENING_COST;
+    return this;
+  }
+
+  /** Declares the parameters that Spark never casts to. See {@link CastPolicy#LOSSLESS}. */
+  public Overload requireLosslessCasts(int... parameterIndexes) {
+    for (int index : parameterIndexes) {
+      castPolicies.put(index, CastPolicy.LOSSLESS);
+    }
+    return this;
+  }
+
+  /** For two arguments that Spark only promotes. See {@link CastPolicy#PROMOTION}. */
+  public Overload requirePromotion() {
+    castPolicies.putAll(Map.of(0, CastPolicy.PROMOTION, 1, CastPolicy.PROMOTION));
+    return this;
+  }
+
+  /** Refuses combinations of argument types, before their casts, that the signature permits. */
+  public Overload refuseTypes(Predicate<List<DataType>> predicate) {
+    isRefused = isRefused.or(predicate);
     return this;
   }
 
@@ -157,13 +183,22 @@ public final class Overload {
   /** Returns null unless every argument has a permitted implicit cast to its parameter. */
   @Nullable Binding bindArguments(List<Expression> arguments) {
     Binding binding = resolver == null ? bindPattern(arguments) : resolver.bindArguments(arguments);
-    for (int i = 0; binding != null && i < arguments.size(); i++) {
-      if (TypeCoercion.getImplicitCastCost(arguments.get(i).type(), binding.argumentTypes().get(i))
-          > maxCastCost) {
+    if (binding == null) {
+      return null;
+    }
+    List<DataType> types = arguments.stream().map(Expression::type).toList();
+    for (int i = 0; i < types.size(); i++) {
+      if (!permitsCast(i, types.get(i), binding.argumentTypes().get(i))) {
         return null;
       }
     }
-    return binding;
+    return isRefused.test(types) ? null : binding;
+  }
+
+  private boolean permitsCast(int parameterIndex, DataType source, DataType target) {
+    CastPolicy policy = castPolicies.get(parameterIndex);
+    return TypeCoercion.getImplicitCastCost(source, target) <= maxCastCost
+        && (policy == null || policy.permitsCast(source, target));
   }
 
   private @Nullable Binding bindPattern(List<Expression> arguments) {

@@ -116,11 +116,7 @@ record SignaturePattern(
       return isUntyped ? DataType.DOUBLE : common.isNumeric() ? common : null;
     }
     if (parameters.contains("INTEGRAL")) {
-      return switch (common.kind()) {
-        case NULL -> DataType.INT;
-        case STRING -> DataType.BIGINT;
-        default -> common.isIntegral() ? common : null;
-      };
+      return common.kind() == TypeKind.NULL ? DataType.INT : common.isIntegral() ? common : null;
     }
     return parameters.contains("INTERVAL") && !TypeCoercion.isInterval(common) ? null : common;
   }

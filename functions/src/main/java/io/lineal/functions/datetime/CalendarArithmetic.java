@@ -29,15 +29,19 @@ final class CalendarArithmetic {
   private CalendarArithmetic() {}
 
   static void defineFunctions(FunctionFamily family) {
-    family.defineLong(
-        "date_add(DATE, INT) -> DATE",
-        FALLIBLE,
-        row -> Math.toIntExact(row.getLong(0) + row.getLong(1)),
-        "dateadd");
-    family.defineLong(
-        "date_sub(DATE, INT) -> DATE",
-        FALLIBLE,
-        row -> Math.toIntExact(row.getLong(0) - row.getLong(1)));
+    family
+        .defineLong(
+            "date_add(DATE, INT) -> DATE",
+            FALLIBLE,
+            row -> Math.toIntExact(row.getLong(0) + row.getLong(1)),
+            "dateadd")
+        .requireLosslessCasts(1);
+    family
+        .defineLong(
+            "date_sub(DATE, INT) -> DATE",
+            FALLIBLE,
+            row -> Math.toIntExact(row.getLong(0) - row.getLong(1)))
+        .requireLosslessCasts(1);
     family.defineLong(
         "datediff(DATE, DATE) -> INT",
         TOTAL,

@@ -63,45 +63,62 @@ public final class DateTimeFunctions {
   }
 
   private static void defineEpochConversions(FunctionFamily family) {
-    family.defineLong(
-        "timestamp_seconds(BIGINT) -> TIMESTAMP",
-        FALLIBLE,
-        row -> Math.multiplyExact(row.getLong(0), Dates.MICROS_PER_SECOND));
-    family.defineLong(
-        "timestamp_seconds(DECIMAL) -> TIMESTAMP",
-        FALLIBLE,
-        row -> row.getDecimal(0).movePointRight(6).longValueExact());
-    family.defineLong(
-        "timestamp_seconds(DOUBLE) -> TIMESTAMP",
-        FALLIBLE,
-        row ->
-            Double.isFinite(row.getDouble(0))
-                ? (long) (row.getDouble(0) * Dates.MICROS_PER_SECOND)
-                : row.setNullResult());
-    family.defineLong(
-        "timestamp_millis(BIGINT) -> TIMESTAMP",
-        FALLIBLE,
-        row -> Math.multiplyExact(row.getLong(0), 1000));
+    family
+        .defineLong(
+            "timestamp_seconds(BIGINT) -> TIMESTAMP",
+            FALLIBLE,
+            row -> Math.multiplyExact(row.getLong(0), Dates.MICROS_PER_SECOND))
+        .requireLosslessCasts(0);
+    family
+        .defineLong(
+            "timestamp_seconds(DECIMAL) -> TIMESTAMP",
+            FALLIBLE,
+            row -> row.getDecimal(0).movePointRight(6).longValueExact())
+        .requireLosslessCasts(0);
+    family
+        .defineLong(
+            "timestamp_seconds(DOUBLE) -> TIMESTAMP",
+            FALLIBLE,
+            row ->
+                Double.isFinite(row.getDouble(0))
+                    ? (long) (row.getDouble(0) * Dates.MICROS_PER_SECOND)
+                    : row.setNullResult())
+        .requireLosslessCasts(0);
+    family
+        .defineLong(
+            "timestamp_millis(BIGINT) -> TIMESTAMP",
+            FALLIBLE,
+            row -> Math.multiplyExact(row.getLong(0), 1000))
+        .requireLosslessCasts(0);
     // A TIMESTAMP_NTZ counts from the epoch as if it were in UTC.
     for (String type : TIMESTAMP_TYPES) {
-      family.defineLong(
-          "unix_seconds(" + type + ") -> BIGINT",
-          FALLIBLE,
-          row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
-      family.defineLong(
-          "unix_millis(" + type + ") -> BIGINT",
-          FALLIBLE,
-          row -> Math.floorDiv(row.getLong(0), 1000));
+      family
+          .defineLong(
+              "unix_seconds(" + type + ") -> BIGINT",
+              FALLIBLE,
+              row -> Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND))
+          .requireLosslessCasts(0);
+      family
+          .defineLong(
+              "unix_millis(" + type + ") -> BIGINT",
+              FALLIBLE,
+              row -> Math.floorDiv(row.getLong(0), 1000))
+          .requireLosslessCasts(0);
     }
     for (String signature :
         List.of(
             "timestamp_micros(BIGINT) -> TIMESTAMP",
             "unix_micros(TIMESTAMP) -> BIGINT",
             "unix_micros(TIMESTAMP_NTZ) -> BIGINT",
-            "unix_date(DATE) -> INT",
-            "date_from_unix_date(INT) -> DATE")) {
-      family.define(signature, FALLIBLE).implementNode(site -> site.getNode(0));
+            "unix_date(DATE) -> INT")) {
+      family
+          .define(signature, FALLIBLE)
+          .requireLosslessCasts(0)
+          .implementNode(site -> site.getNode(0));
     }
+    family
+        .define("date_from_unix_date(INT) -> DATE", FALLIBLE)
+        .implementNode(site -> site.getNode(0));
   }
 
   private static void defineConstructors(FunctionFamily family) {

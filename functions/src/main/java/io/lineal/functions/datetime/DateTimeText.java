@@ -59,6 +59,7 @@ final class DateTimeText {
     for (String type : DateTimeFunctions.TIMESTAMP_TYPES) {
       family
           .define("unix_timestamp(" + type + ", STRING?) -> BIGINT", FALLIBLE)
+          .requireLosslessCasts(1)
           .implementNode(
               site ->
                   new KernelNode(
@@ -68,6 +69,7 @@ final class DateTimeText {
     }
     family
         .define("unix_timestamp(STRING, STRING?) -> BIGINT", FALLIBLE)
+        .requireLosslessCasts(0, 1)
         .implementPerCall(DateTimeText::createParser);
   }
 
@@ -75,6 +77,8 @@ final class DateTimeText {
   private static void defineConversion(FunctionFamily family, String name, DataType type) {
     family
         .define(name + "(STRING, STRING) -> " + type, FALLIBLE)
+        // Spark reads a number as epoch seconds, which have no pattern.
+        .refuseTypes(types -> type.equals(DataType.TIMESTAMP) && types.getFirst().isNumeric())
         .addTryVariant("try_" + name)
         .implementPerCall(DateTimeText::createParser);
     for (String parameters :

@@ -27,13 +27,16 @@ public final class JsonFunctions {
     FunctionFamily family = new FunctionFamily("JSON functions");
     family
         .define("get_json_object(STRING, STRING) -> STRING", TOTAL)
+        .requireLosslessCasts(0, 1)
         .implementNode(site -> PathLookups.createNode(site, JsonPath::parsePath, false));
     // The planner expands the generator of this name into one call for each key.
     family
         .define("json_tuple(STRING, STRING) -> STRING", TOTAL)
+        .requireLosslessCasts(0, 1)
         .implementNode(site -> PathLookups.createNode(site, JsonPath::createField, true));
     family
         .define("from_json(STRING, STRING) -> STRUCT, ARRAY or MAP", TOTAL)
+        .requireLosslessCasts(0)
         .deriveResult(
             arguments ->
                 parseSchema(Literals.requireString("The schema of from_json", arguments.get(1))))
@@ -58,10 +61,12 @@ public final class JsonFunctions {
             });
     family
         .define("json_array_length(STRING) -> INT", FALLIBLE)
+        .requireLosslessCasts(0)
         .implementPerCall(
             _ -> createMemberKernel(JsonToken.START_ARRAY, JsonFunctions::countElements));
     family
         .define("json_object_keys(STRING) -> ARRAY<STRING>", FALLIBLE)
+        .requireLosslessCasts(0)
         .implementPerCall(
             _ -> createMemberKernel(JsonToken.START_OBJECT, JsonFunctions::listNames));
     return family;

@@ -26,11 +26,13 @@ final class ArraySearches {
                         : hasNullElement(row, 0) ? row.setNullResult() : 0));
     family
         .define("array_position(ARRAY<T>, T) -> BIGINT", TOTAL)
+        .requirePromotion()
         .refuseMaps()
         .implementKernel(
             Kernels.computeLong(row -> findElement(row, row.getColumn(1), row.getRowIndex()) + 1L));
     family
         .define("arrays_overlap(ARRAY<T>, ARRAY<T>) -> BOOLEAN", TOTAL)
+        .requirePromotion()
         .refuseMaps()
         .implementKernel(Kernels.computeLong(ArraySearches::testOverlap));
     family

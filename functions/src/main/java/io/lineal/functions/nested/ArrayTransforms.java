@@ -46,6 +46,7 @@ final class ArrayTransforms {
             family,
             "sort_array(ARRAY<T>, BOOLEAN?)",
             (row, elements) -> appendSorted(row, row.getInt(1, 1) != 0, false, elements))
+        .requireLosslessCasts(1)
         .refuseMaps();
     defineTransform(
             family,
@@ -68,6 +69,7 @@ final class ArrayTransforms {
                         ArraySearches.compareElement(row, i, row.getColumn(1), row.getRowIndex())
                             != 0,
                     elements))
+        .requirePromotion()
         .resolveWith(ArrayTransforms::bindElement)
         .refuseMaps();
     defineSetOperation(
@@ -148,6 +150,7 @@ final class ArrayTransforms {
       FunctionFamily family, String call, SetOperation operation) {
     family
         .define(call + " -> ARRAY<T>", FALLIBLE)
+        .requirePromotion()
         .refuseMaps()
         .implementKernel(
             arguments -> {
@@ -164,17 +167,20 @@ final class ArrayTransforms {
   private static void defineInsertions(FunctionFamily family) {
     family
         .define("array_append(ARRAY<T>, T) -> ARRAY<T>", FALLIBLE)
+        .requirePromotion()
         .resolveWith(ArrayTransforms::bindElement)
         .acceptNulls()
         .implementKernel(
             createKernel((row, elements) -> appendInserted(row, row.getElementCount(0), elements)));
     family
         .define("array_prepend(ARRAY<T>, T) -> ARRAY<T>", FALLIBLE)
+        .requirePromotion()
         .resolveWith(ArrayTransforms::bindElement)
         .acceptNulls()
         .implementKernel(createKernel((row, elements) -> appendInserted(row, 0, elements)));
     family
         .define("array_repeat(T, INT) -> ARRAY<T>", EXPANDING)
+        .requireLosslessCasts(1)
         .acceptNulls()
         .implementKernel(
             createKernel(

@@ -84,6 +84,8 @@ final class HigherOrderFunctions {
         .define("aggregate(ARRAY<T>, S, (S, T) -> S, S -> U?) -> S or U", FALLIBLE)
         .addAliases("reduce")
         .requireWidening()
+        .requireLosslessCasts(2)
+        .refuseTypes(types -> types.get(2).equals(DataType.STRING) && types.get(1).isIntegral())
         .resolveWith(HigherOrderFunctions::bindFold)
         .implementNode(ArrayFold::new);
     family
@@ -102,6 +104,7 @@ final class HigherOrderFunctions {
       Combiner combiner) {
     family
         .define(signature, FALLIBLE)
+        .requireLosslessCasts(1)
         .resolveWith(arguments -> bindLambda(arguments, bodyType, resultRule))
         .implementNode(
             site ->

@@ -67,6 +67,7 @@ public final class MapFunctions {
         .implementKernel(createConstructor(MapFunctions::appendArrays, MapFunctions::checkKeys));
     family
         .define("str_to_map(STRING, STRING?, STRING?) -> MAP<STRING, STRING>", FALLIBLE)
+        .requireLosslessCasts(0, 1, 2)
         .implementPerCall(MapFunctions::createSplitter);
     defineAccessor(
             family,

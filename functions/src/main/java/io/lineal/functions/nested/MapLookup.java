@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 record MapLookup(CallSite site, boolean returnsValue) implements Node {
   static void defineFunctions(FunctionFamily family) {
     defineLookup(family, "get_item(MAP<K, V>, K) -> V", true).resolveWith(MapLookup::bindSubscript);
-    defineLookup(family, "element_at(MAP<K, V>, K) -> V", true).addTryVariant("try_element_at");
+    defineLookup(family, "element_at(MAP<K, V>, K) -> V", true)
+        .requirePromotion()
+        .addTryVariant("try_element_at");
     defineLookup(family, "map_contains_key(MAP<K, V>, K) -> BOOLEAN", false);
   }
 

@@ -65,10 +65,12 @@ public final class NestedFunctions {
             });
     family
         .define("element_at(ARRAY<T>, INT) -> T", FALLIBLE)
+        .requireLosslessCasts(1)
         .addTryVariant("try_element_at")
         .implementNode(site -> new ElementAccess(site, true, !site.nullOnError()));
     family
         .define("get_item(ARRAY<T>, INT) -> T", FALLIBLE)
+        .requireLosslessCasts(1)
         .implementNode(site -> new ElementAccess(site, false, true));
     family
         .define("get(ARRAY<T>, INT) -> T", TOTAL)

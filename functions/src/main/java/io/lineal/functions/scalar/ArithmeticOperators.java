@@ -15,6 +15,7 @@ import io.lineal.functions.numeric.DecimalArithmetic;
 import io.lineal.functions.numeric.DoubleArithmetic;
 import io.lineal.functions.numeric.IntegerArithmetic;
 import io.lineal.functions.type.DecimalTypes;
+import io.lineal.functions.type.TypeCoercion;
 import java.util.function.BinaryOperator;
 
 final class ArithmeticOperators {
@@ -56,6 +57,7 @@ final class ArithmeticOperators {
         .implementPerCall(DecimalArithmetic::createQuotient);
     family
         .define("/(DOUBLE, DOUBLE) -> DOUBLE", DIVISION)
+        .refuseTypes(TypeCoercion::areUntypedOperands)
         .addTryVariant("try_divide")
         .implementKernel(DoubleArithmetic.DIVIDE);
     defineDecimal(family, "%", REMAINDER, DecimalTypes::getRemainderType)
@@ -76,6 +78,7 @@ final class ArithmeticOperators {
                         .longValueExact()));
     family
         .define("div(BIGINT, BIGINT) -> BIGINT", DIVISION)
+        .refuseTypes(TypeCoercion::areUntypedOperands)
         .requireWidening()
         .implementKernel(IntegerArithmetic.DIVIDE);
     family
@@ -116,6 +119,7 @@ final class ArithmeticOperators {
       Kernel doubleKernel) {
     family
         .define(name + "(NUMERIC, NUMERIC) -> NUMERIC", properties)
+        .refuseTypes(TypeCoercion::areUntypedOperands)
         .addTryVariant(tryName)
         .implementPerCall(site -> site.resultType().isIntegral() ? integerKernel : doubleKernel);
   }

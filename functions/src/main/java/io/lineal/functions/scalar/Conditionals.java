@@ -50,6 +50,7 @@ final class Conditionals {
         .implementNode(site -> new CaseNode(site.nodes(), site.resultType()));
     family
         .define("if(BOOLEAN, T, T) -> T", TOTAL)
+        .requireLosslessCasts(0)
         .addAliases("iff")
         .implementNode(site -> new CaseNode(site.nodes(), site.resultType()));
     family
@@ -100,6 +101,7 @@ final class Conditionals {
         .define(
             "assert_true(BOOLEAN, STRING?) -> NULL",
             FunctionProperties.createFallible(Determinism.RANDOM))
+        .requireLosslessCasts(0)
         .deriveResult(_ -> DataType.NULL)
         .acceptNulls()
         .implementKernel(

@@ -20,6 +20,7 @@ import io.lineal.functions.kernel.KernelNode;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.numeric.IntegerArithmetic;
 import io.lineal.functions.numeric.Numbers;
+import io.lineal.functions.type.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,9 @@ final class DateTimeOperators {
     Overload overload =
         family.define(name + "(" + left + ", " + right + ") -> " + result, FALLIBLE);
     String tryName = TRY_NAMES.get(name);
-    return (tryName == null ? overload : overload.addTryVariant(tryName)).requireWidening();
+    return (tryName == null ? overload : overload.addTryVariant(tryName))
+        .requireWidening()
+        .refuseTypes(TypeCoercion::areUntypedOperands);
   }
 
   private static void defineShift(FunctionFamily family, String type, String amount, Shift shift) {

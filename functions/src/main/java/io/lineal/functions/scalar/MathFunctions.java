@@ -123,6 +123,7 @@ public final class MathFunctions {
                 }));
     family
         .define("pmod(NUMERIC, NUMERIC) -> NUMERIC", REMAINDER)
+        .refuseTypes(TypeCoercion::areUntypedOperands)
         .implementPerCall(
             site ->
                 site.resultType().isIntegral()

@@ -23,6 +23,7 @@ import io.lineal.functions.type.TypeCoercion;
 import io.lineal.functions.value.Columns;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Comparisons, three-valued logic and null tests. */
@@ -80,6 +81,10 @@ final class Predicates {
                         == 0));
     family
         .define("between(T, T, T) -> BOOLEAN", TOTAL)
+        .refuseTypes(
+            types ->
+                !TypeCoercion.canCompareAs(
+                    types, Objects.requireNonNull(TypeCoercion.findCommonType(types))))
         .refuseMaps()
         .implementNode(Predicates::createBetween);
     family
@@ -126,9 +131,13 @@ final class Predicates {
   }
 
   private static @Nullable Binding bindIn(List<Expression> arguments) {
-    DataType type =
-        TypeCoercion.findPositionalType(arguments.stream().map(Expression::type).toList());
-    return type == null || arguments.size() < 2
+    List<DataType> types = arguments.stream().map(Expression::type).toList();
+    DataType type = TypeCoercion.findPositionalType(types);
+    // Spark widens the operands freely if their field names match, and refuses them otherwise.
+    return type == null
+            || arguments.size() < 2
+            || (TypeCoercion.findCommonType(types) == null
+                && !TypeCoercion.canCompareAs(types, type))
         ? null
         : new Binding(Collections.nCopies(arguments.size(), type), DataType.BOOLEAN);
   }

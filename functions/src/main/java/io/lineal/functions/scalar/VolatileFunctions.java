@@ -31,11 +31,13 @@ public final class VolatileFunctions {
     // The planner replaces the constant seed by a hash of the seed and the row.
     family
         .define("rand(BIGINT) -> DOUBLE", VOLATILE)
+        .requireLosslessCasts(0)
         .addAliases("random")
         .implementKernel(
             Kernels.computeDouble(row -> new SplittableRandom(row.getLong(0)).nextDouble()));
     family
         .define("randn(BIGINT) -> DOUBLE", VOLATILE)
+        .requireLosslessCasts(0)
         .implementKernel(
             Kernels.computeDouble(row -> new SplittableRandom(row.getLong(0)).nextGaussian()));
     family.define("uuid() -> STRING", VOLATILE).implementPerCall(_ -> createUuidKernel());

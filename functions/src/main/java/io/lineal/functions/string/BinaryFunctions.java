@@ -24,8 +24,10 @@ final class BinaryFunctions {
         "left(BINARY, INT) -> BINARY",
         TOTAL,
         (row, output) -> writeRange(row.getSlice(0), 1, row.getInt(1), output));
-    family.defineBytes(
-        "overlay(BINARY, BINARY, INT, INT?) -> BINARY", TOTAL, BinaryFunctions::writeOverlay);
+    family
+        .defineBytes(
+            "overlay(BINARY, BINARY, INT, INT?) -> BINARY", TOTAL, BinaryFunctions::writeOverlay)
+        .refuseTypes(Substrings::mixesBinaryAndText);
     family.defineBytes(
         "lpad(BINARY, INT, BINARY?) -> BINARY",
         EXPANDING,

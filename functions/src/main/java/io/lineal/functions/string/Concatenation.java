@@ -49,17 +49,19 @@ final class Concatenation {
         .resolveWith(Concatenation::bindSeparated)
         .acceptNulls()
         .implementKernel(Kernels.computeBytes(Concatenation::writeSeparated));
-    family.defineBytes(
-        "array_join(ARRAY<STRING>, STRING, STRING?) -> STRING",
-        TOTAL,
-        (row, output) ->
-            writeElements(
-                row,
-                0,
-                row.getSlice(1),
-                row.getArgumentCount() > 2 ? row.getSlice(2) : null,
-                true,
-                output));
+    family
+        .defineBytes(
+            "array_join(ARRAY<STRING>, STRING, STRING?) -> STRING",
+            TOTAL,
+            (row, output) ->
+                writeElements(
+                    row,
+                    0,
+                    row.getSlice(1),
+                    row.getArgumentCount() > 2 ? row.getSlice(2) : null,
+                    true,
+                    output))
+        .requireLosslessCasts(1, 2);
     family.defineBytes(
         "repeat(STRING, INT) -> STRING",
         EXPANDING,

@@ -37,10 +37,11 @@ final class Formatting {
   static void defineFunctions(FunctionFamily family) {
     family
         .define("format_number(NUMERIC, INT) -> STRING", FALLIBLE)
+        .requireLosslessCasts(0, 1)
         .implementKernel(Kernels.computeObject(Formatting::formatWithScale));
     family
         .define("format_number(NUMERIC, STRING) -> STRING", FALLIBLE)
-        .requireWidening()
+        .requireLosslessCasts(0, 1)
         .implementPerCall(
             site -> {
               CompiledArgument<DecimalFormat> format =

@@ -4,10 +4,12 @@ import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import io.lineal.core.text.TextBuffer;
+import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that return a part of their argument. */
@@ -39,8 +41,10 @@ final class Substrings {
         "split_part(STRING, STRING, INT) -> STRING", FALLIBLE, Substrings::writePart);
     family.defineBytes(
         "substring_index(STRING, STRING, INT) -> STRING", TOTAL, Substrings::writeUpToDelimiter);
-    family.defineBytes(
-        "overlay(STRING, STRING, INT, INT?) -> STRING", FALLIBLE, Substrings::writeOverlay);
+    family
+        .defineBytes(
+            "overlay(STRING, STRING, INT, INT?) -> STRING", FALLIBLE, Substrings::writeOverlay)
+        .refuseTypes(Substrings::mixesBinaryAndText);
     family.defineBytes(
         "trim(STRING) -> STRING", TOTAL, (row, output) -> writeTrimmed(row, 0, true, true, output));
     family.defineBytes(
@@ -172,5 +176,13 @@ final class Substrings {
                 characters.end,
                 new Slice().setRange(bytes, start, end))
             >= 0;
+  }
+
+  /** The position of such an overlay could count bytes or characters. */
+  static boolean mixesBinaryAndText(List<DataType> types) {
+    List<DataType> operands = types.subList(0, 2);
+    return operands.contains(DataType.BINARY)
+        && !operands.contains(DataType.NULL)
+        && !operands.get(0).equals(operands.get(1));
   }
 }

@@ -78,15 +78,24 @@ public final class TypeCoercion {
   /** Beside a decimal, an integer literal takes no more integer digits than it has. */
   public static @Nullable DataType findComparisonType(Expression left, Expression right) {
     DataType common = findCommonType(left.type(), right.type());
-    if (common != null
-        && isNested(common)
-        && (convertsString(left.type(), common) || convertsString(right.type(), common))) {
+    if (common != null && !canCompareAs(List.of(left.type(), right.type()), common)) {
       return null;
     }
     return common != null && common.kind() == TypeKind.DECIMAL
         ? DecimalTypes.getCommonType(
             DecimalTypes.toDecimalType(left), DecimalTypes.toDecimalType(right))
         : common;
+  }
+
+  /** Spark only promotes the elements of nested operands, and only if the field names match. */
+  public static boolean canCompareAs(List<DataType> types, DataType common) {
+    CastPolicy policy = findCommonType(types) == null ? CastPolicy.LOSSLESS : CastPolicy.PROMOTION;
+    return !isNested(common) || types.stream().allMatch(type -> policy.permitsCast(type, common));
+  }
+
+  /** Returns whether {@code types} are two strings, or a string and an untyped NULL. */
+  public static boolean areUntypedOperands(List<DataType> types) {
+    return types.size() == 2 && DataType.STRING.equals(findCommonType(types.get(0), types.get(1)));
   }
 
   /** Ranks the implicit casts of an argument; the overload with the lowest sum is chosen. */
@@ -203,7 +212,7 @@ public final class TypeCoercion {
     return type.kind() == TypeKind.BOOLEAN || type.kind() == TypeKind.TIMESTAMP;
   }
 
-  private static boolean haveSameShape(DataType left, DataType right) {
+  static boolean haveSameShape(DataType left, DataType right) {
     return isNested(left)
         && left.kind() == right.kind()
         && left.children().size() == right.children().size();
@@ -237,6 +246,12 @@ public final class TypeCoercion {
       }
       fields.add(new Field(left.children().get(i).name(), common));
     }
-    return new DataType(left.kind(), 0, 0, List.copyOf(fields));
+    DataType common = new DataType(left.kind(), 0, 0, List.copyOf(fields));
+    // Parsing could make distinct keys, such as '7' and '007', equal.
+    boolean parsesKeys =
+        common.kind() == TypeKind.MAP
+            && (convertsString(left.getKeyType(), common.getKeyType())
+                || convertsString(right.getKeyType(), common.getKeyType()));
+    return parsesKeys ? null : common;
   }
 }

@@ -26,6 +26,7 @@ public final class UrlFunctions {
     FunctionFamily family = new FunctionFamily("URL functions");
     family
         .define("parse_url(STRING, STRING, STRING?) -> STRING", FALLIBLE)
+        .requireLosslessCasts(0, 1, 2)
         .addTryVariant("try_parse_url")
         .implementPerCall(UrlFunctions::createParser);
     family

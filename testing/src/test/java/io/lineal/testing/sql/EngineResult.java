@@ -27,7 +27,7 @@ record EngineResult(Kind kind, String text) {
 
   static EngineResult createError(Kind kind, String message) {
     String line = message.strip().replace('\n', ' ');
-    return new EngineResult(kind, kind + " " + line.substring(0, Math.min(line.length(), 300)));
+    return new EngineResult(kind, kind + " " + line.substring(0, Math.min(line.length(), 800)));
   }
 
   private static String formatValue(Object value) {
