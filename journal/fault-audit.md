@@ -464,3 +464,9 @@ the fault that can cause them lasts.
 The main job on 3 million realistic clicks matched the reference after a worker kill in each of its ten stages. Thirty more generated scripts (seeds 301 to 330,
 at `8de8757d`) agreed with DuckDB. The repeat did not cover test VMs or standalone runs.
 Stress seeds 511 and 512 still fail: a job of each did not end within the harness's 10 minutes, so its rows were not compared.
+
+### Review of the changed fault tests
+
+A model that did not write the changes found `HistoryChecker.hasLastingFault` stricter than its predecessor, one of the five scripted tests that became
+`GrayFailureTest` as strict, three weaker and one missing, and the new wait in `BrokenWorkerTest` satisfied by any slow worker at any time. The tests now have
+the lost checks again and pass without a product change; the restored test of a stage's only batch follows the break-even rule, in which CPU time decides and input size does not.

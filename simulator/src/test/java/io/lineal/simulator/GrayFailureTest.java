@@ -51,6 +51,15 @@ class GrayFailureTest {
     }
   }
 
+  /** Advances the time by {@code durationMillis}, with a progress report in each heartbeat. */
+  private void reportCpuTime(
+      Assignment assignment, long durationMillis, long cpuMillisPerHeartbeat) {
+    for (int heartbeat = 1; heartbeat <= durationMillis / 250; heartbeat++) {
+      cluster.reportProgress(assignment, heartbeat * cpuMillisPerHeartbeat * 1_000_000, heartbeat);
+      cluster.advanceTime(250);
+    }
+  }
+
   private List<String> listMessages(String kind) {
     return cluster.getStatus().timeline().stream()
         .filter(event -> event.kind().equals(kind))
@@ -66,10 +75,7 @@ class GrayFailureTest {
     Assignment last = cluster.assignments.getFirst();
     cluster.completeBatches(assignment -> !assignment.equals(last));
 
-    for (int heartbeat = 1; heartbeat <= 240; heartbeat++) {
-      cluster.reportProgress(last, heartbeat * cpuMillisPerHeartbeat * 1_000_000, heartbeat);
-      cluster.advanceTime(250);
-    }
+    reportCpuTime(last, 60_000, cpuMillisPerHeartbeat);
 
     assertThat(cluster.getStage(1).speculativeBatchCount()).isEqualTo(duplicateCount);
   }
@@ -98,9 +104,24 @@ class GrayFailureTest {
     cluster.reportSuccess(running);
     cluster.completeBatches(assignment -> !assignment.equals(queued));
 
-    cluster.advanceTime(500);
+    // Without reported CPU time, these seconds would be a delay of their own.
+    reportCpuTime(queued, 2000, 250);
 
     assertThat(cluster.getStage(1).speculativeBatchCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000,0,1", "1000,250,0", "1000000000,0,1", "1000000000,250,0"})
+  void duplicatesTheOnlyBatchOfAStageOnlyIfItsCpuTimeDoesNotExplainIt(
+      long inputBytes, long cpuMillisPerHeartbeat, int duplicateCount) {
+    PlanBuilder plan = new PlanBuilder(320);
+    plan.addStage(DETERMINISTIC).setTaskCount(1).setEstimatedBytes(inputBytes);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+
+    reportCpuTime(cluster.assignments.getFirst(), 22_000, cpuMillisPerHeartbeat);
+
+    assertThat(cluster.getStage(1).speculativeBatchCount()).isEqualTo(duplicateCount);
   }
 
   @Test
@@ -150,6 +171,8 @@ class GrayFailureTest {
             source ->
                 source.worker() == null
                     && source.segments().stream().allMatch(segment -> segment.checkpointed()));
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
     assertThat(cluster.getStatus().rollbackCount()).isZero();
   }
 
@@ -194,15 +217,24 @@ class GrayFailureTest {
     assertThat(cluster.getStatus().rollbackCount()).isZero();
   }
 
-  @Test
-  void oneIsolatedReaderGetsNoSourceBypassed() {
-    submitTwoStages(RANDOM, "auto");
+  @ParameterizedTest
+  @CsvSource({"auto,2", "auto,4", "never,2", "never,4"})
+  void oneIsolatedReaderGetsNoSourceBypassed(String checkpointMode, long lastSourceId) {
+    submitTwoStages(RANDOM, checkpointMode);
     cluster.completeStagesBelow(2);
 
-    waitForSources(
-        60_000, true, reader -> reader.workerId() == 1 ? LongStream.of(2) : LongStream.empty());
+    for (int heartbeat = 0; heartbeat < 240; heartbeat++) {
+      waitForSources(
+          250,
+          true,
+          reader ->
+              reader.workerId() == 1
+                  ? LongStream.rangeClosed(2, lastSourceId)
+                  : LongStream.empty());
+      assertThat(cluster.getWorkerStates()).containsOnly("ACTIVE");
+    }
 
-    assertThat(cluster.getWorkerStates()).containsOnly("ACTIVE");
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
     assertThat(listMessages("WORKER_SLOW")).isEmpty();
     assertThat(listMessages("WORKER_UNREACHABLE")).isEmpty();
   }

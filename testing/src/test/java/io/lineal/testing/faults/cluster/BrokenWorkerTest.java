@@ -126,10 +126,11 @@ class BrokenWorkerTest {
                         stage.determinism() == Determinism.RANDOM
                             && stage.completedTaskCount() == stage.taskCount()));
 
+    long earlierReportCount = countSlowReportsOfFirstWorker(jobId);
     try (var _ = BrokenWorker.breakWorker(FaultKind.EXHAUSTED_DESCRIPTORS, getFirstWorker())) {
       openGate("subquery");
       // Its peers keep retrying, which the leader sees as a delay.
-      waitUntil(() -> !listMessages(client.getJobStatus(jobId), "WORKER_SLOW").isEmpty());
+      waitUntil(() -> countSlowReportsOfFirstWorker(jobId) > earlierReportCount);
     }
 
     JobStatus status = waitForSuccess(jobId);
@@ -224,6 +225,18 @@ class BrokenWorkerTest {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     client.readResult(jobId, 0, rows::add);
     return Objects.requireNonNull(rows.getFirst().getFirst());
+  }
+
+  private long countSlowReportsOfFirstWorker(String jobId) {
+    String workerId =
+        client.getClusterStatus().workers().stream()
+            .filter(worker -> worker.pid() == getFirstWorker().getProcess().pid())
+            .findFirst()
+            .orElseThrow()
+            .workerId();
+    return listMessages(client.getJobStatus(jobId), "WORKER_SLOW").stream()
+        .filter(message -> message.startsWith("Worker " + workerId + " "))
+        .count();
   }
 
   private static List<String> listMessages(JobStatus status, String kind) {
