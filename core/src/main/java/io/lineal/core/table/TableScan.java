@@ -33,6 +33,9 @@ public record TableScan(
     List<Integer> columns,
     @Nullable Expression pruningPredicate,
     @Nullable List<Integer> pairedColumns) {
+  /** An Iceberg scan's option: the comma-separated ids of the fields that each file must have. */
+  public static final String REQUIRED_FIELD_IDS = "required_field_ids";
+
   /** Creates a scan without row ids. */
   public TableScan(
       String tableName,
@@ -91,6 +94,13 @@ public record TableScan(
             : new Expression.Call(
                 "and", List.of(pruningPredicate, predicate), DataType.BOOLEAN, null),
         pairedColumns);
+  }
+
+  /** Returns whether the field at a dotted path is NOT NULL in an Iceberg table. */
+  public boolean isRequired(String path) {
+    return fieldIds.containsKey(path)
+        && List.of(options.getOrDefault(REQUIRED_FIELD_IDS, "").split(",", -1))
+            .contains(String.valueOf(fieldIds.get(path)));
   }
 
   public boolean hasRowIds() {

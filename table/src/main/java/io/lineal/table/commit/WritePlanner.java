@@ -52,7 +52,7 @@ public final class WritePlanner {
     if (unwritablePath != null) {
       throw IcebergErrors.createUnsupportedException(
           name,
-          "has field %s, whose type or NOT NULL constraint a write cannot honour"
+          "has field %s, whose type, default value or NOT NULL constraint a write cannot honour"
               .formatted(unwritablePath));
     }
     return base.schema();
@@ -78,7 +78,7 @@ public final class WritePlanner {
         : findColumns(schema, getPartitionColumnNames());
   }
 
-  /** Returns a fixed-length field, or a required one whose nulls nothing would detect. */
+  /** Returns a field with a fixed length or a default, or a required one with undetected nulls. */
   static @Nullable String findUnwritableField(Schema schema) {
     Map<String, Types.NestedField> fieldsByPath = IcebergSchemas.indexFields(schema);
     // Metrics count the nulls of top-level primitives, and the file writer refuses a NULL map key.
@@ -94,6 +94,7 @@ public final class WritePlanner {
             entry -> {
               Types.NestedField field = entry.getValue();
               return field.type().typeId() == Type.TypeID.FIXED
+                  || field.writeDefaultLiteral() != null
                   || (field.isRequired() && !checkedIds.contains(field.fieldId()));
             })
         .map(Map.Entry::getKey)

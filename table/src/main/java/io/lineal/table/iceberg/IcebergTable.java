@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -26,6 +27,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot of an Iceberg table. */
@@ -38,6 +40,7 @@ public final class IcebergTable implements Catalog.Table {
   private final @Nullable Snapshot snapshot;
   private final List<Field> schema;
   private final Map<String, Integer> fieldIds;
+  private final Map<String, String> scanOptions;
   private final Manifests manifests;
   private final List<ManifestFile> liveManifests;
   private final FilePruner pruner;
@@ -72,6 +75,7 @@ public final class IcebergTable implements Catalog.Table {
                 .toList());
     this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
+    this.scanOptions = createScanOptions(visibleSchema);
     this.manifests = new Manifests(store, metadata, fullSchema);
     this.liveManifests = manifests.listLiveManifests(snapshot);
     this.pruner = new FilePruner(schema, visibleSchema.columns(), metadata);
@@ -134,12 +138,21 @@ public final class IcebergTable implements Catalog.Table {
         Uris.normalizeUri(metadata.location()),
         snapshot == null ? null : snapshot.snapshotId(),
         FileFormat.PARQUET,
-        Map.of(),
+        scanOptions,
         schema,
         fieldIds,
         files,
         columns,
         pruningPredicate);
+  }
+
+  private static Map<String, String> createScanOptions(Schema schema) {
+    String requiredIds =
+        IcebergSchemas.indexFields(schema).values().stream()
+            .filter(Types.NestedField::isRequired)
+            .map(field -> Integer.toString(field.fieldId()))
+            .collect(Collectors.joining(","));
+    return requiredIds.isEmpty() ? Map.of() : Map.of(TableScan.REQUIRED_FIELD_IDS, requiredIds);
   }
 
   /** Format version 1 does not require the counts of a manifest. */

@@ -3,6 +3,7 @@ package io.lineal.format.parquet.read;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldBinder {
   private final ParquetFile file;
+  private final TableScan scan;
   private final Map<String, Integer> fieldIds;
   private final CalendarRebase rebase;
   private final boolean truncatesNanoseconds;
@@ -29,19 +31,20 @@ final class FieldBinder {
 
   FieldBinder(
       ParquetFile file,
-      Map<String, Integer> fieldIds,
+      TableScan scan,
       CalendarRebase rebase,
       boolean truncatesNanoseconds,
       Decompressor decompressor,
       Runnable memoryCheck) {
     this.memoryCheck = memoryCheck;
     this.file = file;
+    this.scan = scan;
     this.rebase = rebase;
     this.truncatesNanoseconds = truncatesNanoseconds;
     // A file that was added to an Iceberg table from outside has no ids.
     this.fieldIds =
         file.getFields().stream().anyMatch(field -> field.element().isSetField_id())
-            ? fieldIds
+            ? scan.fieldIds()
             : Map.of();
     this.decompressor = decompressor;
   }
@@ -57,7 +60,7 @@ final class FieldBinder {
 
   /** Returns null if the file does not have the column. */
   @Nullable FieldReader bindColumn(Field column) {
-    FileField stored = findColumn(column);
+    FileField stored = findFieldToRead(file.getFields(), column.name(), column.name());
     return stored == null ? null : bindField(stored, column.type(), column.name(), false);
   }
 
@@ -109,6 +112,19 @@ final class FieldBinder {
     }
   }
 
+  /** A missing field reads as NULL, which a required field cannot be. */
+  private @Nullable FileField findFieldToRead(
+      List<FileField> candidates, String name, String path) {
+    FileField stored = findField(candidates, name, path);
+    if (stored == null && scan.isRequired(path)) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "Column '%s' of table %s is NOT NULL, but %s does not have it. Read the file's snapshot with VERSION AS OF, or make the column optional"
+              .formatted(path, scan.tableName(), file.getUri()));
+    }
+    return stored;
+  }
+
   private @Nullable FileField findField(List<FileField> candidates, String name, String path) {
     Integer id = fieldIds.get(path);
     List<FileField> matches =
@@ -153,7 +169,7 @@ final class FieldBinder {
     for (int i = 0; i < storedIndexes.length; i++) {
       Field child = type.children().get(i);
       String childPath = path + "." + child.name();
-      FileField storedChild = findField(stored.children(), child.name(), childPath);
+      FileField storedChild = findFieldToRead(stored.children(), child.name(), childPath);
       storedIndexes[i] = storedChild == null ? -1 : readers.size();
       if (storedChild != null) {
         readers.add(bindField(storedChild, child.type(), childPath, true));

@@ -71,7 +71,7 @@ public final class ParquetReader implements FileReader {
     binder =
         new FieldBinder(
             file,
-            request.scan().fieldIds(),
+            request.scan(),
             rebase,
             options.getFlag("truncate_nanoseconds", isIceberg),
             decompressor,
