@@ -35,7 +35,7 @@ public final class ColumnCasts {
         });
   }
 
-  /** As in Spark, trailing spaces do not count; the caller removes those beyond the limit. */
+  /** As in Spark, trailing spaces do not count. */
   private static Node createLengthCheck(CallSite site, String column, int maxLength) {
     return new KernelNode(
         site,

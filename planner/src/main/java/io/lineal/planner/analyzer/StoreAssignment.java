@@ -82,7 +82,7 @@ final class StoreAssignment {
       return factory.createCast(converted, field.type());
     }
     Expression maxLength = Expressions.createInt(declaration.maxLength());
-    return factory.createCall(
-        "left", Expressions.createCall("cast", type, converted, description, maxLength), maxLength);
+    // Spaces beyond maxLength pass the check and are stored, as by Spark with Iceberg.
+    return Expressions.createCall("cast", type, converted, description, maxLength);
   }
 }

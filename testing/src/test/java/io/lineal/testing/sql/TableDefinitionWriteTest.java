@@ -162,7 +162,7 @@ class TableDefinitionWriteTest {
     warehouse.runJob(
         "INSERT INTO narrow VALUES (127, -32768, 'äöü'), (NULL, 1.9, 'a     '), (0, 0, NULL)");
     assertThat(warehouse.readRows("TABLE narrow"))
-        .containsExactly("0|0|null", "127|-32768|äöü", "null|1|a  ");
+        .containsExactly("0|0|null", "127|-32768|äöü", "null|1|a     ");
   }
 
   @ParameterizedTest
