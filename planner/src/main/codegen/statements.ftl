@@ -31,7 +31,7 @@ void AddStatement(List<Statement> statements) :
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "CACHE") || ScriptParser.isWord(getToken(1), "UNCACHE") })
         <IDENTIFIER> Cache(statements, ScriptParser.isWord(token, "CACHE")) { return; }
     |
-        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "DROP") }) <IDENTIFIER> statement = Drop(token)
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "DROP") }) <IDENTIFIER> statement = Drop(token, statements)
     |
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "SET") })
         <IDENTIFIER> <STRING_VALUE> { statement = SetStatements.parseOverwriteMode(token); }
@@ -92,7 +92,7 @@ void AddPartition(List<String> columns, Map<String, SqlNode> values) :
 }
 
 /** DROP TABLE and the CREATE TABLE after it become one atomic replacement. */
-Statement Drop(Token keyword) :
+Statement Drop(Token keyword, List<Statement> statements) :
 {
     boolean isTable = false;
     boolean ifExists = false;
@@ -107,7 +107,12 @@ Statement Drop(Token keyword) :
         LOOKAHEAD(<SEMICOLON> <CREATE> <TABLE>, { isTable })
         <SEMICOLON> <CREATE> <TABLE> creation = CreateTable(true, true)
     ]
-    { return isTable ? ScriptParser.checkRecreation(keyword, name, creation) : new Statement.DropView(name, ifExists); }
+    {
+        if (isTable && !ifExists) {
+            statements.add(new Statement.CheckExists(name));
+        }
+        return isTable ? ScriptParser.checkRecreation(keyword, name, creation) : new Statement.DropView(name, ifExists);
+    }
 }
 
 Statement Create() :
@@ -199,14 +204,22 @@ void AddPartitionColumn(List<String> columns, ColumnDefinitions definitions) :
 void Cache(List<Statement> statements, boolean caches) :
 {
     final SqlIdentifier name;
+    boolean ifExists = false;
     final SqlNode query;
 }
 {
-    [ Word("LAZY") ] <TABLE> name = CompoundIdentifier()
+    [ Word("LAZY") ] <TABLE>
+    [ LOOKAHEAD(<IDENTIFIER> <EXISTS>, { !caches }) Word("IF") <EXISTS> { ifExists = true; } ]
+    name = CompoundIdentifier()
     [
         LOOKAHEAD(<AS>, { caches }) <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
         { statements.add(new Statement.CreateView(name, List.of(), false, query)); }
     ]
+    {
+        if (!ifExists) {
+            statements.add(new Statement.CheckExists(name));
+        }
+    }
 }
 
 Statement CreateView(boolean replace) :

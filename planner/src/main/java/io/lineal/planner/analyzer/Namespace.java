@@ -128,6 +128,19 @@ final class Namespace {
     invalidateViews(new Dependency(key, true));
   }
 
+  void checkExists(SqlIdentifier name, ColumnRegistry registry) {
+    try {
+      if (!isView(name) && findTable(name, registry) == null) {
+        throw createTableNotFoundError(name);
+      }
+    } catch (LinealException e) {
+      // A table that cannot be read, such as one with delete files, exists and can be replaced.
+      if (e.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
+        throw e;
+      }
+    }
+  }
+
   boolean isView(SqlIdentifier name) {
     return views.containsKey(getKey(name));
   }

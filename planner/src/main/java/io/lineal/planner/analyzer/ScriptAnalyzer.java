@@ -40,13 +40,17 @@ public final class ScriptAnalyzer {
       switch (statements.get(i)) {
         case Statement.CreateView view -> namespace.defineView(view, context);
         case Statement.DropView drop -> namespace.dropView(drop);
+        case Statement.CheckExists check -> namespace.checkExists(check.name(), registry);
         case Statement.Write write -> writes.addWrite(write, commitGroup);
         case Statement.SetOverwriteMode set -> writes.setOverwriteMode(set.mode());
         case Statement.Commit _ -> commitGroup += writes.hasWrite(commitGroup) ? 1 : 0;
         case Statement.Query(SqlNode query) -> {
           if (!statements.subList(i + 1, statements.size()).stream()
               .allMatch(
-                  item -> item instanceof Statement.Commit || item instanceof Statement.DropView)) {
+                  item ->
+                      item instanceof Statement.Commit
+                          || item instanceof Statement.DropView
+                          || item instanceof Statement.CheckExists)) {
             throw SqlErrors.createInvalid(
                 query, "Only the last statement of a script may return rows");
           }

@@ -141,6 +141,29 @@ class WriteStatementTest {
   }
 
   @Test
+  void refusesToDropOrCacheAMissingTable() {
+    for (String statement : List.of("DROP", "CACHE", "CACHE LAZY", "UNCACHE")) {
+      assertThatThrownBy(
+              () -> runJob(statement + " TABLE absent; CREATE TABLE absent AS SELECT 1 AS x"))
+          .hasMessageContaining("Table 'absent' does not exist");
+    }
+    runJob("UNCACHE TABLE IF EXISTS absent; CREATE TABLE absent AS SELECT 1 AS x");
+    runJob("DROP TABLE absent; CREATE TABLE absent AS SELECT 2 AS x");
+
+    assertThat(readRows("CACHE TABLE absent; TABLE absent; UNCACHE TABLE absent"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void storesTheNarrowIntegersOfAQueryAsInt() {
+    runJob("CREATE TABLE widened AS SELECT 1Y AS a, 1S AS b, array(1Y) AS c");
+    runJob("INSERT OVERWRITE widened SELECT 300, 70000, array(300)");
+
+    assertThat(readRows("SELECT typeof(a), a, b, c[0] FROM widened"))
+        .containsExactly("int|300|70000|300");
+  }
+
+  @Test
   void dropsAndRecreatesATableOfMaps() {
     String script = "DROP TABLE IF EXISTS maps; CREATE TABLE maps AS SELECT map('k', %s) AS m";
     runJob(script.formatted("1"));
