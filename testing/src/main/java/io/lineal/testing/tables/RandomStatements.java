@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -73,12 +74,20 @@ final class RandomStatements {
                 : " PARTITIONED BY (" + String.join(", ", partitionNames) + ")");
     if (random.nextBoolean()) {
       return names.stream()
-          .map(name -> "CAST(NULL AS %s) %s".formatted(types.get(name), name))
+          .map(
+              name ->
+                  "CAST(NULL AS %s) %s"
+                      .formatted(narrowIntegers(Objects.requireNonNull(types.get(name))), name))
           .collect(Collectors.joining(", ", head + clauses + " AS SELECT ", ""));
     }
     return names.stream()
         .map(name -> name + " " + types.get(name) + (random.nextBoolean() ? " COMMENT 'old'" : ""))
         .collect(Collectors.joining(", ", head + " (", ")" + clauses));
+  }
+
+  /** Both engines store a query's TINYINT and SMALLINT as INT, which then takes larger values. */
+  private String narrowIntegers(String type) {
+    return type.replaceAll("\\bINT\\b", values.choose(List.of("INT", "SMALLINT", "TINYINT")));
   }
 
   /** Returns the CREATE OR REPLACE TABLE that keeps the columns and the partitioning. */

@@ -1,5 +1,6 @@
 package io.lineal.testing.tables;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -269,11 +270,22 @@ final class StatementSequence {
     if (expected.error() != null) {
       addCount(
           "reads that Spark fails on its own table: " + expected.error().replaceAll("\\d+", "N"));
+      if (readsWithLineal && expected.error().contains("Missing required field")) {
+        checkReadFails(actualQuery);
+      }
       return;
     }
     checkEqual("Spark's " + actualQuery, expected.rows(), spark.readRows(actualQuery));
     if (readsWithLineal) {
       checkEqual("Lineal's " + actualQuery, expected.rows(), lineal.readRows(actualQuery));
+    }
+  }
+
+  private void checkReadFails(String query) {
+    try {
+      throw new AssertionError("Spark fails, but Lineal reads " + lineal.readRows(query));
+    } catch (LinealException e) {
+      checkEqual("the error of " + query, ErrorCode.CORRUPT_INPUT, e.getCode());
     }
   }
 
