@@ -28,6 +28,9 @@ the deferred check of day and month order, and the second parse of a file to see
 **The code did not become much smaller.** The aim was a fraction of the 1,214 lines; the same responsibilities now take about 1,160. Titles, trimming, spelled dates,
 decimal commas, totals and sampling all had to stay for ordinary files. Only dropping one of those features would shorten it much.
 
+Two principles that would delete more were considered, and not built. Detecting once per table would remove the per-file header check, which is what stops a headerless file
+outside the sample from losing its first row. Taking the delimiter from the first line alone would remove the enumeration, but refuse every file with a title.
+
 Guesses that remain, because the other reading has the bytes of an ordinary file: a first row of data with words in all its numeric columns is a header;
 a header with numbers above numbers is data, unless they are years, dates or 0, 1, 2.
 
@@ -60,6 +63,11 @@ The last three groups are model-labelled.
 | Changed on purpose, and read as changed | 29 |
 | Printed as typed, such as `12.0`; `(15.75)` or `$5` makes its column a `STRING` | 31 |
 | Another column order, an extra column, or spaces around a string, all as in the file | 13 |
+
+After `1,5` and blank lines became refusals, four new samples (three CSV, one of them with one column, and one TSV) were rewritten in 213 ways. Of these, 98 were equal, 34 were refused with the cause,
+47 were changed on purpose, and 34 gave the text as typed or the columns as in the file. Two of those 34 count as misreads (model-labelled). One kept the spaces after delimiters because a quoted value had none,
+which is fixed. In the other, a line of units `-` below the header of a single column is read as data, which has the same bytes. Three refusals are the price of the rule for one column:
+blank lines that were only padding.
 
 ## Cost of detection
 

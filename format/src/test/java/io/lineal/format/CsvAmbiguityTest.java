@@ -157,6 +157,10 @@ class CsvAmbiguityTest {
   void trimsOnlyIfEveryDelimiterHasASpace() {
     assertThat(readRows(planText("1, a\n2,b \n", Map.of())))
         .containsExactly(createRow(1L, " a"), createRow(2L, "b "));
+    assertThat(readRows(planText("id, name\n1, a\n2,\" b,\"\n", Map.of())))
+        .containsExactly(createRow(1L, "a"), createRow(2L, " b,"));
+    assertThat(readRows(planText("a ,\n", Map.of("schema", "x STRING, y STRING"))))
+        .containsExactly(createRow("a ", null));
   }
 
   @ParameterizedTest

@@ -91,9 +91,14 @@ final class CsvPreview {
             .count();
   }
 
-  /** Returns whether a space follows each delimiter that has a value after it. */
+  /**
+   * Returns whether the first row has a value after a delimiter, and a space precedes each such
+   * value. Quoted values below the first row need none, because trimming does not change them.
+   */
   boolean hasSpacesAfterDelimiters() {
-    return getColumnCount() > 1 && rows.stream().allMatch(this::hasSpacesAfterDelimiters);
+    return !rows.isEmpty()
+        && countUsedFields(rows.getFirst()) > 1
+        && rows.stream().allMatch(this::hasSpacesAfterDelimiters);
   }
 
   /** Returns false if a quoted value has a quote or escape character that is not escaped by it. */
@@ -114,11 +119,11 @@ final class CsvPreview {
   private boolean hasSpacesAfterDelimiters(Row row) {
     return IntStream.range(row.firstField() + 1, row.firstField() + countUsedFields(row))
         .filter(field -> tokenizer.getStart(field) < tokenizer.getEnd(field))
-        .map(
+        .allMatch(
             field ->
-                tokenizer.getStart(field)
-                    - (tokenizer.getKind(field) == CsvTokenizer.UNQUOTED ? 1 : 2))
-        .allMatch(position -> bytes[position] == ' ');
+                tokenizer.getKind(field) == CsvTokenizer.UNQUOTED
+                    ? bytes[tokenizer.getStart(field) - 1] == ' '
+                    : !row.equals(rows.getFirst()) || bytes[tokenizer.getStart(field) - 2] == ' ');
   }
 
   /** Returns the number of fields up to the last one that is not empty. */
