@@ -44,11 +44,17 @@ expressions. About a sixth of the differences were Lineal's conversion of an unt
 - Fixed edge values seemed sufficient, and were clean after three runs. Values generated from the seed then found that Java
   and ICU disagree on a final sigma after a hyphen. A larger sample of types found that ANSI mode merges types from left to
   right; Lineal had the non-ANSI rule, strings last, which turned `coalesce(int, string, decimal)` into a `DOUBLE`.
+- A rule for "only the type of a NULL" hid that `sequence('2024-01-01', DATE'2024-01-02')` gave timestamps, and one for
+  Spark's generated code hid that a descending `sort_array` was not stable. Reading the results with the `DIFFERENT` rules
+  removed (325 lines on one seed) and trying values by each rule's cause found them. The analyzer had also guessed the sign of a
+  literal from the tree, which cannot tell `-2147483648` from `-(2147483648)`; the grammar now reads it.
 
 ## What is not copied
 
 `explained.txt` holds each intended difference with its reason. Lineal keeps the exact result where Spark is wrong: Spark
-negates a decimal with 34 digits, wraps around in `div`, and splits surrogate pairs. It keeps an error where Spark skips a
+negates a decimal with 34 digits and splits surrogate pairs. An error would stop ordinary queries there, such as `abs(1 / x)`
+for a wide decimal. Where Spark wraps around, as in `div` and `pmod`, Lineal fails.
+It keeps an error where Spark skips a
 malformed argument beside a NULL, because a page is evaluated one argument at a time. It also keeps calls that Spark's
 analysis rejects but that have one meaning, such as `nvl` with three arguments, since refusing them would break working
 scripts for no gain. These rules are regular expressions, so a broad one can hide a new fault in the functions that it names.

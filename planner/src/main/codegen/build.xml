@@ -24,6 +24,10 @@
     <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         match="E\(\) \{(\s+fromClause = null;)\s+where = null;"
         replace="( where = Where() | { where = null; } ) {\1"/>
+    <!-- In Spark, a minus sign before a number is part of the literal. -->
+    <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        match="LOOKAHEAD\(1\)(\s+op = PrefixRowOperator\(\))"
+        replace="LOOKAHEAD(PrefixRowOperator(), { !Literals.isNegativeNumber(getToken(1)) })\1"/>
     <!-- In Spark, two slashes do not start a comment. -->
     <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         token='("//"|"--")' value='"--"'/>

@@ -67,7 +67,9 @@ Syntax Constant() :
     final StringBuilder text = new StringBuilder();
 }
 {
-    AnyNumber() { return Literals.parseNumber(token); }
+    AnyNumber() { return Literals.parseNumber(token, token.image); }
+|
+    <MINUS> AnyNumber() { return Literals.parseNumber(token, "-" + token.image); }
 |
     ( LOOKAHEAD(1) <STRING_VALUE> { text.append(token.image); } )+
     { return Literals.createString(text.toString()); }

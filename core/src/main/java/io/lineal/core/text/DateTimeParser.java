@@ -24,6 +24,7 @@ final class DateTimeParser extends TrimmingParser {
   private int position;
   private int limit;
   private boolean isMalformed;
+  private boolean hasTimePrefix;
 
   /** With {@code currentMicros}, a time without a date is accepted as a time of that day. */
   DateTimeParser(TypeKind kind, ZoneId zone, @Nullable Long currentMicros) {
@@ -31,6 +32,13 @@ final class DateTimeParser extends TrimmingParser {
     this.currentMicros = currentMicros;
     defaultZone = new ZoneConverter(zone);
     lastZone = defaultZone;
+  }
+
+  @Override
+  public boolean appendValue(byte[] bytes, int start, int end, ColumnBuilder builder) {
+    // Spark accepts no whitespace before the T of a time without a date.
+    hasTimePrefix = start < end && bytes[start] == 'T';
+    return super.appendValue(bytes, start, end, builder);
   }
 
   @Override
@@ -67,7 +75,7 @@ final class DateTimeParser extends TrimmingParser {
   private boolean appendTimeOfDay(int start, long nowMicros, ColumnBuilder builder) {
     position = start;
     isMalformed = false;
-    boolean hasPrefix = skipCharacter('T');
+    boolean hasPrefix = hasTimePrefix && skipCharacter('T');
     long timeMicros = readTime();
     if (isMalformed || (!hasPrefix && position - start <= 2)) {
       return false;

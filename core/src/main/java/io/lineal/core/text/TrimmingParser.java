@@ -8,7 +8,7 @@ import java.util.Locale;
 /** A parser that ignores surrounding whitespace and control characters, and rejects empty text. */
 abstract class TrimmingParser implements ValueParser {
   @Override
-  public final boolean appendValue(byte[] bytes, int start, int end, ColumnBuilder builder) {
+  public boolean appendValue(byte[] bytes, int start, int end, ColumnBuilder builder) {
     while (start < end && isIgnored(bytes[start])) {
       start++;
     }

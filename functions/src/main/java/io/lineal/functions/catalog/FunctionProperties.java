@@ -18,7 +18,7 @@ public record FunctionProperties(Determinism determinism, Failure failure, Set<T
     ON_MALFORMED_PATTERN,
     /** An overflow, which a floating-point result does not have. */
     ON_OVERFLOW,
-    /** A last argument of zero. */
+    /** A last argument of zero, or, in {@code pmod}, a negative one. */
     ON_ZERO_DIVISOR,
     ON_ZERO_DIVISOR_OR_OVERFLOW,
     ON_ANY_ARGUMENT

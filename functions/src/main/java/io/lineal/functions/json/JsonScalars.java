@@ -12,7 +12,9 @@ import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import io.lineal.functions.json.JsonText.Converter;
+import io.lineal.functions.kernel.RowErrors;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +32,8 @@ final class JsonScalars {
           "-Infinity", Double.NEGATIVE_INFINITY,
           "-INF", Double.NEGATIVE_INFINITY);
   private static final Pattern TIME_WITH_ZONE = Pattern.compile(":\\d+:\\d++(\\.\\d*+)?+\\s*\\S");
+
+  private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
 
   private JsonScalars() {}
 
@@ -52,16 +56,40 @@ final class JsonScalars {
       case TIMESTAMP ->
           parser ->
               parser.hasToken(VALUE_NUMBER_INT)
-                  ? Dates.toInstant(
-                      Math.multiplyExact(parser.getLongValue(), Dates.MICROS_PER_SECOND))
+                  ? convertEpochSeconds(parser.getLongValue())
                   : convertString(parser, cast);
       case TIMESTAMP_NTZ ->
           parser ->
               convertString(
                   parser,
                   text -> TIME_WITH_ZONE.matcher(text).find() ? MISMATCH : cast.apply(text));
+      case DATE -> parser -> convertString(parser, text -> convertDate(text, cast));
       default -> parser -> convertString(parser, cast);
     };
+  }
+
+  /** Fails where Spark wraps around. */
+  private static Object convertEpochSeconds(long seconds) {
+    long limit = Long.MAX_VALUE / Dates.MICROS_PER_SECOND;
+    if (seconds < -limit || seconds > limit) {
+      throw RowErrors.createInvalidArgument(
+          seconds + " epoch seconds are outside the range of TIMESTAMP. Read the field as BIGINT");
+    }
+    return Dates.toInstant(seconds * Dates.MICROS_PER_SECOND);
+  }
+
+  /** Fails where Spark reads an INT as epoch days, which puts 20240102 in the year 57385. */
+  private static Object convertDate(String text, Function<String, Object> cast) {
+    Object date = cast.apply(text);
+    if (date.equals(MISMATCH)
+        && INTEGER.matcher(text).matches()
+        && new BigInteger(text).bitLength() < Integer.SIZE) {
+      throw RowErrors.createInvalidArgument(
+          "'"
+              + text
+              + "' is ambiguous as a DATE. Read the field as STRING, and use to_date with a pattern");
+    }
+    return date;
   }
 
   private static Converter requireInteger(Converter converter) {

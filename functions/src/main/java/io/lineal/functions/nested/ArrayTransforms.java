@@ -234,7 +234,8 @@ final class ArrayTransforms {
       Arguments row, boolean isAscending, boolean hasNullsLast, ColumnBuilder elements) {
     Column values = row.getElements(0);
     int[] order = Heap.allocateInts(row.getElementCount(0));
-    Arrays.setAll(order, i -> row.getElementStart(0) + i);
+    // A descending sort reverses its input and its output, so 0.0 and -0.0 keep their order.
+    Arrays.setAll(order, i -> row.getElementStart(0) + (isAscending ? i : order.length - 1 - i));
     ValueSorter.sortRows(
         row.getSite().resultType().getElementType(), values, order, 0, order.length);
     int rotation = hasNullsLast ? (int) Arrays.stream(order).filter(values::isNull).count() : 0;

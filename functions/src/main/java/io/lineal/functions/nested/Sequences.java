@@ -4,9 +4,12 @@ import static io.lineal.functions.catalog.FunctionProperties.EXPANDING;
 
 import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.time.Dates;
+import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.type.TypeCoercion;
+import java.util.List;
 
 /** SEQUENCE of (start, stop, step?), which includes {@code stop} if a step reaches it. */
 final class Sequences {
@@ -89,6 +92,12 @@ final class Sequences {
     return Math.addExact(row.getZone().toInstant(local, row.getLong(0)), elapsed);
   }
 
+  /** Beside a DATE or TIMESTAMP_NTZ, a string takes that type, not the preferred TIMESTAMP. */
+  private static boolean keepsCommonType(String signature, List<DataType> types) {
+    DataType common = TypeCoercion.findCommonType(types.get(0), types.get(1));
+    return common == null || !TypeCoercion.isDateTime(common) || signature.startsWith(common + ",");
+  }
+
   private static void defineSequence(
       FunctionFamily family,
       String signature,
@@ -98,6 +107,7 @@ final class Sequences {
     family
         .define("sequence(" + signature, EXPANDING)
         .requireWidening()
+        .refuseTypes(types -> !keepsCommonType(signature, types))
         .implementKernel(
             ArrayTransforms.createKernel(
                 (row, elements) -> {

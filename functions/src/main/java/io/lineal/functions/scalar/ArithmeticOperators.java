@@ -14,6 +14,7 @@ import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.numeric.DecimalArithmetic;
 import io.lineal.functions.numeric.DoubleArithmetic;
 import io.lineal.functions.numeric.IntegerArithmetic;
+import io.lineal.functions.numeric.Numbers;
 import io.lineal.functions.type.DecimalTypes;
 import io.lineal.functions.type.TypeCoercion;
 import java.util.function.BinaryOperator;
@@ -53,6 +54,7 @@ final class ArithmeticOperators {
         IntegerArithmetic.MULTIPLY,
         DoubleArithmetic::multiplyColumns);
     defineDecimal(family, "/", DIVISION, DecimalTypes::getQuotientType)
+        .refuseTypes(types -> types.getFirst().equals(DataType.NULL))
         .addTryVariant("try_divide")
         .implementPerCall(DecimalArithmetic::createQuotient);
     family
@@ -60,6 +62,8 @@ final class ArithmeticOperators {
         .refuseTypes(TypeCoercion::areUntypedOperands)
         .addTryVariant("try_divide")
         .implementKernel(DoubleArithmetic.DIVIDE);
+    defineStringDivision(family, "STRING, BIGINT", 0);
+    defineStringDivision(family, "BIGINT, STRING", 1);
     defineDecimal(family, "%", REMAINDER, DecimalTypes::getRemainderType)
         .addAliases("mod")
         .addTryVariant("try_mod")
@@ -107,6 +111,28 @@ final class ArithmeticOperators {
                 resultRule.apply(
                     DecimalTypes.toDecimalType(operands, 0),
                     DecimalTypes.toDecimalType(operands, 1)));
+  }
+
+  /**
+   * Beside an integer a string is a BIGINT, as in the other operators, though the quotient is a
+   * DOUBLE.
+   */
+  private static void defineStringDivision(
+      FunctionFamily family, String parameters, int stringIndex) {
+    Kernel quotient =
+        Kernels.computeDouble(
+            row -> row.getLong(0) / (double) Numbers.requireDivisor(row.getLong(1)));
+    family
+        .define("/(" + parameters + ") -> DOUBLE", FunctionProperties.FALLIBLE)
+        .addTryVariant("try_divide")
+        .refuseTypes(
+            types ->
+                !types.get(stringIndex).equals(DataType.STRING)
+                    || !types.get(1 - stringIndex).isIntegral())
+        .implementNode(
+            site ->
+                DateTimeOperators.createWithParsedOperand(
+                    site, stringIndex, DataType.BIGINT, DataType.DOUBLE, quotient));
   }
 
   /** Follows the decimal overload, which therefore wins for decimals. */

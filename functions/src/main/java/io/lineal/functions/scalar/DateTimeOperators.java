@@ -24,6 +24,7 @@ import io.lineal.functions.type.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on dates, timestamps and intervals. */
@@ -126,9 +127,14 @@ final class DateTimeOperators {
     Kernel difference =
         Kernels.computeLong(
             row -> shift.shiftValue(row, row.getLong(0), Math.negateExact(row.getLong(1))));
+    // Spark adds an untyped NULL as a day-time interval, so a date becomes a TIMESTAMP.
+    Predicate<List<DataType>> addsNullToDate =
+        types -> type.equals("DATE") && types.contains(DataType.NULL);
     defineOperator(family, "+", type, amount, type)
+        .refuseTypes(addsNullToDate)
         .implementPerCall(site -> addsMicros && hasFixedOffset(site) ? IntegerArithmetic.ADD : sum);
     defineOperator(family, "+", amount, type, type)
+        .refuseTypes(addsNullToDate)
         .implementKernel(
             Kernels.computeLong(row -> shift.shiftValue(row, row.getLong(1), row.getLong(0))));
     defineOperator(family, "-", type, amount, type)
@@ -170,7 +176,7 @@ final class DateTimeOperators {
     return Casts.castNode(site, shifted, DataType.TIMESTAMP, DataType.STRING);
   }
 
-  private static Node createWithParsedOperand(
+  static Node createWithParsedOperand(
       CallSite site, int index, DataType operandType, DataType resultType, Kernel kernel) {
     List<Expression> operands = new ArrayList<>(site.arguments());
     List<Node> nodes = new ArrayList<>(site.nodes());

@@ -10,6 +10,7 @@ import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.numeric.DecimalArithmetic;
 import io.lineal.functions.numeric.IntegerArithmetic;
 import io.lineal.functions.numeric.Numbers;
@@ -85,6 +86,10 @@ final class IntervalOperators {
   }
 
   private static long roundDouble(Arguments row, double value) {
+    // Unlike a cast, which saturates at 2^63, this fails in Spark.
+    if (value >= 0x1p63) {
+      throw RowErrors.createOverflow();
+    }
     long whole = Numbers.truncateToLong(value);
     return Numbers.checkRange(
         row, Math.abs(value - whole) < 0.5 ? whole : whole + (long) Math.signum(value));

@@ -235,6 +235,12 @@ public final class MathFunctions {
   private static long computeIntegerModulus(Arguments row) {
     long divisor = Numbers.requireDivisor(row.getLong(1));
     long remainder = row.getLong(0) % divisor;
+    // Spark adds the divisor, as an INT or BIGINT, and its result is arbitrary after an overflow.
+    long minimum =
+        row.getSite().resultType().kind() == TypeKind.BIGINT ? Long.MIN_VALUE : Integer.MIN_VALUE;
+    if (remainder < 0 && divisor < minimum - remainder) {
+      throw RowErrors.createInvalidArgument("the sum of the remainder and the divisor overflows");
+    }
     return remainder + ((remainder >> 63) & Math.max(divisor, 0));
   }
 

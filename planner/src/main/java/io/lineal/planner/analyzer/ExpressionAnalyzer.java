@@ -124,7 +124,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
         if (types.get(i).kind() == TypeKind.DECIMAL
             && arguments.get(i) instanceof Literal value
             && value.type().isIntegral()
-            && !isSignedLiteral(operands.get(i))) {
+            && !(Syntax.unwrap(operands.get(i)) instanceof Syntax.Constant)) {
           DataType decimal =
               factory.findCommonType(List.of(value.type(), DataType.createDecimal(1, 0)));
           arguments.set(i, factory.createCast(value, decimal));
@@ -136,11 +136,6 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
       }
     }
     return createCall(node, function, arguments);
-  }
-
-  private static boolean isSignedLiteral(SqlNode node) {
-    SqlNode unsigned = node.getKind() == SqlKind.MINUS_PREFIX ? ((SqlCall) node).operand(0) : node;
-    return Syntax.unwrap(unsigned) instanceof Syntax.Constant;
   }
 
   Expression createStruct(SqlNode node, List<NamedValue> fields) {

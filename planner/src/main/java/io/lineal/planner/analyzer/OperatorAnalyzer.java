@@ -2,7 +2,6 @@ package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.planner.logical.Expressions;
@@ -78,7 +77,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
             ? operand
             : analyzer.createCall(call, "positive", operand);
       }
-      case MINUS_PREFIX -> analyzeNegation(call);
+      case MINUS_PREFIX -> callFunction(call, "negate");
       case BETWEEN -> analyzeBetween(call);
       case LIKE, RLIKE -> analyzeLike(call);
       case IN, NOT_IN -> analyzeIn(call);
@@ -101,23 +100,6 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
 
   private Expression testTruth(SqlCall call, Literal value) {
     return analyzer.createCall(call, "<=>", analyzer.analyzeBoolean(call.operand(0)), value);
-  }
-
-  /** The sign is part of a literal, so the smallest INT and BIGINT keep their types. */
-  private Expression analyzeNegation(SqlCall call) {
-    if (Syntax.unwrap(call.operand(0)) instanceof Syntax.Constant(Literal literal)
-        && literal.type().isNumeric()) {
-      String negated = "-" + literal.value();
-      if (literal.type().equals(DataType.BIGINT)
-          && negated.equals(Integer.toString(Integer.MIN_VALUE))) {
-        return new Literal(negated, DataType.INT);
-      }
-      if (literal.type().scale() == 0 && negated.equals(Long.toString(Long.MIN_VALUE))) {
-        return new Literal(negated, DataType.BIGINT);
-      }
-      return analyzer.createCall(call, "negate", literal);
-    }
-    return callFunction(call, "negate");
   }
 
   /** Analyzes the operand of an operator that expands to several comparisons. */

@@ -18,9 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -199,13 +197,11 @@ final class SelectList {
 
   /** Returns the element of {@code values} that an ordinal selects, or null for another node. */
   static <T> @Nullable T findByOrdinal(SqlNode node, List<T> values) {
-    boolean negated = node.getKind() == SqlKind.MINUS_PREFIX;
-    if (!(Syntax.unwrap(negated ? ((SqlCall) node).operand(0) : node)
-            instanceof Syntax.Constant(Literal literal))
+    if (!(Syntax.unwrap(node) instanceof Syntax.Constant(Literal literal))
         || !literal.type().equals(DataType.INT)) {
       return null;
     }
-    int ordinal = (negated ? -1 : 1) * Integer.parseInt(Objects.requireNonNull(literal.value()));
+    int ordinal = Integer.parseInt(Objects.requireNonNull(literal.value()));
     if (ordinal < 1 || ordinal > values.size()) {
       throw SqlErrors.createInvalid(
           node,

@@ -44,18 +44,18 @@ public final class Fallibility {
             case ON_MALFORMED_PATTERN ->
                 call.arguments().stream().skip(1).allMatch(Expression.Literal.class::isInstance);
             case ON_OVERFLOW -> call.type().isFloatingPoint();
-            case ON_ZERO_DIVISOR -> hasNonzeroDivisor(call);
+            case ON_ZERO_DIVISOR -> hasPositiveDivisor(call);
             case ON_ZERO_DIVISOR_OR_OVERFLOW ->
-                call.type().isFloatingPoint() && hasNonzeroDivisor(call);
+                call.type().isFloatingPoint() && hasPositiveDivisor(call);
             case ON_ANY_ARGUMENT -> false;
           };
     };
   }
 
-  private static boolean hasNonzeroDivisor(Call call) {
+  private static boolean hasPositiveDivisor(Call call) {
     return call.arguments().getLast() instanceof Expression.Literal divisor
         && JavaValues.getValue(divisor) instanceof Number value
-        && value.doubleValue() != 0;
+        && value.doubleValue() > 0;
   }
 
   public static Expression createPrefilter(Expression predicate) {

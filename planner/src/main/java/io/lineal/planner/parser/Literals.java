@@ -25,11 +25,14 @@ final class Literals {
 
   private Literals() {}
 
-  static Syntax parseNumber(Token token) {
-    return parseNumber(token, token.image);
+  /** Returns whether {@code token} is the sign of a literal. A parameter can have its own sign. */
+  static boolean isNegativeNumber(Token token) {
+    return token.kind == SparkGrammarConstants.MINUS
+        && Keywords.isNumber(token.next)
+        && !token.next.image.startsWith("-");
   }
 
-  private static Syntax parseNumber(Token token, String text) {
+  static Syntax parseNumber(Token token, String text) {
     Matcher matcher = SUFFIX.matcher(text.toUpperCase(Locale.ROOT));
     try {
       if (!matcher.matches()) {
@@ -40,12 +43,13 @@ final class Literals {
       if (Math.abs((long) value.scale()) > MAX_EXPONENT) {
         throw new NumberFormatException();
       }
+      // BigDecimal has no negative zero, so floating-point types parse the digits themselves.
       return switch (matcher.group(2)) {
         case "L" -> createConstant(DataType.BIGINT, value.longValueExact());
         case "S" -> createConstant(DataType.SMALLINT, value.shortValueExact());
         case "Y" -> createConstant(DataType.TINYINT, value.byteValueExact());
-        case "D" -> createFloatingPoint(DataType.DOUBLE, value.doubleValue());
-        case "F" -> createFloatingPoint(DataType.FLOAT, value.floatValue());
+        case "D" -> createFloatingPoint(DataType.DOUBLE, Double.parseDouble(digits));
+        case "F" -> createFloatingPoint(DataType.FLOAT, Float.parseFloat(digits));
         case "BD" -> createDecimal(value);
         default -> createUnsuffixed(digits, value);
       };
@@ -53,13 +57,13 @@ final class Literals {
       throw ScriptParser.createError(
           ErrorCode.SQL_INVALID,
           token,
-          "The number " + token.image + " is malformed or out of range for its type");
+          "The number " + text + " is malformed or out of range for its type");
     }
   }
 
   private static Syntax createUnsuffixed(String digits, BigDecimal value) {
     if (digits.contains("E")) {
-      return createFloatingPoint(DataType.DOUBLE, value.doubleValue());
+      return createFloatingPoint(DataType.DOUBLE, Double.parseDouble(digits));
     }
     int bitLength = value.unscaledValue().bitLength();
     if (digits.contains(".") || bitLength >= Long.SIZE) {

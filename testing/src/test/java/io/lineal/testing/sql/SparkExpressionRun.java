@@ -1,5 +1,7 @@
 package io.lineal.testing.sql;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -31,6 +33,11 @@ final class SparkExpressionRun {
       Pattern.compile(
           "^DIFFERENT (?:a?(?:sin|cos|tan)h?|cot|cbrt)\\(.* Lineal: double = \\[([-.E\\d]+)]"
               + " \\| Spark: double = \\[([-.E\\d]+)]");
+
+  private static final Pattern NEGATED_DECIMALS =
+      Pattern.compile(
+          "^DIFFERENT (?:- |negative\\(|abs\\().* Lineal: (decimal\\S+) = \\[([-.\\d]+)]"
+              + " \\| Spark: \\1 = \\[([-.\\d]+)]");
 
   private final SparkDifferential differential;
   private final long seed;
@@ -176,6 +183,7 @@ final class SparkExpressionRun {
     boolean isExplained =
         isDifference
             && (differsInLastBits(line)
+                || differsByDecimalRounding(line)
                 || EXPLANATIONS.stream().anyMatch(pattern -> pattern.matcher(line).find()));
     synchronized (this) {
       counts.merge((isExplained ? "explained " : "") + comparison.getVerdict(), 1L, Long::sum);
@@ -187,6 +195,15 @@ final class SparkExpressionRun {
         unexplained.computeIfAbsent(template.text(), _ -> new ArrayList<>()).add(comparison);
       }
     }
+  }
+
+  /** Spark rounds a negated decimal to 34 digits, so that {@code x + -x} is not zero. */
+  private static boolean differsByDecimalRounding(String line) {
+    Matcher matcher = NEGATED_DECIMALS.matcher(line);
+    return matcher.find()
+        && new BigDecimal(matcher.group(2), MathContext.DECIMAL128)
+                .compareTo(new BigDecimal(matcher.group(3)))
+            == 0;
   }
 
   /** Spark uses Math, whose last bits depend on the processor, and Lineal uses StrictMath. */
