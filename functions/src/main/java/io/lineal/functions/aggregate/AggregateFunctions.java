@@ -70,6 +70,7 @@ public final class AggregateFunctions {
             DETERMINISTIC,
             EmptyResult.NULL,
             traits)
+        .resolveWith(arguments -> bindIntegralSum(arguments, isAverage))
         .addTryVariant(tryName)
         .implementAggregate(exactSum);
     family
@@ -82,6 +83,14 @@ public final class AggregateFunctions {
         .resolveWith(arguments -> bindIntervalSum(arguments, isAverage))
         .addTryVariant(tryName)
         .implementAggregate(exactSum);
+  }
+
+  /** Leaves an untyped NULL to the DOUBLE overload, as Spark does. */
+  private static @Nullable Binding bindIntegralSum(List<Expression> arguments, boolean isAverage) {
+    DataType type = arguments.size() == 1 ? arguments.getFirst().type() : DataType.NULL;
+    return type.isIntegral()
+        ? new Binding(List.of(type), isAverage ? DataType.DOUBLE : DataType.BIGINT)
+        : null;
   }
 
   /** A sum keeps the range of fields, and an average needs all of them. */

@@ -8,8 +8,9 @@ import java.util.List;
 /**
  * The frequencies of sortable 64-bit keys, as sorted runs that are merged like a binary counter.
  *
- * <p>Beyond {@code bucketLimit} distinct keys it merges the keys whose values agree in the leading
- * bits of a double, and keeps the smallest. It uses the finest resolution that stays within the
+ * <p>Beyond {@code entryLimit} distinct keys, those whose values agree in the leading bits of a
+ * double form a bucket of two entries: the smallest key with its exact count, and the next key with
+ * the count of all others. It uses the finest resolution that stays within the
  * limit, which depends only on the set of keys, so the result is independent of their order.
  */
 final class Histogram {
@@ -34,7 +35,7 @@ final class Histogram {
   private static final int MAX_BUFFER_LENGTH = 8192;
   private static final int OBJECT_BYTES = 160;
 
-  private final int bucketLimit;
+  private final int entryLimit;
   private final boolean hasDoubleKeys;
   private final List<Run> runs = new ArrayList<>();
   private long[] buffer = new long[4];
@@ -44,13 +45,23 @@ final class Histogram {
   /** The number of low bits that a bucket ignores; at 0 the histogram is exact. */
   private int shift;
 
-  Histogram(int bucketLimit, boolean hasDoubleKeys) {
-    this.bucketLimit = bucketLimit;
+  Histogram(int entryLimit, boolean hasDoubleKeys) {
+    this.entryLimit = entryLimit;
     this.hasDoubleKeys = hasDoubleKeys;
   }
 
   int getShift() {
     return shift;
+  }
+
+  /** Returns the most rows between {@code rank} and a row with the key {@code run.findKey(rank)}. */
+  long computeRankError(Run run, long rank) {
+    int index = 0;
+    long offset = Math.max(rank, 0);
+    for (; offset >= run.counts[index]; index++) {
+      offset -= run.counts[index];
+    }
+    return isSecondInBucket(run.keys, index) ? offset : 0;
   }
 
   long getRetainedBytes() {
@@ -121,7 +132,7 @@ final class Histogram {
   /** Combines the first {@code counts.length} sorted keys in place, and returns a copy. */
   private Run combineBuckets(long[] keys, long[] counts) {
     int length = combineAdjacent(keys, counts, counts.length);
-    while (length > bucketLimit) {
+    while (length > entryLimit) {
       shift++;
       length = combineAdjacent(keys, counts, length);
     }
@@ -131,7 +142,8 @@ final class Histogram {
   private int combineAdjacent(long[] keys, long[] counts, int length) {
     int last = 0;
     for (int i = 1; i < length; i++) {
-      if (getBucket(keys[i]) == getBucket(keys[last])) {
+      if (keys[i] == keys[last]
+          || (isSecondInBucket(keys, last) && getBucket(keys[i]) == getBucket(keys[last]))) {
         counts[last] += counts[i];
       } else {
         keys[++last] = keys[i];
@@ -139,6 +151,10 @@ final class Histogram {
       }
     }
     return Math.min(last + 1, length);
+  }
+
+  private boolean isSecondInBucket(long[] keys, int index) {
+    return index > 0 && getBucket(keys[index - 1]) == getBucket(keys[index]);
   }
 
   private long getBucket(long key) {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Percentiles of (value, fraction or array of fractions?), by default the median. The state is a
- * {@link Histogram}'s keys, counts and shift, followed by the fractions.
+ * {@link Histogram}'s keys, counts and resolution, followed by the fractions. The resolution holds
+ * the histogram's shift in its low byte, and the accuracy argument, or 0, above it.
  */
 final class PercentileAccumulator extends GroupedAccumulator {
   enum Method {
@@ -33,11 +34,16 @@ final class PercentileAccumulator extends GroupedAccumulator {
     CONTINUOUS,
     /** Takes the smallest value whose cumulative share reaches the fraction. */
     DISCRETE,
-    /** Like DISCRETE, in bounded memory. */
+    /** Like DISCRETE, in bounded memory and with a relative rank error of at most 1 / accuracy. */
     APPROXIMATE
   }
 
-  private static final int APPROXIMATE_BUCKET_LIMIT = 1 << 16;
+  private static final long DEFAULT_ACCURACY = 10_000;
+  private static final int MIN_ENTRY_LIMIT = 1 << 16;
+
+  /** Buckets are logarithmic, so the densest ones hold many times the average number of rows. */
+  private static final int ENTRIES_PER_ACCURACY = 64;
+
   private static final DataType LONG_ARRAY = DataType.createArray(DataType.BIGINT);
   private static final int FRACTION_STATE = 3;
 
@@ -45,6 +51,7 @@ final class PercentileAccumulator extends GroupedAccumulator {
   private final ConstantArgument fractions;
   private Histogram[] histograms = new Histogram[0];
   private long histogramBytes;
+  private long accuracy = DEFAULT_ACCURACY;
 
   PercentileAccumulator(Binding binding, Method method) {
     super(binding);
@@ -75,12 +82,15 @@ final class PercentileAccumulator extends GroupedAccumulator {
     ArrayColumn countArrays = (ArrayColumn) states.getColumn(1).flatten();
     long[] keys = Columns.getLongs(keyArrays.elements());
     long[] counts = Columns.getLongs(countArrays.elements());
-    long[] shifts = Columns.getLongs(states.getColumn(2));
+    long[] resolutions = Columns.getLongs(states.getColumn(2));
     for (int i = 0; i < states.rowCount(); i++) {
       int start = keyArrays.offsets()[i];
       int length = keyArrays.offsets()[i + 1] - start;
       if (length > 0) {
         int countStart = countArrays.offsets()[i];
+        if (resolutions[i] >> Byte.SIZE > 0) {
+          accuracy = resolutions[i] >> Byte.SIZE;
+        }
         Histogram histogram = getHistogram(groupIds[i]);
         histogramBytes -= histogram.getRetainedBytes();
         if (length == 1 && counts[countStart] == 1) {
@@ -90,7 +100,7 @@ final class PercentileAccumulator extends GroupedAccumulator {
               new Histogram.Run(
                   Arrays.copyOfRange(keys, start, start + length),
                   Arrays.copyOfRange(counts, countStart, countStart + length)),
-              (int) shifts[i]);
+              (byte) resolutions[i]);
         }
         histogramBytes += histogram.getRetainedBytes();
       }
@@ -114,13 +124,17 @@ final class PercentileAccumulator extends GroupedAccumulator {
               .map(bits -> toggleSortKey(Double.doubleToLongBits(Double.longBitsToDouble(bits))))
               .toArray();
     }
+    long givenAccuracy =
+        binding.argumentTypes().size() > 2 && arguments.rowCount() > 0
+            ? Columns.getLongs(arguments.getColumn(2))[0]
+            : 0;
     List<Column> columns =
         List.of(
             new ArrayColumn(
                 values.rowCount(), new LongColumn(valueCount, keys, null), values.offsets(), null),
             new ArrayColumn(
                 values.rowCount(), Columns.createConstant(1, valueCount), values.offsets(), null),
-            Columns.createConstant(0, values.rowCount()));
+            Columns.createConstant(givenAccuracy << Byte.SIZE, values.rowCount()));
     return fractions.convertToStates(columns, arguments);
   }
 
@@ -128,7 +142,7 @@ final class PercentileAccumulator extends GroupedAccumulator {
   public Page getStates(int firstGroup, int count) {
     ArrayColumnBuilder keys = (ArrayColumnBuilder) ColumnBuilder.create(LONG_ARRAY);
     ArrayColumnBuilder counts = (ArrayColumnBuilder) ColumnBuilder.create(LONG_ARRAY);
-    long[] shifts = Heap.allocateLongs(count);
+    long[] resolutions = Heap.allocateLongs(count);
     for (int i = 0; i < count; i++) {
       Histogram histogram = histograms[firstGroup + i];
       if (histogram != null) {
@@ -138,13 +152,13 @@ final class PercentileAccumulator extends GroupedAccumulator {
         counts
             .getElementBuilder()
             .appendRange(new LongColumn(run.getLength(), run.counts(), null), 0, run.getLength());
-        shifts[i] = histogram.getShift();
+        resolutions[i] = accuracy << Byte.SIZE | histogram.getShift();
       }
       keys.finishRow();
       counts.finishRow();
     }
     return fractions.createStates(
-        List.of(keys.build(), counts.build(), new LongColumn(count, shifts, null)));
+        List.of(keys.build(), counts.build(), new LongColumn(count, resolutions, null)));
   }
 
   @Override
@@ -156,7 +170,7 @@ final class PercentileAccumulator extends GroupedAccumulator {
       if (histograms[group] == null) {
         output.appendNull();
       } else {
-        appendPercentiles(mergeHistogram(histograms[group]), parameter, output);
+        appendPercentiles(histograms[group], mergeHistogram(histograms[group]), parameter, output);
       }
     }
     return output.build();
@@ -171,7 +185,7 @@ final class PercentileAccumulator extends GroupedAccumulator {
     if (histograms[group] == null) {
       histograms[group] =
           new Histogram(
-              method == Method.APPROXIMATE ? APPROXIMATE_BUCKET_LIMIT : Integer.MAX_VALUE,
+              method == Method.APPROXIMATE ? Math.clamp(accuracy * ENTRIES_PER_ACCURACY, MIN_ENTRY_LIMIT, Integer.MAX_VALUE) : Integer.MAX_VALUE,
               usesDoubles());
       histogramBytes += histograms[group].getRetainedBytes();
     }
@@ -186,12 +200,12 @@ final class PercentileAccumulator extends GroupedAccumulator {
   }
 
   private void appendPercentiles(
-      Histogram.Run run, @Nullable Object parameter, ColumnBuilder output) {
+      Histogram histogram, Histogram.Run run, @Nullable Object parameter, ColumnBuilder output) {
     if (parameter instanceof List<?> list && output instanceof ArrayColumnBuilder array) {
-      list.forEach(fraction -> appendPercentiles(run, fraction, array.getElementBuilder()));
+      list.forEach(fraction -> appendPercentiles(histogram, run, fraction, array.getElementBuilder()));
       array.finishRow();
     } else if (parameter instanceof Double fraction && fraction >= 0 && fraction <= 1) {
-      appendResult(computePercentile(run, fraction), output);
+      appendResult(computePercentile(histogram, run, fraction), output);
     } else {
       throw new LinealException(
           ErrorCode.INVALID_FUNCTION_ARGUMENT,
@@ -240,10 +254,17 @@ final class PercentileAccumulator extends GroupedAccumulator {
     return Double.longBitsToDouble(toggleSortKey(sortKey));
   }
 
-  private long computePercentile(Histogram.Run run, double fraction) {
+  private long computePercentile(Histogram histogram, Histogram.Run run, double fraction) {
     long rowCount = Arrays.stream(run.counts()).sum();
     if (method != Method.CONTINUOUS) {
-      long key = run.findKey((long) Math.ceil(rowCount * fraction) - 1);
+      long rank = (long) Math.ceil(rowCount * fraction) - 1;
+      if (histogram.computeRankError(run, rank) > rowCount / accuracy) {
+        throw new LinealException(
+            ErrorCode.INVALID_FUNCTION_ARGUMENT,
+            "percentile_approx cannot guarantee accuracy %d at percentage %s, because the values there are too close together for their range. Filter out the outliers, subtract a common offset, or use percentile_disc"
+                .formatted(accuracy, fraction));
+      }
+      long key = run.findKey(rank);
       return usesDoubles() ? toggleSortKey(key) : key;
     }
     double position = (rowCount - 1) * fraction;

@@ -183,7 +183,7 @@ class AccumulatorTest {
           1,
           new int[rowCount],
           createPage(partition, Columns.createConstant(Double.doubleToLongBits(0.5), rowCount)));
-      assertThat(partial.getRetainedBytes()).isLessThan(3_000_000);
+      assertThat(partial.getRetainedBytes()).isLessThan(16_000_000);
       merged.addStates(1, new int[1], partial.getStates(0, 1));
     }
     return getValues(DataType.BIGINT, merged.getResults(0, 1)).getFirst();

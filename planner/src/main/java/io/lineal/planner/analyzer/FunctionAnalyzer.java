@@ -221,6 +221,16 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
             "The second argument of %s must be between 0 and 1, not %s"
                 .formatted(call.name(), fraction));
       }
+      if (signature.name().equals("percentile_approx")
+          && options.size() > 1
+          && !(arguments.getLast().type().isIntegral()
+              && options.getLast() instanceof Literal literal
+              && JavaValues.getValue(literal) instanceof Long accuracy
+              && accuracy > 0
+              && accuracy <= Integer.MAX_VALUE)) {
+        throw SqlErrors.createInvalid(
+            node, "The accuracy of " + call.name() + " must be an integer from 1 to 2147483647");
+      }
     }
     return signature;
   }
