@@ -26,8 +26,14 @@ and causes a rollback. It cannot give a wrong result.
 - **The call stays volatile in the logical plan.** Only stage planning replaces the seed by `key ^ constant`. No rewrite needed a
   change, and a call that still has its seed afterwards (a lambda, a join condition, `VALUES`) is refused. Evaluating it as
   `RAND()` would have ignored the seed silently.
-- **The constant includes the number of seeded calls before it.** With the seed alone, `SELECT rand(9) FROM t TABLESAMPLE (50 PERCENT) REPEATABLE (9)`
-  could return only values below 0.5. With the position in the SQL text, `rand(7) < 0.8` and `rand(7) >= 0.8` in two statements would overlap.
+- **The constant includes the number of seeded calls below the last operator that changed the rows.** With the seed alone,
+  `SELECT rand(9) FROM t TABLESAMPLE (50 PERCENT) REPEATABLE (9)` could return only values below 0.5. The first version numbered
+  every call, which made `rand(42) = rand(42)` false.
+- **One seed under different conditions is refused.** We guessed that Spark's calls are always equal. In Spark 4.3, a call advances only when it is
+  evaluated: `WHERE rand(1) >= 0.2 AND rand(1) < 0.3` kept 253 of 1,000 rows. Equal draws would differ from Spark, and independent ones
+  from the author's intent, and from Spark if the condition always holds.
+- **Draws with one seed over the same files share a task count**, because a union or a broadcast could change that of one scan only.
+  Over a shared view the key hashes the columns that each reader keeps, so readers with different columns are refused.
 - **A spill keeps the row order.** Hash partitions, as in `DISTINCT`, would reorder the output of a sort. The operator spills the rows
   once, sorts (hash, position) pairs, and sorts the keys back by position.
 - **Digests.** Late materialization groups by digests whose keys differ per job. They are pruned before the draw, but they also choose

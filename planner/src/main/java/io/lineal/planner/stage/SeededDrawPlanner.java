@@ -3,7 +3,6 @@ package io.lineal.planner.stage;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.Lambdas;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
@@ -24,17 +23,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Plans one filter or projection that has seeded calls. Each call becomes a function of its seed,
- * its index and a {@link PlanNode.DrawKey}. See journal/seeded-draws.md.
+ * Plans one filter or projection that has seeded calls. Each call becomes a function of its seed and
+ * a {@link PlanNode.DrawKey}. See journal/seeded-draws.md.
  */
 final class SeededDrawPlanner {
   private final StageContext context;
+  private final DrawSequences sequences;
   private final ColumnReference key;
 
-  /** Starts after the calls of the operator's input, so a later call is independent of those. */
-  private int callIndex;
+  /** Makes the draws independent of those that selected or reordered the operator's input. */
+  private int inputCallCount;
 
-  SeededDrawPlanner(StageContext context) {
+  SeededDrawPlanner(StageContext context, DrawSequences sequences) {
+    this.sequences = sequences;
     this.context = context;
     key = context.registry().createColumn("", DataType.BIGINT, List.of());
   }
@@ -46,11 +47,11 @@ final class SeededDrawPlanner {
         Lists.findIndexes(
                 conjuncts, conjunct -> !SeededCalls.findCalls(List.of(conjunct)).isEmpty())
             .getFirst();
-    Fragment input =
-        planKeyedInput(
-            Plans.addFilter(filter.input(), conjuncts.subList(0, firstDraw)), preferredKeys);
     Expression predicate =
         Expressions.combineConjuncts(conjuncts.subList(firstDraw, conjuncts.size()));
+    Fragment input =
+        planKeyedInput(
+            Plans.addFilter(filter.input(), conjuncts.subList(0, firstDraw)), List.of(predicate), preferredKeys);
     return input
         .addFilter(bindCalls(predicate))
         .selectColumns(Lists.filter(input.columns(), column -> !column.equals(key)));
@@ -58,34 +59,35 @@ final class SeededDrawPlanner {
 
   Fragment planProject(Project project, List<ColumnReference> preferredKeys) {
     Fragment input =
-        planKeyedInput(project.input(), SharedKeys.translateKeys(preferredKeys, project));
+        planKeyedInput(project.input(), project.getExpressions(), SharedKeys.translateKeys(preferredKeys, project));
     return input.addProject(
         Lists.map(
             project.assignments(),
             item -> new Assignment(item.column(), bindCalls(item.expression()))));
   }
 
-  private Fragment planKeyedInput(LogicalNode plan, List<ColumnReference> preferredKeys) {
-    callIndex = countCalls(plan);
+  private Fragment planKeyedInput(LogicalNode plan, List<Expression> expressions, List<ColumnReference> preferredKeys) {
+    inputCallCount = countCalls(DrawSequences.listEqualRowNodes(plan).getLast());
     Fragment input = context.planInput(plan, preferredKeys);
     boolean isOrdered = hasFixedOrder(input.root());
     // Without the task index, the draws do not depend on the number of tasks.
     boolean includesTask =
         isOrdered || !(input.isGroupedBy(input.columns()) || hasTaskLocalRowId(plan, input));
     List<ColumnReference> columns = Lists.append(input.columns(), key);
-    return input.withRoot(
+    PlanNode.DrawKey drawKey =
         new PlanNode.DrawKey(
             input.root(),
             isOrdered ? List.of() : input.getIndexes(input.columns()),
             includesTask,
-            Fragment.getTypes(columns)),
-        columns);
+            Fragment.getTypes(columns));
+    sequences.addCalls(expressions, plan, drawKey, input.taskCount(), isOrdered);
+    return input.withRoot(drawKey, columns);
   }
 
   /** A call in a lambda, which runs once per element, keeps its seed and is refused later. */
   private Expression bindCalls(Expression expression) {
     if (SeededCalls.isSeeded(expression)) {
-      return Expressions.mapArguments(expression, seed -> createCallKey((Literal) seed));
+      return Expressions.mapArguments(expression, _ -> createCallKey(DrawSequences.Sequence.create((Call) expression)));
     }
     boolean isLet = Expressions.isCall(expression, "let");
     return Expressions.mapArguments(
@@ -93,10 +95,9 @@ final class SeededDrawPlanner {
         argument -> Lambdas.isLambda(argument) && !isLet ? argument : bindCalls(argument));
   }
 
-  /** As in Spark, a NULL seed is 0. */
-  private Call createCallKey(Literal seed) {
-    long seedValue = seed.value() == null ? 0 : Long.parseLong(seed.value());
-    long callHash = mixBits(mixBits(seedValue) + callIndex++);
+  private Call createCallKey(DrawSequences.Sequence sequence) {
+    long sequenceHash = mixBits(mixBits(sequence.seed()) + sequence.function().hashCode());
+    long callHash = mixBits(sequenceHash + inputCallCount);
     return Expressions.createCall("^", DataType.BIGINT, key, Expressions.createBigint(callHash));
   }
 

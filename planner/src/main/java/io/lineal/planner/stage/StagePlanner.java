@@ -52,6 +52,7 @@ public final class StagePlanner {
   private final Estimator estimator = new Estimator();
   private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
   private final SharedKeys sharedKeys = new SharedKeys();
+  private final DrawSequences drawSequences = new DrawSequences();
   private final ScanPlanner scans = new ScanPlanner();
 
   public StagePlanner(
@@ -105,9 +106,9 @@ public final class StagePlanner {
       case Range range -> planRange(range);
       case SharedRead read -> planSharedRead(read);
       case Filter filter when SeededCalls.hasCall(filter) ->
-          new SeededDrawPlanner(context).planFilter(filter, preferredKeys);
+          new SeededDrawPlanner(context, drawSequences).planFilter(filter, preferredKeys);
       case Project project when SeededCalls.hasCall(project) ->
-          new SeededDrawPlanner(context).planProject(project, preferredKeys);
+          new SeededDrawPlanner(context, drawSequences).planProject(project, preferredKeys);
       case Filter filter ->
           (filter.input() instanceof Scan scan
                   ? scans.planScan(context, scan, filter.conjuncts())

@@ -103,7 +103,6 @@ class SeededDrawTest {
           SELECT floor(rand(42) * 64) b FROM range(12800)
           SELECT floor(rand(42) * 64) b FROM grouped
           SELECT floor(rand(42) * 64) b FROM scattered
-          SELECT floor(rand(0) * 8) * 8 + floor(rand(0) * 8) b FROM grouped
           SELECT floor(rand(1) * 8) * 8 + floor(rand(2) * 8) b FROM scattered
           SELECT floor(rand(1) * 32) * 2 + if(randn(1) < 0, 0, 1) b FROM grouped
           SELECT floor(rand(9) * 64) b FROM grouped TABLESAMPLE (50 PERCENT) REPEATABLE (9)
@@ -126,12 +125,46 @@ class SeededDrawTest {
           """
           12800 | 12800 | SELECT count(DISTINCT r) FROM (SELECT k, rand(1) r FROM grouped)
           12800 | 12800 | SELECT count(DISTINCT r + k) FROM (SELECT k, rand(1) r FROM scattered)
-          2900  | 3500  | SELECT count(*) FROM scattered WHERE rand(1) < 0.5 AND rand(1) < 0.5
+          2900  | 3500  | SELECT count(*) FROM scattered WHERE rand(1) < 0.5 AND rand(2) < 0.5
           8400  | 9100  | SELECT count(*) FROM grouped WHERE abs(randn(1)) < 1
           0     | 0     | SELECT count_if(r >= 0.5) FROM (SELECT rand(1) r FROM grouped) WHERE r < 0.5
           """)
   void drawsOncePerRowAndCall(long minimum, long maximum, String query) {
     assertThat((Long) getValue(query)).isBetween(minimum, maximum);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT rand(42) = rand(42) FROM range(900)",
+        "SELECT randn(0) = randn(NULL) FROM scattered",
+        "SELECT a = b FROM (SELECT rand(4) a, rand(4) b FROM grouped)",
+        "SELECT r = rand(4) FROM (SELECT rand(4) r FROM range(900) WHERE rand(4) < 0.5)",
+        "SELECT r < 0.5 FROM (SELECT rand(4) r FROM range(900)) WHERE rand(4) < 0.5",
+        "SELECT if(k < 3, rand(4), 0) = if(k < 3, rand(4), 0) FROM grouped",
+        "SELECT if(rand(4) < 0.8, 1, 0) + if(rand(4) >= 0.8, 1, 0) = 1 FROM grouped",
+        "SELECT count(k) = 12800 FROM (SELECT k FROM grouped WHERE rand(4) < 0.8 UNION ALL SELECT k FROM grouped WHERE rand(4) >= 0.8)"
+      })
+  void callsWithOneSeedOverTheSameRowsAreEqual(String query) {
+    assertThat(countRows(runQuery(query, 5))).containsOnlyKeys(List.of(List.<Object>of(true)));
+  }
+
+  @Test
+  void complementaryFiltersPartitionAScanWhoseTaskCountAUnionRaises() {
+    JobPlan plan =
+        PlanRunner.planQuery(
+            """
+            SELECT count(*), sum(id) FROM (
+              SELECT id FROM range(1000) WHERE rand(7) < 0.8
+              UNION ALL
+              (SELECT id FROM (
+                 SELECT id FROM range(1000) WHERE rand(7) >= 0.8
+                 UNION ALL SELECT id FROM range(1000, 900000) WHERE id % 2 = 2)
+               DISTRIBUTE BY id))""",
+            PlanRunner.createCatalog(directory),
+            Map.of("shuffle.partitions", "3"));
+
+    assertThat(PlanRunner.runPlan(plan, directory)).containsExactly(List.of(1000L, 499_500L));
   }
 
   @Test
@@ -161,6 +194,10 @@ class SeededDrawTest {
           SELECT transform(array(k), x -> x + rand(1)) FROM grouped            | rand(1) cannot repeat
           SELECT k FROM grouped LEFT JOIN range(9) ON k = id AND rand(1) < 0.5 | rand(1) cannot repeat
           SELECT * FROM VALUES (randn(1))                                      | randn(1) cannot repeat
+          SELECT CASE WHEN rand(1) < 0.8 THEN 1 WHEN rand(1) < 0.9 THEN 2 END  | under another condition
+          SELECT k FROM grouped WHERE rand(1) >= 0.8 AND rand(1) < 0.9         | under another condition
+          SELECT r, rand(1) FROM (SELECT rand(1) r FROM grouped)               | same shuffled rows
+          SELECT k FROM grouped WHERE rand(1) < 0.8 UNION ALL SELECT 1 FROM grouped WHERE rand(1) >= 0.8 | same shuffled rows
           SELECT rand(k) FROM grouped                                          | must be a constant
           SELECT k FROM grouped TABLESAMPLE (3 ROWS) REPEATABLE (1)            | needs a sample in PERCENT
           SELECT k FROM grouped TABLESAMPLE (3 PERCENT) REPEATABLE (NULL)      | REPEATABLE
