@@ -2,6 +2,7 @@ package io.lineal.cli.option;
 
 import io.lineal.client.JobRequest;
 import io.lineal.core.plan.Settings;
+import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
 import java.util.ArrayList;
@@ -50,8 +51,13 @@ public final class JobOptions {
       description = "A repeated submit with this key attaches to the same job.")
   @Nullable String submissionKey;
 
-  /** Returns a request whose locations do not depend on the working directory. */
+  /**
+   * Returns a request whose locations do not depend on the working directory, and prints the
+   * notices of {@code sql}.
+   */
   public JobRequest createRequest(String sql) {
+    ScriptNotices.findNotices(sql, parameters)
+        .forEach(notice -> System.err.println("Notice: " + notice));
     Map<String, String> definitions = new HashMap<>();
     tables.forEach(
         (name, definition) ->

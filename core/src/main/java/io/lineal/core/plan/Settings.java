@@ -105,7 +105,7 @@ public record Settings(Map<String, String> values) {
           "spark.sql.sources.partitionOverwriteMode",
           "auto",
           value -> PartitionOverwriteMode.valueOf(value.toUpperCase(Locale.ROOT)),
-          "Which partitions INSERT OVERWRITE replaces: static, for all that match the PARTITION clause; dynamic, for those that get rows; or auto, which is dynamic only if that clause has a column without a constant.");
+          "Which partitions INSERT OVERWRITE replaces: static, for all that match the PARTITION clause; dynamic, for those that get rows; or auto, which is static, but refuses a column without a constant in that clause.");
 
   public static final Key<Boolean> READ_ONLY =
       defineKey(

@@ -10,8 +10,8 @@ import java.util.List;
  *
  * <p>Beyond {@code entryLimit} distinct keys, those whose values agree in the leading bits of a
  * double form a bucket of two entries: the smallest key with its exact count, and the next key with
- * the count of all others. It uses the finest resolution that stays within the
- * limit, which depends only on the set of keys, so the result is independent of their order.
+ * the count of all others. It uses the finest resolution that stays within the limit, which depends
+ * only on the set of keys, so the result is independent of their order.
  */
 final class Histogram {
   /** Ascending keys with their frequencies. */
@@ -54,7 +54,9 @@ final class Histogram {
     return shift;
   }
 
-  /** Returns the most rows between {@code rank} and a row with the key {@code run.findKey(rank)}. */
+  /**
+   * Returns the most rows between {@code rank} and a row with the key {@code run.findKey(rank)}.
+   */
   long computeRankError(Run run, long rank) {
     int index = 0;
     long offset = Math.max(rank, 0);

@@ -185,7 +185,9 @@ final class PercentileAccumulator extends GroupedAccumulator {
     if (histograms[group] == null) {
       histograms[group] =
           new Histogram(
-              method == Method.APPROXIMATE ? Math.clamp(accuracy * ENTRIES_PER_ACCURACY, MIN_ENTRY_LIMIT, Integer.MAX_VALUE) : Integer.MAX_VALUE,
+              method == Method.APPROXIMATE
+                  ? Math.clamp(accuracy * ENTRIES_PER_ACCURACY, MIN_ENTRY_LIMIT, Integer.MAX_VALUE)
+                  : Integer.MAX_VALUE,
               usesDoubles());
       histogramBytes += histograms[group].getRetainedBytes();
     }
@@ -202,7 +204,8 @@ final class PercentileAccumulator extends GroupedAccumulator {
   private void appendPercentiles(
       Histogram histogram, Histogram.Run run, @Nullable Object parameter, ColumnBuilder output) {
     if (parameter instanceof List<?> list && output instanceof ArrayColumnBuilder array) {
-      list.forEach(fraction -> appendPercentiles(histogram, run, fraction, array.getElementBuilder()));
+      list.forEach(
+          fraction -> appendPercentiles(histogram, run, fraction, array.getElementBuilder()));
       array.finishRow();
     } else if (parameter instanceof Double fraction && fraction >= 0 && fraction <= 1) {
       appendResult(computePercentile(histogram, run, fraction), output);

@@ -3,6 +3,8 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.parser.HintNames;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.ArrayList;
@@ -12,11 +14,8 @@ import java.util.TreeSet;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 
-/** The hints of a SELECT. As in Spark, an unknown hint is ignored. */
+/** The hints of a SELECT. As in Spark, an unknown hint only causes a notice. */
 final class Hints {
-  private static final Set<String> BROADCAST = Set.of("broadcast", "broadcastjoin", "mapjoin");
-  private static final Set<String> REPARTITION = Set.of("repartition", "rebalance");
-
   private final List<SqlNode> hints;
 
   Hints(List<SqlNode> hints) {
@@ -27,7 +26,7 @@ final class Hints {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (SqlNode hint : hints) {
       if (Syntax.unwrap(hint) instanceof Syntax.FunctionCall call
-          && BROADCAST.contains(call.name())) {
+          && HintNames.BROADCAST.contains(call.name())) {
         for (SqlNode argument : call.arguments()) {
           if (!(argument instanceof SqlIdentifier name)) {
             throw SqlErrors.createInvalid(argument, "A broadcast hint takes names of relations");
@@ -42,7 +41,11 @@ final class Hints {
   void applyRepartition(ExpressionAnalyzer analyzer) {
     for (SqlNode hint : hints) {
       if (Syntax.unwrap(hint) instanceof Syntax.FunctionCall call
-          && REPARTITION.contains(call.name())) {
+          && HintNames.PARTITIONING.contains(call.name())) {
+        if (call.name().equals("repartition_by_range")) {
+          throw SqlErrors.createUnsupported(
+              hint, "REPARTITION_BY_RANGE, unlike REPARTITION(n, column) and ORDER BY,");
+        }
         List<SqlNode> keys = new ArrayList<>(call.arguments());
         long partitionCount = 0;
         if (!keys.isEmpty() && Syntax.unwrap(keys.getFirst()) instanceof Syntax.Constant) {
@@ -56,6 +59,14 @@ final class Hints {
           }
         }
         PlanBuilder builder = analyzer.builder();
+        // Spark's COALESCE keeps the row order and never adds partitions; a shuffle does neither.
+        if (call.name().equals("coalesce")
+            && (partitionCount != 1
+                || !keys.isEmpty()
+                || !Plans.findTaskOrderings(builder.getPlan()).isEmpty())) {
+          throw SqlErrors.createUnsupported(
+              hint, "COALESCE, unlike REPARTITION(n) and COALESCE(1) of unsorted rows,");
+        }
         List<ColumnReference> columns =
             builder.computeColumns(Lists.map(keys, analyzer::analyzeExpression), hint);
         builder.setPlan(

@@ -219,12 +219,15 @@ final class WriteAnalyzer {
       SqlNode node = constants.get(column.name());
       values.add(node == null ? null : evaluatePartitionValue(column, node));
     }
-    boolean replacesWrittenPartitions =
-        switch (overwriteMode) {
-          case AUTO -> statement.partitionColumns() != null && values.contains(null);
-          case STATIC -> false;
-          case DYNAMIC -> true;
-        };
+    // Spark's choice depends on its configuration and the table's format, and either can lose rows.
+    if (overwriteMode == PartitionOverwriteMode.AUTO
+        && statement.partitionColumns() != null
+        && values.contains(null)) {
+      throw SqlErrors.createInvalid(
+          statement.table(),
+          "A PARTITION column without a constant needs an overwrite mode. Add 'SET spark.sql.sources.partitionOverwriteMode = dynamic;' to replace only the partitions that get rows, or 'static', Spark's default, to replace all that match the clause");
+    }
+    boolean replacesWrittenPartitions = overwriteMode == PartitionOverwriteMode.DYNAMIC;
     boolean replacesAllRows = !replacesWrittenPartitions && constants.isEmpty();
     return target
         .withMode(

@@ -8,11 +8,19 @@ import java.util.regex.Pattern;
 
 /** Accepts a SET of the partition overwrite mode, and skips one that only tunes Spark. */
 final class SetStatements {
+  /**
+   * Excludes JVM options, which can set the time zone, and class paths, which can replace
+   * functions.
+   */
   private static final Pattern TUNING_PROPERTY =
       Pattern.compile(
-          "(?i)spark\\.(sql\\.(shuffle|adaptive|cbo|codegen|optimizer\\.(runtime|dynamicPartitionPruning))|executor|driver|memory|shuffle|dynamicAllocation)\\..+"
+          "(?i)spark\\.(sql\\.(shuffle|adaptive|cbo|codegen|optimizer\\.(runtime|dynamicPartitionPruning))|(executor|driver)(?!\\.(extra|defaultJava|userClassPath))|memory|shuffle|dynamicAllocation)\\..+"
               + "|spark\\.sql\\.(autoBroadcastJoinThreshold|broadcastTimeout|join\\.preferSortMergeJoin|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes)|parquet\\.compression\\.codec)"
-              + "|spark\\.default\\.parallelism|hive\\.exec\\.(max\\.)?dynamic\\.partition.*");
+              + "|spark\\.default\\.parallelism|hive\\.exec\\.max\\.dynamic\\.partitions.*");
+
+  /** The values that allow dynamic partitions, which are always allowed here. */
+  private static final Pattern DEFAULT_ASSIGNMENT =
+      Pattern.compile("(?i)hive\\.exec\\.dynamic\\.partition(=true|\\.mode=nonstrict)");
 
   private SetStatements() {}
 
@@ -49,7 +57,8 @@ final class SetStatements {
       value.endColumn = keyword.endColumn;
       return List.of(keyword, value, token);
     }
-    if (!TUNING_PROPERTY.matcher(assignment[0]).matches()) {
+    if (!TUNING_PROPERTY.matcher(assignment[0]).matches()
+        && !DEFAULT_ASSIGNMENT.matcher(text).matches()) {
       throw ScriptParser.createError(
           ErrorCode.SQL_UNSUPPORTED,
           keyword,

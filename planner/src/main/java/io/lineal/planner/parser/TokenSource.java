@@ -22,6 +22,7 @@ final class TokenSource extends SparkGrammarTokenManager {
 
   private final Map<String, String> parameters;
   private final List<Token> tokens = new ArrayList<>();
+  private final List<Token> skippedStatements = new ArrayList<>();
   private int nextIndex;
 
   TokenSource(String sql, Map<String, String> parameters) {
@@ -35,7 +36,11 @@ final class TokenSource extends SparkGrammarTokenManager {
     do {
       Token token = readToken();
       if (SetStatements.isStart(token, tokens)) {
-        SetStatements.readStatement(token, this::readToken).forEach(this::addToken);
+        List<Token> replacement = SetStatements.readStatement(token, this::readToken);
+        replacement.forEach(this::addToken);
+        if (!replacement.contains(token)) {
+          skippedStatements.add(token);
+        }
       } else {
         addToken(token);
       }
@@ -50,6 +55,11 @@ final class TokenSource extends SparkGrammarTokenManager {
   @Override
   public Token getNextToken() {
     return tokens.get(nextIndex < tokens.size() - 1 ? nextIndex++ : nextIndex);
+  }
+
+  /** Returns the keyword of each SET statement that the parser does not see. */
+  List<Token> getSkippedStatements() {
+    return skippedStatements;
   }
 
   private Token readToken() {

@@ -64,7 +64,11 @@ final class DrawSequences {
 
   /** Registers the calls in {@code expressions}, which read the rows of {@code input}. */
   void addCalls(
-      List<Expression> expressions, LogicalNode input, PlanNode.DrawKey key, TaskCount taskCount, boolean isOrdered) {
+      List<Expression> expressions,
+      LogicalNode input,
+      PlanNode.DrawKey key,
+      TaskCount taskCount,
+      boolean isOrdered) {
     List<Use> uses = findUses(expressions);
     List<Use> inputUses =
         findUses(
@@ -85,7 +89,8 @@ final class DrawSequences {
       if (isOrdered) {
         // A position depends on the task count, which a union or a broadcast can change.
         TaskCount first =
-            scanTaskCounts.computeIfAbsent(new SourceKey(sequence, listSources(key)), _ -> taskCount);
+            scanTaskCounts.computeIfAbsent(
+                new SourceKey(sequence, listSources(key)), _ -> taskCount);
         if (first.canMerge(taskCount)) {
           first.merge(taskCount);
         }
@@ -119,7 +124,9 @@ final class DrawSequences {
       boolean isGuarded = i > 0 && CONDITIONALS.contains(call.function());
       collectUses(
           arguments.get(i),
-          isGuarded ? Lists.append(guards, List.of(call.function(), arguments.subList(0, i))) : guards,
+          isGuarded
+              ? Lists.append(guards, List.of(call.function(), arguments.subList(0, i)))
+              : guards,
           uses);
     }
   }

@@ -23,8 +23,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Plans one filter or projection that has seeded calls. Each call becomes a function of its seed and
- * a {@link PlanNode.DrawKey}. See journal/seeded-draws.md.
+ * Plans one filter or projection that has seeded calls. Each call becomes a function of its seed
+ * and a {@link PlanNode.DrawKey}. See journal/seeded-draws.md.
  */
 final class SeededDrawPlanner {
   private final StageContext context;
@@ -51,7 +51,9 @@ final class SeededDrawPlanner {
         Expressions.combineConjuncts(conjuncts.subList(firstDraw, conjuncts.size()));
     Fragment input =
         planKeyedInput(
-            Plans.addFilter(filter.input(), conjuncts.subList(0, firstDraw)), List.of(predicate), preferredKeys);
+            Plans.addFilter(filter.input(), conjuncts.subList(0, firstDraw)),
+            List.of(predicate),
+            preferredKeys);
     return input
         .addFilter(bindCalls(predicate))
         .selectColumns(Lists.filter(input.columns(), column -> !column.equals(key)));
@@ -59,14 +61,18 @@ final class SeededDrawPlanner {
 
   Fragment planProject(Project project, List<ColumnReference> preferredKeys) {
     Fragment input =
-        planKeyedInput(project.input(), project.getExpressions(), SharedKeys.translateKeys(preferredKeys, project));
+        planKeyedInput(
+            project.input(),
+            project.getExpressions(),
+            SharedKeys.translateKeys(preferredKeys, project));
     return input.addProject(
         Lists.map(
             project.assignments(),
             item -> new Assignment(item.column(), bindCalls(item.expression()))));
   }
 
-  private Fragment planKeyedInput(LogicalNode plan, List<Expression> expressions, List<ColumnReference> preferredKeys) {
+  private Fragment planKeyedInput(
+      LogicalNode plan, List<Expression> expressions, List<ColumnReference> preferredKeys) {
     inputCallCount = countCalls(DrawSequences.listEqualRowNodes(plan).getLast());
     Fragment input = context.planInput(plan, preferredKeys);
     boolean isOrdered = hasFixedOrder(input.root());
@@ -87,7 +93,8 @@ final class SeededDrawPlanner {
   /** A call in a lambda, which runs once per element, keeps its seed and is refused later. */
   private Expression bindCalls(Expression expression) {
     if (SeededCalls.isSeeded(expression)) {
-      return Expressions.mapArguments(expression, _ -> createCallKey(DrawSequences.Sequence.create((Call) expression)));
+      return Expressions.mapArguments(
+          expression, _ -> createCallKey(DrawSequences.Sequence.create((Call) expression)));
     }
     boolean isLet = Expressions.isCall(expression, "let");
     return Expressions.mapArguments(

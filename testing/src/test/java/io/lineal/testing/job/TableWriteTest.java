@@ -31,6 +31,7 @@ class TableWriteTest {
         COMMIT;
         INSERT OVERWRITE t PARTITION (day = '2027-01-02') SELECT id FROM range(3) WHERE id < 0;
         INSERT OVERWRITE t PARTITION (day = '2027-01-03') SELECT 20;
+        SET spark.sql.sources.partitionOverwriteMode = dynamic;
         INSERT OVERWRITE t PARTITION (day) SELECT 30, DATE '2027-01-04';
         CREATE TABLE copy AS SELECT * FROM t""");
     runCommand("run", script.toString()).getCheckedOutput();

@@ -39,10 +39,12 @@ class ApproximatePercentileTest {
 
   private Long computePercentile(String value, int accuracy) {
     String query =
-        "SELECT percentile_approx(%s, 0.75, %d) FROM range(0, 200000, 1, 3)".formatted(value, accuracy);
+        "SELECT percentile_approx(%s, 0.75, %d) FROM range(0, 200000, 1, 3)"
+            .formatted(value, accuracy);
     return (Long)
         PlanRunner.runPlan(
-                PlanRunner.planQuery(query, PlanRunner.createCatalog(directory), Map.of()), directory)
+                PlanRunner.planQuery(query, PlanRunner.createCatalog(directory), Map.of()),
+                directory)
             .getFirst()
             .getFirst();
   }

@@ -161,8 +161,7 @@ class SeededDrawTest {
                  SELECT id FROM range(1000) WHERE rand(7) >= 0.8
                  UNION ALL SELECT id FROM range(1000, 900000) WHERE id % 2 = 2)
                DISTRIBUTE BY id))""",
-            PlanRunner.createCatalog(directory),
-            Map.of("shuffle.partitions", "3"));
+            PlanRunner.createCatalog(directory), Map.of("shuffle.partitions", "3"));
 
     assertThat(PlanRunner.runPlan(plan, directory)).containsExactly(List.of(1000L, 499_500L));
   }

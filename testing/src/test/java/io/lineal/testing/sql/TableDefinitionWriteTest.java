@@ -200,8 +200,7 @@ class TableDefinitionWriteTest {
       textBlock =
           """
           auto;    SELECT 9, 1, 1;                       9
-          auto;    PARTITION (a, b) SELECT 9, 1, 1;      2 3 9
-          auto;    PARTITION (a = 1, b) SELECT 9, 1;     2 3 9
+          dynamic; PARTITION (a, b) SELECT 9, 1, 1;      2 3 9
           static;  SELECT 9, 1, 1;                       9
           static;  PARTITION (a, b) SELECT 9, 1, 1;      9
           static;  PARTITION (a = 1, b) SELECT 9, 1;     3 9
@@ -257,6 +256,15 @@ class TableDefinitionWriteTest {
     }
 
     assertThat(warehouse.readRows("SELECT code FROM codes")).containsExactly("01", "NULL");
+  }
+
+  @Test
+  void refusesADynamicPartitionColumnWithoutAnOverwriteMode() {
+    warehouse.runJob("CREATE TABLE ambiguous (id INT) PARTITIONED BY (a INT, b INT)");
+
+    for (String source : List.of("(a, b) SELECT 9, 1, 1", "(a = 1, b) SELECT 9, 1")) {
+      assertFailure("INSERT OVERWRITE ambiguous PARTITION " + source, "needs an overwrite mode");
+    }
   }
 
   @Test

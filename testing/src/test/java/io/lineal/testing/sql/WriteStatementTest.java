@@ -95,7 +95,8 @@ class WriteStatementTest {
   @Test
   void refusesATrailingPartitionColumnThatTheTableHasEarlier() {
     runJob("CREATE TABLE hourly (hour INT, total INT) PARTITIONED BY (hour)");
-    String insert = "INSERT OVERWRITE hourly PARTITION (hour) %s SELECT 500 AS total, 7 AS hour";
+    String insert =
+        "SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT OVERWRITE hourly PARTITION (hour) %s SELECT 500 AS total, 7 AS hour";
 
     assertThatThrownBy(() -> runJob(insert.formatted("")))
         .hasMessageContaining("'hour' would be stored in 'total'");
@@ -180,7 +181,7 @@ class WriteStatementTest {
         "CREATE TABLE daily PARTITIONED BY (day) AS SELECT DATE '2026-01-01' + int(id) AS day, id FROM range(6)");
     runJob("INSERT OVERWRITE daily PARTITION (day = '2026-01-02') SELECT 10");
     runJob(
-        "INSERT OVERWRITE TABLE daily PARTITION (day) SELECT day, id * 10 FROM daily WHERE id BETWEEN 2 AND 4");
+        "SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT OVERWRITE TABLE daily PARTITION (day) SELECT day, id * 10 FROM daily WHERE id BETWEEN 2 AND 4");
 
     assertThat(readRows("SELECT day(day), id FROM daily"))
         .containsExactly("1|0", "2|10", "3|20", "4|30", "5|40", "6|5");

@@ -104,7 +104,7 @@ public enum Workload {
           Kind.TAGGED,
           """
           SELECT click_id, salt, attempt_tag
-          FROM (SELECT /*+ REPARTITION_BY_RANGE(salt) */ * FROM drawn) s WHERE DELAY_ROW(click_id)""",
+          FROM (SELECT * FROM drawn ORDER BY salt) s WHERE DELAY_ROW(click_id)""",
           "SELECT DISTINCT click_id FROM clicks")),
 
   /** Most of the wide rows have one join key, so that their partition is split (F22). */
@@ -209,7 +209,13 @@ public enum Workload {
   PARTITION_OVERWRITE(
       createDrawnView("FLOOR(RAND() * 64)"),
       Output.createPartitioned(
-          Kind.PARTITION_OVERWRITE, "CASE campaign_id % 3 WHEN 0 THEN 'a' WHEN 1 THEN 'b/ü' END")),
+          Kind.PARTITION_OVERWRITE, "CASE campaign_id % 3 WHEN 0 THEN 'a' WHEN 1 THEN 'b/ü' END")) {
+    @Override
+    public String createScript(List<String> tables, long marker) {
+      return "SET spark.sql.sources.partitionOverwriteMode = dynamic;\n"
+          + super.createScript(tables, marker);
+    }
+  },
 
   PARTITION_APPEND(
       createDrawnView("FLOOR(RAND() * 64)"),
