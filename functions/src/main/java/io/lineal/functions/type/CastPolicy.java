@@ -26,7 +26,8 @@ public enum CastPolicy {
         || permitsWithoutParsing(source, target);
   }
 
-  private boolean permitsWithoutParsing(DataType source, DataType target) {
+  /** Like {@link #permitsCast}, for a value that is stored, where {@code '007'} is not 7. */
+  public boolean permitsWithoutParsing(DataType source, DataType target) {
     if (source.equals(target) || source.kind() == TypeKind.NULL) {
       return true;
     }

@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.functions.type.CastPolicy;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
@@ -157,12 +158,25 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
       }
       rows.add(analyzer.createStruct(node, fields));
     }
-    return analyzer.createCall(node, "array", rows);
+    Expression array = analyzer.createCall(node, "array", rows);
+    DataType rowType = array.type().getElementType();
+    for (Expression row : rows) {
+      if (!CastPolicy.LOSSLESS.permitsWithoutParsing(row.type(), rowType)) {
+        throw SqlErrors.createInvalid(
+            node,
+            "stack cannot convert a row of %s to %s without changing values. Cast the values of each column to one type".formatted(row.type(), rowType));
+      }
+    }
+    return array;
   }
 
   private List<NamedValue> extractJsonFields(Expression json, List<SqlNode> keys) {
     List<NamedValue> values = new ArrayList<>();
     for (SqlNode keyNode : keys) {
+      DataType keyType = analyzer.analyzeExpression(keyNode).type();
+      if (!keyType.equals(DataType.STRING)) {
+        throw SqlErrors.createInvalid(keyNode, "A key of json_tuple must be STRING, not " + keyType);
+      }
       String key = (String) analyzer.context().evaluateConstant(keyNode, DataType.STRING, name);
       values.add(
           new NamedValue(
