@@ -57,4 +57,4 @@ for a wide decimal. Where Spark wraps around, as in `div` and `pmod`, Lineal fai
 It keeps an error where Spark skips a
 malformed argument beside a NULL, because a page is evaluated one argument at a time. It also keeps calls that Spark's
 analysis rejects but that have one meaning, such as `nvl` with three arguments, since refusing them would break working
-scripts for no gain. These rules are regular expressions, so a broad one can hide a new fault in the functions that it names.
+scripts for no gain. [Implicit casts](implicit-casts.md) has the rule for argument types. These rules are regular expressions, so a broad one can hide a new fault in the functions that it names.

@@ -39,6 +39,7 @@ class ImplicitCastTest {
         "bit_get('1', 0)",
         "'9007199254740993' + '1'",
         "'1' / '2'",
+        "TIMESTAMP'2020-01-01' + '1'",
         "pmod('1', '2')",
         "if('y', 1, 2)",
         "sort_array(array(1), 'true')",

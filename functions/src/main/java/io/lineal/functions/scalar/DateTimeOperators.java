@@ -115,6 +115,13 @@ final class DateTimeOperators {
       FunctionFamily family, String name, String left, String right, String result) {
     Overload overload =
         family.define(name + "(" + left + ", " + right + ") -> " + result, FALLIBLE);
+    // Spark reads no string operand as an interval, whose unit would be a guess.
+    if (left.startsWith("INTERVAL")) {
+      overload.requireLosslessCasts(0);
+    }
+    if (right.startsWith("INTERVAL")) {
+      overload.requireLosslessCasts(1);
+    }
     String tryName = TRY_NAMES.get(name);
     return (tryName == null ? overload : overload.addTryVariant(tryName))
         .requireWidening()

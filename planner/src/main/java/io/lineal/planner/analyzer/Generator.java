@@ -1,11 +1,11 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.functions.type.CastPolicy;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
+import io.lineal.functions.type.CastPolicy;
 import io.lineal.planner.analyzer.ExpressionAnalyzer.NamedValue;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
@@ -164,7 +164,8 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
       if (!CastPolicy.LOSSLESS.permitsWithoutParsing(row.type(), rowType)) {
         throw SqlErrors.createInvalid(
             node,
-            "stack cannot convert a row of %s to %s without changing values. Cast the values of each column to one type".formatted(row.type(), rowType));
+            "stack cannot convert a row of %s to %s without changing values. Cast the values of each column to one type"
+                .formatted(row.type(), rowType));
       }
     }
     return array;
@@ -175,7 +176,8 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
     for (SqlNode keyNode : keys) {
       DataType keyType = analyzer.analyzeExpression(keyNode).type();
       if (!keyType.equals(DataType.STRING)) {
-        throw SqlErrors.createInvalid(keyNode, "A key of json_tuple must be STRING, not " + keyType);
+        throw SqlErrors.createInvalid(
+            keyNode, "A key of json_tuple must be STRING, not " + keyType);
       }
       String key = (String) analyzer.context().evaluateConstant(keyNode, DataType.STRING, name);
       values.add(
