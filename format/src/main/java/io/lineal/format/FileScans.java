@@ -8,14 +8,14 @@ import io.lineal.format.json.JsonReader;
 import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.ScanInput;
 import io.lineal.format.scan.ScanMemory;
-import io.lineal.storage.Store;
+import io.lineal.storage.RangeReader;
 
 /** Reads the files of a {@link TableScan}. */
 public final class FileScans {
   private FileScans() {}
 
   /** Opens a scan that never spills. */
-  public static TaskInput open(Store store, TableScan scan, int taskCount, TaskRange tasks) {
+  public static TaskInput open(RangeReader store, TableScan scan, int taskCount, TaskRange tasks) {
     return open(store, scan, taskCount, tasks, ScanMemory.UNLIMITED);
   }
 
@@ -24,7 +24,7 @@ public final class FileScans {
    * of a task do not depend on the batch that reads it.
    */
   public static TaskInput open(
-      Store store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
+      RangeReader store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
     return new ScanInput(
         store,
         scan,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Durable objects, addressed by {@code file://} or {@code s3://} URI. Thread-safe. Implementations
  * retry transient errors, then throw STORE_UNAVAILABLE, after which a write's outcome is unknown.
  */
-public interface Store {
+public interface Store extends RangeReader {
   /** An object; {@code version} changes whenever its content is replaced. */
   record ObjectInfo(String uri, long size, String version, long modifiedTimeMillis) {}
 
@@ -20,14 +20,6 @@ public interface Store {
 
   /** Returns the whole object, or null if it does not exist. */
   byte @Nullable [] readObject(String uri);
-
-  /**
-   * Fills {@code target} with the bytes from {@code offset}.
-   *
-   * @param expectedVersion null accepts any version
-   * @throws ObjectChangedException if the object is missing, too short or of another version
-   */
-  void readRange(String uri, @Nullable String expectedVersion, long offset, ByteBuffer target);
 
   /**
    * Durably creates or replaces an object in one bounded request; readers never see a part. The

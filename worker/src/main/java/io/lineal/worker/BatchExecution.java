@@ -74,7 +74,7 @@ final class BatchExecution {
             operatorBudget.getLimitBytes() / 4 * 3,
             () -> SpillFile.createForInput(Objects.requireNonNull(context)),
             resources.memory().getFetchBudget());
-    inputs = new BatchInputs(command, job, resources.store(), scanMemory, this::checkNotCancelled);
+    inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
     mountCheck = job.getMountCheck();
     stage = job.acquireStage(command.batch().stage());
   }

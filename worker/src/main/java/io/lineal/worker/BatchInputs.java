@@ -18,7 +18,6 @@ import io.lineal.format.FileScans;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.StageExchange;
-import io.lineal.storage.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +36,7 @@ final class BatchInputs implements AutoCloseable {
 
   private final StagePlan stage;
 
-  private final Store store;
+  private final TableReaders tableReaders;
   private final ScanMemory scanMemory;
   private final IdentityHashMap<TableScan, TaskInput> prefetchedScans = new IdentityHashMap<>();
   private final Runnable cancellationCheck;
@@ -59,12 +58,11 @@ final class BatchInputs implements AutoCloseable {
   BatchInputs(
       CoordinatorMessage.RunBatch command,
       JobState job,
-      Store store,
       ScanMemory scanMemory,
       Runnable cancellationCheck) {
     this.command = command;
 
-    this.store = store;
+    tableReaders = job.getTableReaders();
     this.scanMemory = scanMemory;
     this.cancellationCheck = cancellationCheck;
     stage = job.getPlan().getStage(command.batch().stage().stageId());
@@ -143,7 +141,12 @@ final class BatchInputs implements AutoCloseable {
 
   private TaskInput startScan(TableScan scan) {
     scanInputs.add(
-        FileScans.open(store, scan, stage.taskCount(), command.getPartitions(), scanMemory));
+        FileScans.open(
+            tableReaders.getReader(scan),
+            scan,
+            stage.taskCount(),
+            command.getPartitions(),
+            scanMemory));
     return scanInputs.getLast();
   }
 

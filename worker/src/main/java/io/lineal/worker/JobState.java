@@ -29,6 +29,7 @@ final class JobState {
   private final WorkerResources resources;
   private final JobExchange exchange;
   private final MountCheck mountCheck;
+  private final TableReaders tableReaders;
   private final Map<StageAttempt, StageState> stages = new HashMap<>();
   private final Object functionsLock = new Object();
   private volatile @Nullable FunctionRegistry functions;
@@ -40,6 +41,7 @@ final class JobState {
     plan = message.plan();
     JobLayout.listJobDataRoots(message.rootUri()).forEach(resources.store()::restrictToOwner);
     mountCheck = new MountCheck(resources.store(), message.rootUri());
+    tableReaders = new TableReaders(plan, resources.store(), resources.exchange());
     this.exchange = exchange;
   }
 
@@ -49,6 +51,10 @@ final class JobState {
 
   MountCheck getMountCheck() {
     return mountCheck;
+  }
+
+  TableReaders getTableReaders() {
+    return tableReaders;
   }
 
   JobExchange getExchange() {
@@ -81,6 +87,7 @@ final class JobState {
   void endJob() {
     ended = true;
     exchange.close();
+    tableReaders.close();
     List.copyOf(stages.keySet()).forEach(this::releaseStage);
     deleteJarsIfEnded();
   }

@@ -1,7 +1,7 @@
 package io.lineal.format.scan;
 
 import io.lineal.core.table.InputFile;
-import io.lineal.storage.Store;
+import io.lineal.storage.RangeReader;
 import io.lineal.storage.StoreErrors;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PinnedFile {
   /** Equal identities have equal content. A file without a version is immutable. */
-  public record Identity(Store store, String uri, long size, @Nullable String version) {}
+  public record Identity(RangeReader store, String uri, long size, @Nullable String version) {}
 
   private record Prefetch(int length, CompletableFuture<ByteBuffer> content) {}
 
-  private final Store store;
+  private final RangeReader store;
   private final InputFile file;
   private final NavigableMap<Long, Prefetch> prefetches = new TreeMap<>();
 
-  public PinnedFile(Store store, InputFile file) {
+  public PinnedFile(RangeReader store, InputFile file) {
     this.store = store;
     this.file = file;
   }

@@ -15,7 +15,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.format.pruning.BoundsPruner;
-import io.lineal.storage.Store;
+import io.lineal.storage.RangeReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -32,7 +32,7 @@ public final class ScanInput implements TaskInput {
 
   private static final int PREFETCHED_FILE_COUNT = 16;
 
-  private final Store store;
+  private final RangeReader store;
   private final Function<FileRequest, FileReader> readerFactory;
   private final MemoryBudget readAheadBudget;
   private final int taskCount;
@@ -57,7 +57,7 @@ public final class ScanInput implements TaskInput {
   private final @Nullable FlatColumn[] partitionValues;
 
   public ScanInput(
-      Store store,
+      RangeReader store,
       TableScan scan,
       int taskCount,
       TaskRange tasks,

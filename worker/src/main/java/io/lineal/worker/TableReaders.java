@@ -1,0 +1,100 @@
+package io.lineal.worker;
+
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.TableScan;
+import io.lineal.shuffle.api.Exchange;
+import io.lineal.storage.RangeReader;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.cache.InputCache;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Where the scans of one job get their bytes. A remote table whose columns a lookup reads again
+ * passes through a cache on the worker's disk.
+ */
+final class TableReaders implements AutoCloseable {
+  private static final Duration EVICTION_INTERVAL = Duration.ofMillis(100);
+
+  /** Several times what a disk can write between two evictions. */
+  private static final long MIN_FREE_BYTES = 2L << 30;
+
+  /** The leader treats a disk as nearly full when less than an eighth of its segments is free. */
+  private static final int SEGMENT_RESERVE_DIVISOR = 4;
+
+  private final Store store;
+  private final InputCache cache;
+  private final RangeReader firstReader;
+  private final RangeReader lookupReader;
+  private final Set<String> cachedLocations = new HashSet<>();
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
+
+  TableReaders(JobPlan plan, Store store, Exchange exchange) {
+    this.store = store;
+    cache = new InputCache(store, new DataDisk(exchange), System::nanoTime);
+    firstReader = cache::readAndKeepRange;
+    lookupReader = cache::readRange;
+    plan.stages().forEach(stage -> addCachedLocations(stage.root()));
+    if (!cachedLocations.isEmpty()) {
+      Thread.ofPlatform().name("input-cache").daemon().start(this::evictUntilClosed);
+    }
+  }
+
+  RangeReader getReader(TableScan scan) {
+    if (!cachedLocations.contains(scan.location())) {
+      return store;
+    }
+    return List.of().equals(scan.pairedColumns()) ? firstReader : lookupReader;
+  }
+
+  /** Deletes the cache's files in the background. */
+  @Override
+  public void close() {
+    closeSignal.countDown();
+  }
+
+  private void addCachedLocations(PlanNode node) {
+    if (node instanceof PlanNode.RowLookup lookup) {
+      TableScan scan = lookup.scan().scan();
+      if (!scan.location().startsWith(Uris.FILE_PREFIX)
+          && !Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
+        cachedLocations.add(scan.location());
+      }
+    }
+    node.getInputs().forEach(this::addCachedLocations);
+  }
+
+  private void evictUntilClosed() {
+    try (cache) {
+      while (!closeSignal.await(EVICTION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+        cache.evictExcess();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private record DataDisk(Exchange exchange) implements InputCache.Disk {
+    @Override
+    public Path allocatePath() throws IOException {
+      return exchange.allocatePath(".input");
+    }
+
+    @Override
+    public long getSpareBytes() {
+      return exchange.getDirectory().toFile().getUsableSpace()
+          - MIN_FREE_BYTES
+          - exchange.sumSegmentBytes() / SEGMENT_RESERVE_DIVISOR;
+    }
+  }
+}
