@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -203,6 +204,11 @@ final class BatchInputs implements AutoCloseable {
     @Override
     public void addPruningPredicate(Expression predicate) {
       input.addPruningPredicate(predicate);
+    }
+
+    @Override
+    public void setTransientColumns(Set<Integer> columns) {
+      input.setTransientColumns(columns);
     }
 
     @Override

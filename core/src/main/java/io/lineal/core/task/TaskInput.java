@@ -2,6 +2,7 @@ package io.lineal.core.task;
 
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The input of one leaf operator for a whole batch. One thread reads its tasks in rising order. */
@@ -17,6 +18,12 @@ public interface TaskInput extends AutoCloseable {
    * not true. Called before the first page. It changes neither a row's task nor its id.
    */
   default void addPruningPredicate(Expression predicate) {}
+
+  /**
+   * Promises that the caller uses these columns of a page only until it asks for the next page or
+   * closes the input, so their arrays may then be overwritten. Called before the first page.
+   */
+  default void setTransientColumns(Set<Integer> columns) {}
 
   /** Returns the size of the decoded data that the input holds between pages. */
   default long getRetainedBytes() {

@@ -2,6 +2,7 @@ package io.lineal.format.scan;
 
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public interface FileReader extends AutoCloseable {
    * Replaces the predicate of the request, which a reader that was opened ahead of time predates.
    */
   default void setPruningPredicate(@Nullable Expression predicate) {}
+
+  /** Like {@code TaskInput.setTransientColumns}, for indexes in the scan's schema. */
+  default void setTransientColumns(Set<Integer> columns) {}
 
   /** Fails if the next batch would start inside a row; skips this batch's unread rows. */
   default void verifyBatchEnd() {}

@@ -18,7 +18,10 @@ import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.storage.RangeReader;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,7 @@ public final class ScanInput implements TaskInput {
 
   private final Map<Integer, PinnedFile> upcomingFiles = new HashMap<>();
   private TableScan scan;
+  private Set<Integer> transientColumns = Set.of();
   private int fileIndex;
   private long fileStart;
   private @Nullable FileReader reader;
@@ -93,6 +97,7 @@ public final class ScanInput implements TaskInput {
       if (start < end && (reader != null || !isPruned(file))) {
         if (reader == null) {
           reader = openFile(file);
+          reader.setTransientColumns(transientColumns);
         }
         Page page = reader.readPage(start, end);
         if (page != null) {
@@ -114,6 +119,15 @@ public final class ScanInput implements TaskInput {
   @Override
   public void addPruningPredicate(Expression predicate) {
     scan = scan.addPruningPredicate(predicate);
+  }
+
+  @Override
+  public void setTransientColumns(Set<Integer> columns) {
+    transientColumns =
+        IntStream.range(0, scan.columns().size())
+            .filter(columns::contains)
+            .mapToObj(scan.columns()::get)
+            .collect(Collectors.toSet());
   }
 
   /** Row ids count the rows of skipped files too, so a scan that has them opens every file. */

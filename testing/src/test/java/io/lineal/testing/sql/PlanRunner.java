@@ -38,6 +38,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -252,6 +253,11 @@ final class PlanRunner {
         @Override
         public void addPruningPredicate(Expression predicate) {
           input.addPruningPredicate(predicate);
+        }
+
+        @Override
+        public void setTransientColumns(Set<Integer> columns) {
+          input.setTransientColumns(columns);
         }
 
         @Override
