@@ -58,3 +58,11 @@ It keeps an error where Spark skips a
 malformed argument beside a NULL, because a page is evaluated one argument at a time. It also keeps calls that Spark's
 analysis rejects but that have one meaning, such as `nvl` with three arguments, since refusing them would break working
 scripts for no gain. [Implicit casts](implicit-casts.md) has the rule for argument types. These rules are regular expressions, so a broad one can hide a new fault in the functions that it names.
+
+## Strings that are not valid UTF-8
+
+The differential had no such value, and two of them showed 209 differences in about 25 functions. Parquet files can hold these strings, so refusing them in the scan
+would have closed tables that 0.2.0 wrote. Refusing them in every function that reads characters would fail a night for one byte in `lower(url)`.
+Each function now does what Spark does: regular expressions, `split_part` and `url_decode` substitute U+FFFD as Java does, case conversions as Unicode recommends, and
+searches and trimming step by each character's first byte. Three cases fail instead, because Spark's result is arbitrary. The harness prints decoded strings, which
+hid differences in the bytes, so 240 calls were also compared through `hex`.

@@ -24,6 +24,7 @@ import io.lineal.functions.kernel.CompiledArgument;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
+import io.lineal.functions.string.MalformedUtf8;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.functions.value.Columns;
 import io.lineal.functions.value.ValueSet;
@@ -262,7 +263,11 @@ public final class MapFunctions {
     return createConstructor(
         (row, entries) -> {
           Pattern keyPattern = keyDelimiter.apply(row);
-          for (String entry : splitText(row.getString(0), entryDelimiter.apply(row), -1)) {
+          Pattern entryPattern = entryDelimiter.apply(row);
+          if (entryPattern.pattern().isEmpty() || keyPattern.pattern().isEmpty()) {
+            MalformedUtf8.requireValid(row.getSlice(0));
+          }
+          for (String entry : splitText(row.getString(0), entryPattern, -1)) {
             String[] parts = splitText(entry, keyPattern, 2);
             JavaValues.appendValue(DataType.STRING, entries.getFieldBuilder(0), parts[0]);
             JavaValues.appendValue(

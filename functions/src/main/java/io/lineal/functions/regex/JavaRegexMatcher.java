@@ -3,7 +3,6 @@ package io.lineal.functions.regex;
 import io.lineal.core.task.Cancellation;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
-import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -28,11 +27,6 @@ final class JavaRegexMatcher implements RegexMatcher {
   public void resetText(Slice newText) {
     text.setRange(newText.bytes, newText.start, newText.end);
     decoded = text.toString();
-    // Malformed bytes decode to replacement characters, whose positions have no byte index.
-    if (decoded.indexOf('\ufffd') >= 0
-        && !text.hasSameBytes(decoded.getBytes(StandardCharsets.UTF_8))) {
-      decoded = new String(text.bytes, text.start, text.getLength(), StandardCharsets.ISO_8859_1);
-    }
     hasOneBytePerCharacter = decoded.length() == text.getLength();
     cursorCharacter = 0;
     cursorByte = text.start;

@@ -2,6 +2,7 @@ package io.lineal.functions.regex;
 
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
+import io.lineal.functions.string.MalformedUtf8;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +12,15 @@ final class Regex implements RegexMatcher {
   private final int groupCount;
   private final RegexMatcher generalMatcher;
   private final @Nullable Utf8RegexMatcher utf8Matcher;
+  private final Slice text = new Slice();
   private RegexMatcher matcher;
 
-  Regex(String text) {
-    pattern = Pattern.compile(text);
+  Regex(String source) {
+    pattern = Pattern.compile(source);
     groupCount = pattern.matcher("").groupCount();
-    LiteralMatcher literalMatcher = LiteralMatcher.compilePattern(text);
+    LiteralMatcher literalMatcher = LiteralMatcher.compilePattern(source);
     generalMatcher = literalMatcher == null ? new JavaRegexMatcher(pattern) : literalMatcher;
-    RegexStep firstStep = literalMatcher == null ? RegexCompiler.compilePattern(text) : null;
+    RegexStep firstStep = literalMatcher == null ? RegexCompiler.compilePattern(source) : null;
     utf8Matcher = firstStep == null ? null : new Utf8RegexMatcher(firstStep, groupCount);
     matcher = generalMatcher;
   }
@@ -46,10 +48,22 @@ final class Regex implements RegexMatcher {
     return group;
   }
 
+  /**
+   * Returns the text that the positions of a match refer to, in which malformed bytes are replaced.
+   */
+  Slice getText() {
+    return text;
+  }
+
   @Override
-  public void resetText(Slice text) {
-    matcher =
-        utf8Matcher != null && Utf8RegexMatcher.supportsText(text) ? utf8Matcher : generalMatcher;
+  public void resetText(Slice newText) {
+    text.setRange(newText.bytes, newText.start, newText.end);
+    if (utf8Matcher != null && Utf8RegexMatcher.supportsText(text)) {
+      matcher = utf8Matcher;
+    } else {
+      matcher = generalMatcher;
+      MalformedUtf8.replaceAsJava(text);
+    }
     matcher.resetText(text);
   }
 

@@ -17,6 +17,7 @@ import io.lineal.functions.kernel.KernelNode;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
+import io.lineal.functions.string.MalformedUtf8;
 import io.lineal.functions.string.Utf8;
 import io.lineal.functions.value.Columns;
 import java.util.function.ToIntBiFunction;
@@ -77,7 +78,10 @@ public final class RegexFunctions {
             site -> {
               CompiledArgument<Regex> pattern = compilePattern(site);
               return Kernels.computeLong(
-                  row -> function.applyAsInt(row.getSlice(0), startSearch(pattern, row)));
+                  row -> {
+                    Regex matcher = startSearch(pattern, row);
+                    return function.applyAsInt(matcher.getText(), matcher);
+                  });
             });
   }
 
@@ -117,7 +121,7 @@ public final class RegexFunctions {
                 Regex.requireGroup(group, row.getElementCount(boundsArgument) / 2 - 1);
                 long[] offsets = Columns.getLongs(row.getElements(boundsArgument));
                 int index = row.getElementStart(boundsArgument) + 2 * group;
-                Slice text = row.getSlice(0);
+                Slice text = MalformedUtf8.replaceAsJava(row.getSlice(0));
                 output.appendBytes(
                     text.bytes,
                     text.start + (int) offsets[index],
@@ -134,7 +138,7 @@ public final class RegexFunctions {
           ArrayColumnBuilder array = (ArrayColumnBuilder) output;
           LongColumnBuilder offsets = (LongColumnBuilder) array.getElementBuilder();
           Regex matcher = startSearch(pattern, row);
-          int textStart = row.getSlice(0).start;
+          int textStart = matcher.getText().start;
           int groupLimit = matcher.findNext() ? matcher.getGroupCount() : -1;
           for (int group = 0; group <= groupLimit; group++) {
             offsets.appendLong(Math.max(matcher.getStart(group) - textStart, 0));
@@ -157,22 +161,23 @@ public final class RegexFunctions {
     while (matcher.findNext()) {
       matcher.requireGroup(group);
       elements.appendBytes(
-          row.getSlice(0).bytes,
+          matcher.getText().bytes,
           Math.max(matcher.getStart(group), 0),
           matcher.getEnd(group) - matcher.getStart(group));
     }
   }
 
   private static void appendParts(Arguments row, Regex matcher, BytesColumnBuilder elements) {
-    Slice text = row.getSlice(0);
     int limit = row.getInt(2, -1);
-    boolean splitsCharacters = row.getSlice(1).getLength() == 0;
+    if (row.getSlice(1).getLength() == 0) {
+      appendCharacters(row.getSlice(0), limit, elements);
+      return;
+    }
+    Slice text = matcher.getText();
     int start = text.start;
     for (int partCount = 1; partCount != limit && matcher.findNext(); ) {
-      // An empty match produces no empty part at the start, nor does the empty pattern at the end.
-      if (matcher.getEnd(0) > text.start
-          && !(splitsCharacters
-              && (matcher.getStart(0) == text.end || matcher.getStart(0) == start))) {
+      // An empty match produces no empty part at the start.
+      if (matcher.getEnd(0) > text.start) {
         elements.appendBytes(text.bytes, start, matcher.getStart(0) - start);
         start = matcher.getEnd(0);
         partCount++;
@@ -181,13 +186,26 @@ public final class RegexFunctions {
     elements.appendBytes(text.bytes, start, text.end - start);
   }
 
+  /** The last of {@code limit} parts is the remaining text. */
+  private static void appendCharacters(Slice text, int limit, BytesColumnBuilder elements) {
+    int partCount = 0;
+    do {
+      int end =
+          ++partCount == limit
+              ? text.end
+              : Utf8.skipCharacters(text.bytes, text.start, text.end, 1);
+      elements.appendBytes(text.bytes, text.start, end - text.start);
+      text.start = end;
+    } while (text.start < text.end);
+  }
+
   private static Kernel createFirstMatch(CallSite site) {
     CompiledArgument<Regex> pattern = compilePattern(site);
     return Kernels.computeBytes(
         (row, output) -> {
           Regex matcher = startSearch(pattern, row);
           if (matcher.findNext() && matcher.getEnd(0) > matcher.getStart(0)) {
-            output.appendBytes(row.getSlice(0).bytes, matcher.getStart(0), matcher.getEnd(0));
+            output.appendBytes(matcher.getText().bytes, matcher.getStart(0), matcher.getEnd(0));
           } else {
             row.setNullResult();
           }
@@ -204,7 +222,7 @@ public final class RegexFunctions {
             throw RowErrors.createInvalidArgument("the position must be positive");
           }
           Regex matcher = pattern.getValue(row);
-          Slice text = row.getSlice(0);
+          Slice text = MalformedUtf8.replaceAsJava(row.getSlice(0));
           int copied = text.start;
           text.start = Utf8.skipCharacters(text.bytes, text.start, text.end, row.getInt(3, 1) - 1L);
           matcher.resetText(text);

@@ -20,11 +20,16 @@ final class LikePattern {
   private final int[] tokens;
 
   private final boolean hasAnyCharacter;
+
+  /** Whether U+FFFD matches a malformed byte depends on Spark's optimizer, so that case fails. */
+  private final boolean hasReplacementCharacter;
+
   private final Slice[] segments;
 
   LikePattern(String pattern, String escape) {
     tokens = parseTokens(pattern, escape);
     hasAnyCharacter = Arrays.stream(tokens).anyMatch(token -> token == ANY_CHARACTER);
+    hasReplacementCharacter = pattern.contains("\ufffd");
     List<Slice> literals = new ArrayList<>();
     ByteArrayOutputStream literal = new ByteArrayOutputStream();
     for (int i = 0; i <= tokens.length; i++) {
@@ -39,7 +44,11 @@ final class LikePattern {
   }
 
   boolean matchesText(Slice text) {
+    if (hasReplacementCharacter) {
+      MalformedUtf8.requireValid(text);
+    }
     if (hasAnyCharacter) {
+      MalformedUtf8.replaceAsJava(text);
       return matchesTokens(text.bytes, text.start, text.end);
     }
     Slice prefix = segments[0];

@@ -102,7 +102,19 @@ public final class StringFunctions {
     family.defineLong(
         "find_in_set(STRING, STRING) -> INT",
         TOTAL,
-        row -> Arrays.asList(row.getString(1).split(",", -1)).indexOf(row.getString(0)) + 1L);
+        row -> findInSet(row.getSlice(0).copyBytes(), row.getSlice(1)));
+  }
+
+  private static long findInSet(byte[] value, Slice list) {
+    Slice element = new Slice();
+    for (int position = 1, start = list.start; start <= list.end; position++) {
+      int comma = Utf8.findByte(list.bytes, start, list.end, ',');
+      if (element.setRange(list.bytes, start, comma < 0 ? list.end : comma).hasSameBytes(value)) {
+        return position;
+      }
+      start = element.end + 1;
+    }
+    return 0;
   }
 
   /** As in Spark, a NULL start position gives 0. */
@@ -119,13 +131,18 @@ public final class StringFunctions {
     if (firstPosition < 1 || pattern.getLength() == 0) {
       return firstPosition < 1 ? 0 : 1;
     }
-    int index =
-        Utf8.findBytes(
-            text.bytes,
-            Utf8.skipCharacters(text.bytes, text.start, text.end, firstPosition - 1L),
-            text.end,
-            pattern);
-    return index < 0 ? 0 : Utf8.countCharacters(text.bytes, text.start, index) + 1;
+    long position = firstPosition;
+    int start = Utf8.skipCharacters(text.bytes, text.start, text.end, firstPosition - 1L);
+    for (int index; (index = Utf8.findBytes(text.bytes, start, text.end, pattern)) >= 0; ) {
+      int characterCount = Utf8.countCharacters(text.bytes, start, index);
+      position += characterCount;
+      start = Utf8.skipCharacters(text.bytes, start, text.end, characterCount);
+      // In malformed text, equal bytes can begin inside a character, which is no match.
+      if (start == index) {
+        return position;
+      }
+    }
+    return 0;
   }
 
   private static Kernel createLike(CallSite site, boolean ignoresCase) {
@@ -179,7 +196,9 @@ public final class StringFunctions {
           return new BytesColumn(input.rowCount(), bytes, offsets, input.nulls());
         },
         Kernels.computeBytes(
-            (row, output) -> output.appendString(conversion.apply(row.getString(0)))));
+            (row, output) ->
+                output.appendString(
+                    conversion.apply(MalformedUtf8.decodeAsUnicode(row.getSlice(0))))));
   }
 
   private static void writeReplaced(Arguments row, TextBuffer output) {

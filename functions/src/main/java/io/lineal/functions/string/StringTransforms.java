@@ -19,7 +19,17 @@ final class StringTransforms {
 
   static void defineFunctions(FunctionFamily family) {
     family.defineObject(
-        "initcap(STRING) -> STRING", TOTAL, row -> LetterCase.capitalizeWords(row.getString(0)));
+        "initcap(STRING) -> STRING",
+        TOTAL,
+        row -> LetterCase.capitalizeWords(MalformedUtf8.decodeAsUnicode(row.getSlice(0))));
+    family.defineLong(
+        "is_valid_utf8(STRING) -> BOOLEAN",
+        TOTAL,
+        row -> MalformedUtf8.isValid(row.getSlice(0)) ? 1 : 0);
+    family.defineObject(
+        "make_valid_utf8(STRING) -> STRING",
+        TOTAL,
+        row -> MalformedUtf8.decodeAsUnicode(row.getSlice(0)));
     family.defineBytes("reverse(STRING) -> STRING", TOTAL, StringTransforms::writeReversed);
     family
         .define("reverse(ARRAY<T>) -> ARRAY<T>", TOTAL)
@@ -37,10 +47,8 @@ final class StringTransforms {
         "chr");
     family.defineLong(
         "levenshtein(STRING, STRING) -> INT",
-        TOTAL,
-        row ->
-            computeEditDistance(
-                row.getString(0).codePoints().toArray(), row.getString(1).codePoints().toArray()));
+        FALLIBLE,
+        row -> computeEditDistance(getCodePoints(row, 0), getCodePoints(row, 1)));
     family
         .define("elt(INT, STRING, STRING...) -> STRING", FALLIBLE)
         .acceptNulls()
@@ -86,6 +94,10 @@ final class StringTransforms {
               }
             });
     return result.toString();
+  }
+
+  private static int[] getCodePoints(Arguments row, int argument) {
+    return MalformedUtf8.requireValid(row.getSlice(argument)).toString().codePoints().toArray();
   }
 
   private static int computeEditDistance(int[] left, int[] right) {

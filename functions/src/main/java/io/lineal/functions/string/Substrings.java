@@ -76,8 +76,9 @@ final class Substrings {
   }
 
   private static void writePart(Arguments row, TextBuffer output) {
-    Slice text = row.getSlice(0);
-    Slice delimiter = row.getSlice(1);
+    Slice delimiter = MalformedUtf8.replaceAsJava(row.getSlice(1));
+    Slice text =
+        delimiter.getLength() == 0 ? row.getSlice(0) : MalformedUtf8.replaceAsJava(row.getSlice(0));
     long part = row.getLong(2);
     if (part == 0) {
       throw RowErrors.createInvalidArgument("the part number must not be 0");
@@ -154,17 +155,28 @@ final class Substrings {
       }
       text.start = next;
     }
-    while (trimsEnd && text.start < text.end) {
-      int previous = text.end - 1;
-      while (previous > text.start && Utf8.isContinuation(text.bytes[previous])) {
-        previous--;
-      }
-      if (!isTrimmed(text.bytes, previous, text.end, characters)) {
-        break;
-      }
-      text.end = previous;
+    if (trimsEnd) {
+      text.end = findTrimmedEnd(text, characters);
     }
     text.appendTo(output);
+  }
+
+  private static int findTrimmedEnd(Slice text, @Nullable Slice characters) {
+    if (characters == null || Utf8.isAscii(text)) {
+      int end = text.end;
+      while (end > text.start && isTrimmed(text.bytes, end - 1, end, characters)) {
+        end--;
+      }
+      return end;
+    }
+    // Only a forward scan finds the character boundaries of text that may be malformed.
+    int end = text.start;
+    for (int start = text.start; start < text.end; ) {
+      int next = Utf8.skipCharacters(text.bytes, start, text.end, 1);
+      end = isTrimmed(text.bytes, start, next, characters) ? end : next;
+      start = next;
+    }
+    return end;
   }
 
   private static boolean isTrimmed(byte[] bytes, int start, int end, @Nullable Slice characters) {

@@ -11,6 +11,7 @@ import io.lineal.functions.kernel.CompiledArgument;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.Slice;
+import io.lineal.functions.string.MalformedUtf8;
 import io.lineal.functions.string.Utf8;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -84,7 +85,7 @@ public final class UrlFunctions {
   private static void writeDecoded(Arguments row, TextBuffer output) {
     Slice text = row.getSlice(0);
     if (Utf8.findEither(text.bytes, text.start, text.end, '%', '+') < 0) {
-      text.appendTo(output);
+      MalformedUtf8.replaceAsJava(text).appendTo(output);
     } else {
       output.appendString(URLDecoder.decode(text.toString(), StandardCharsets.UTF_8));
     }
