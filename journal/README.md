@@ -57,6 +57,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [transport](transport.md) | Connections, authentication and TLS |
 | [parquet-codec](parquet-codec.md) | Why Lineal has its own Parquet reader and writer |
 | [parquet-statistics](parquet-statistics.md) | Which statistics and footer fields to trust |
+| [legacy-timestamps](legacy-timestamps.md) | Spark's Julian timestamps in every zone |
 | [large-parquet-pages](large-parquet-pages.md) | Splitting and streaming pages of 100 MB |
 | [parquet-string-writer](parquet-string-writer.md) | Encoding and compressing long strings |
 | [text-formats](text-formats.md) | Splitting and inferring CSV and JSON Lines |
@@ -81,6 +82,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [performance-0.2.0](performance-0.2.0.md) | The figures of release 0.2.0 |
 | [spark-compatibility](spark-compatibility.md) | Whole queries compared with Spark |
 | [spark-differential](spark-differential.md) | Every function compared with a running Spark |
+| [implicit-casts](implicit-casts.md) | Which casts a call may add |
 | [query-semantics](query-semantics.md) | Clause combinations, aggregates and ignored syntax |
 | [realistic-benchmark](realistic-benchmark.md) | Realistic logs, and a start-up cache that has not seen the job |
 | [fault-audit](fault-audit.md) | Client histories under faults, checked against the promises |
