@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,32 @@ class RemoteStoreTest {
     while (budget.getReservedBytes() > 0) {
       Thread.sleep(10);
     }
+  }
+
+  @Test
+  void stalledFileDoesNotDelayTheRequestsForLaterFiles() {
+    Path[] paths = new Path[3];
+    for (int i = 0; i < paths.length; i++) {
+      paths[i] = writeNumbers(directory.resolve(i + ".parquet"), "parquet", 400_000);
+    }
+    TableScan scan = moveToRemoteStore(planScan(paths));
+    Semaphore laterBytes = new Semaphore(0);
+    Store store =
+        new RecordingStore() {
+          @Override
+          public void readRange(String uri, String version, long offset, ByteBuffer target) {
+            if (uri.endsWith("/0.parquet")) {
+              // The values alone have 8 bytes per row.
+              laterBytes.acquireUninterruptibly(2 * 400_000 * 8);
+              laterBytes.release(2 * 400_000 * 8);
+            } else {
+              laterBytes.release(target.remaining());
+            }
+            super.readRange(uri, version, offset, target);
+          }
+        };
+
+    assertThat(readFirstColumn(store, scan)).hasSize(3 * 400_000);
   }
 
   @Test
@@ -160,8 +187,12 @@ class RemoteStoreTest {
   }
 
   private Path writeNumbers(String format, int rowCount) {
+    return writeNumbers(directory.resolve("t." + format), format, rowCount);
+  }
+
+  private static Path writeNumbers(Path path, String format, int rowCount) {
     return writeWithDuckDb(
-        directory.resolve("t." + format),
+        path,
         "SELECT range AS id, (hash(range) >> 1)::BIGINT AS value FROM range(" + rowCount + ")",
         "FORMAT " + format);
   }

@@ -48,8 +48,8 @@ public interface FileReader extends AutoCloseable {
    */
   default void verifyOpenPages() {}
 
-  /** Fetches what the first page of the batch needs, and decodes nothing. */
-  default void prefetchFirstRows() {}
+  /** Starts to fetch what the batch needs of a remote file, and decodes nothing. */
+  default void prefetchRows() {}
 
   @Override
   void close();

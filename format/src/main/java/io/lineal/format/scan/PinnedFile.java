@@ -1,32 +1,42 @@
 package io.lineal.format.scan;
 
 import io.lineal.core.table.InputFile;
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.storage.RangeReader;
 import io.lineal.storage.StoreErrors;
 import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ranged reads of one version of a file, by one thread. Readers announce their next ranges, so that
  * requests to a remote store overlap with each other and with decoding.
  */
-public final class PinnedFile {
+public final class PinnedFile implements AutoCloseable {
   /** Equal identities have equal content. A file without a version is immutable. */
   public record Identity(RangeReader store, String uri, long size, @Nullable String version) {}
 
-  private record Prefetch(int length, CompletableFuture<ByteBuffer> content) {}
+  /** The most that a reader holds of the ranges that it consumes side by side. */
+  public static final int MAX_OPEN_BYTES = 32 << 20;
+
+  private static final int MAX_TAIL_BYTES = 256 << 10;
 
   private final RangeReader store;
   private final InputFile file;
-  private final NavigableMap<Long, Prefetch> prefetches = new TreeMap<>();
+  private final RequestQueue requests;
 
+  /** The end of a remote file. The read of a footer also covers the indexes that precede it. */
+  private ByteBuffer tail = ByteBuffer.allocate(0);
+
+  /** Creates a file with little read-ahead, which need not be closed. */
   public PinnedFile(RangeReader store, InputFile file) {
+    this(store, file, new MemoryBudget(0));
+  }
+
+  public PinnedFile(RangeReader store, InputFile file, MemoryBudget readAheadBudget) {
     this.store = store;
     this.file = file;
+    requests = new RequestQueue(this::fetchRange, readAheadBudget);
   }
 
   public Identity getIdentity() {
@@ -50,60 +60,78 @@ public final class PinnedFile {
   }
 
   /**
-   * Starts to read a range of a remote file. It is kept until its last byte is read, or discarded.
+   * Announces ranges that the caller will consume side by side, after those announced before.
+   *
+   * @param expectedShare how much of each range the caller expects to need, from 0 to 1
    */
-  public void prefetchRange(long offset, int length) {
-    if (isRemote()
-        && length > 0
-        && offset >= 0
-        && length <= file.size() - offset
-        && findPrefetch(offset) == null) {
-      prefetches.put(
-          offset,
-          new Prefetch(
-              length,
-              BackgroundTasks.startTask(
-                  () -> {
-                    ByteBuffer content = ByteBuffer.allocate(length);
-                    fetchRange(offset, content.duplicate());
-                    return content;
-                  })));
+  public void announceRanges(List<FileRange> ranges, double expectedShare) {
+    if (isRemote()) {
+      requests.addRequests(
+          PlannedRequest.planRequests(
+              ranges.stream()
+                  .filter(range -> needsRequest(range) && !requests.hasRequest(range.start()))
+                  .toList()),
+          expectedShare);
     }
   }
 
-  /** Drops the prefetched ranges that end at or before {@code offset}. */
-  public void discardRanges(long offset) {
-    prefetches.entrySet().removeIf(entry -> entry.getKey() + entry.getValue().length() <= offset);
+  /** Starts to read a range of a remote file now. It is kept until it is read, or discarded. */
+  public void prefetchRange(long offset, int length) {
+    FileRange range = new FileRange(offset, offset + length);
+    if (isRemote() && needsRequest(range)) {
+      // A whole file stays, because its footer is read before the rest.
+      long usedBytes = length == file.size() ? Long.MAX_VALUE : length;
+      requests.addRequests(List.of(new PlannedRequest(range, usedBytes, 0)), 0);
+      requests.startRequests(range);
+    }
+  }
+
+  /** Drops what was announced or prefetched within {@code range}. */
+  public void discardRange(FileRange range) {
+    if (range.getLength() > 0) {
+      requests.discardRequests(range);
+    }
   }
 
   /** Fills {@code target} with the bytes from {@code offset}, and leaves its position unchanged. */
   public void readRange(long offset, ByteBuffer target) {
     ByteBuffer rest = target.slice();
+    long end = offset + rest.capacity();
+    if (offset >= getTailStart() && end <= file.size()) {
+      rest.put(0, tail, (int) (offset - getTailStart()), rest.capacity());
+      return;
+    }
     while (rest.hasRemaining()) {
       long position = offset + rest.position();
-      Map.Entry<Long, Prefetch> entry = findPrefetch(position);
-      if (entry == null) {
-        fetchRange(position, rest.slice());
-        return;
-      }
-      int start = (int) (position - entry.getKey());
-      int length = entry.getValue().length();
-      int count = Math.min(rest.remaining(), length - start);
-      rest.put(BackgroundTasks.awaitResult(entry.getValue().content()).slice(start, count));
-      // A whole file stays, because its footer is read before the rest.
-      if (start + count == length && length < file.size()) {
-        prefetches.remove(entry.getKey());
+      if (!requests.copyBytes(position, rest)) {
+        int length = (int) (Math.min(requests.getNextStart(position), end) - position);
+        fetchRange(position, rest.slice(rest.position(), length));
+        rest.position(rest.position() + length);
       }
     }
+    if (isRemote() && end == file.size() && rest.capacity() <= MAX_TAIL_BYTES) {
+      tail = ByteBuffer.allocate(rest.capacity()).put(rest.flip());
+    }
+  }
+
+  /** Starts no further request, and releases the memory of each running one when it ends. */
+  @Override
+  public void close() {
+    discardRange(new FileRange(0, file.size()));
+  }
+
+  private boolean needsRequest(FileRange range) {
+    return range.start() >= 0
+        && range.start() < Math.min(range.end(), getTailStart())
+        && range.end() <= file.size();
+  }
+
+  private long getTailStart() {
+    return file.size() - tail.capacity();
   }
 
   private void fetchRange(long offset, ByteBuffer target) {
     StoreErrors.runRequest(
         file.uri(), () -> store.readRange(file.uri(), file.version(), offset, target));
-  }
-
-  private Map.@Nullable Entry<Long, Prefetch> findPrefetch(long offset) {
-    Map.Entry<Long, Prefetch> entry = prefetches.floorEntry(offset);
-    return entry != null && offset < entry.getKey() + entry.getValue().length() ? entry : null;
   }
 }

@@ -7,28 +7,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A remote file that is opened in the background before its turn, so that the requests for its
- * footer and first rows overlap with other work. The owner calls exactly one of the two methods.
+ * footer and rows overlap with other work. The owner calls exactly one of the two methods.
  */
 final class ReadAhead {
-  /** The most that a reader fetches before its first row. */
-  private static final long MAX_FETCHED_BYTES = 40 << 20;
-
+  private final PinnedFile file;
   private final CompletableFuture<FileReader> reader;
   private final Runnable budgetRelease;
 
-  private ReadAhead(CompletableFuture<FileReader> reader, Runnable budgetRelease) {
+  private ReadAhead(PinnedFile file, CompletableFuture<FileReader> reader, Runnable budgetRelease) {
+    this.file = file;
     this.reader = reader;
     this.budgetRelease = budgetRelease;
   }
 
-  /** Returns null if {@code budget} is exhausted. */
+  /** Returns null if more than {@code maxReservedBytes} of {@code budget} would be reserved. */
   static @Nullable ReadAhead tryStart(
-      FileRequest request, Function<FileRequest, FileReader> readerFactory, MemoryBudget budget) {
-    long byteCount = Math.min(request.file().getSize(), MAX_FETCHED_BYTES);
-    if (!budget.tryReserve(byteCount)) {
+      FileRequest request,
+      Function<FileRequest, FileReader> readerFactory,
+      MemoryBudget budget,
+      long maxReservedBytes) {
+    long byteCount = Math.min(request.file().getSize(), RequestQueue.UNRESERVED_BYTES);
+    if (budget.getReservedBytes() + byteCount > maxReservedBytes || !budget.tryReserve(byteCount)) {
       return null;
     }
     return new ReadAhead(
+        request.file(),
         BackgroundTasks.startTask(() -> openReader(request, readerFactory)),
         () -> budget.release(byteCount));
   }
@@ -42,15 +45,23 @@ final class ReadAhead {
     }
   }
 
+  /** Closes the reader and its file, as soon as the background thread has left them. */
   void discardReader() {
-    var _ = reader.thenAccept(FileReader::close).whenComplete((_, _) -> budgetRelease.run());
+    var _ =
+        reader
+            .thenAccept(FileReader::close)
+            .whenComplete(
+                (_, _) -> {
+                  file.close();
+                  budgetRelease.run();
+                });
   }
 
   private static FileReader openReader(
       FileRequest request, Function<FileRequest, FileReader> readerFactory) {
     FileReader reader = readerFactory.apply(request);
     try {
-      reader.prefetchFirstRows();
+      reader.prefetchRows();
       return reader;
     } catch (RuntimeException e) {
       reader.close();

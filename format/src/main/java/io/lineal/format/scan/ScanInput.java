@@ -17,6 +17,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.storage.RangeReader;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -35,6 +36,9 @@ public final class ScanInput implements TaskInput {
 
   private static final int PREFETCHED_FILE_COUNT = 16;
 
+  /** Consecutive files are on different servers, so a slow one does not stop the others. */
+  private static final int READ_AHEAD_FILE_COUNT = 4;
+
   private final RangeReader store;
   private final Function<FileRequest, FileReader> readerFactory;
   private final MemoryBudget readAheadBudget;
@@ -43,7 +47,10 @@ public final class ScanInput implements TaskInput {
   private final long batchStart;
   private final long batchEnd;
 
-  private final Map<Integer, PinnedFile> upcomingFiles = new HashMap<>();
+  /** The open file and the later ones that are being fetched, by index. */
+  private final Map<Integer, PinnedFile> files = new HashMap<>();
+
+  private final Map<Integer, ReadAhead> readAheads = new HashMap<>();
   private TableScan scan;
   private Set<Integer> transientColumns = Set.of();
   private int fileIndex;
@@ -53,9 +60,6 @@ public final class ScanInput implements TaskInput {
 
   /** The row id of the current file's first row, for the current task. */
   private long fileRowId;
-
-  /** Of the file after the open one, or of the current file if none is open. */
-  private @Nullable ReadAhead readAhead;
 
   /** The partition value of each scanned column of the open file; null for a stored column. */
   private final @Nullable FlatColumn[] partitionValues;
@@ -160,27 +164,28 @@ public final class ScanInput implements TaskInput {
   }
 
   private void advanceFile() {
-    if (reader == null) {
-      discardReadAhead();
-    } else {
+    if (reader != null) {
       reader.verifyOpenPages();
     }
     closeReader();
-    upcomingFiles.remove(fileIndex);
+    closeFile(fileIndex);
     fileStart += scan.files().get(fileIndex).size();
     fileIndex++;
   }
 
   @Override
   public void close() {
-    discardReadAhead();
     closeReader();
+    List.copyOf(files.keySet()).forEach(this::closeFile);
   }
 
-  private void discardReadAhead() {
+  private void closeFile(int index) {
+    PinnedFile file = files.remove(index);
+    ReadAhead readAhead = readAheads.remove(index);
     if (readAhead != null) {
       readAhead.discardReader();
-      readAhead = null;
+    } else if (file != null) {
+      file.close();
     }
   }
 
@@ -202,8 +207,7 @@ public final class ScanInput implements TaskInput {
       partitionValues[i] = value == null ? null : JavaValues.createColumn(value);
     }
     prefetchSmallFiles();
-    ReadAhead current = readAhead;
-    readAhead = null;
+    ReadAhead current = readAheads.remove(fileIndex);
     FileReader opened =
         current != null
             ? current.takeReader()
@@ -213,22 +217,41 @@ public final class ScanInput implements TaskInput {
     return opened;
   }
 
-  private void startReadAhead(int index, long start) {
-    if (Math.max(start, batchStart) < batchEnd
-        && scan.files().get(index).size() > MAX_PREFETCHED_FILE_BYTES
-        && !isPruned(scan.files().get(index))) {
-      FileRequest request = createRequest(index, start);
-      if (request.file().isRemote()) {
-        readAhead = ReadAhead.tryStart(request, readerFactory, readAheadBudget);
+  /** Opens remote files from {@code firstIndex}, whose offset in the scan is {@code firstStart}. */
+  private void startReadAhead(int firstIndex, long firstStart) {
+    long start = firstStart;
+    for (int index = firstIndex;
+        index < firstIndex + READ_AHEAD_FILE_COUNT && Math.max(start, batchStart) < batchEnd;
+        index++) {
+      InputFile file = scan.files().get(index);
+      if (file.size() > MAX_PREFETCHED_FILE_BYTES
+          && !readAheads.containsKey(index)
+          && !isPruned(file)
+          && getFile(index).isRemote()) {
+        // The later files leave memory for the next file of every other batch.
+        long maxReservedBytes = readAheadBudget.getLimitBytes() / (index == firstIndex ? 1 : 3);
+        ReadAhead readAhead =
+            ReadAhead.tryStart(
+                createRequest(index, start), readerFactory, readAheadBudget, maxReservedBytes);
+        if (readAhead == null) {
+          return;
+        }
+        readAheads.put(index, readAhead);
       }
+      start += file.size();
     }
+  }
+
+  private PinnedFile getFile(int index) {
+    return files.computeIfAbsent(
+        index, _ -> new PinnedFile(store, scan.files().get(index), readAheadBudget));
   }
 
   private FileRequest createRequest(int index, long start) {
     InputFile file = scan.files().get(index);
     return new FileRequest(
         scan,
-        upcomingFiles.getOrDefault(index, new PinnedFile(store, file)),
+        getFile(index),
         file.partitionValues(),
         scan.columns().stream().filter(column -> findPartitionValue(file, column) == null).toList(),
         Math.max(batchStart - start, 0),
@@ -248,9 +271,7 @@ public final class ScanInput implements TaskInput {
         index++) {
       InputFile file = scan.files().get(index);
       if (file.size() <= MAX_PREFETCHED_FILE_BYTES && !isPruned(file)) {
-        upcomingFiles
-            .computeIfAbsent(index, _ -> new PinnedFile(store, file))
-            .prefetchRange(0, (int) file.size());
+        getFile(index).prefetchRange(0, (int) file.size());
       }
       start += file.size();
     }

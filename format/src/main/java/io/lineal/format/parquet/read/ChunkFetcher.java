@@ -1,12 +1,12 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.BufferPool;
 import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.format.scan.FileRange;
 import io.lineal.format.scan.PinnedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,43 +17,35 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the column chunks of row groups with few requests and bounded memory. */
-final class ChunkFetcher {
-  /** More bytes than this are read through one window per column instead of at once. */
-  private static final int MAX_FETCH_BYTES = 32 << 20;
-
-  private static final int MAX_PREFETCH_REQUESTS = 16;
+final class ChunkFetcher implements AutoCloseable {
   private static final int MIN_WINDOW_BYTES = 64 << 10;
 
-  /** Larger reads of a local file save no latency, and only take more memory. */
-  private static final int MAX_LOCAL_WINDOW_BYTES = 1 << 20;
-
-  /** Unused bytes between two chunks cost less than another request up to this size. */
-  private static final int MAX_GAP_BYTES = 256 << 10;
+  /** Larger reads save no time, and only take more memory. */
+  private static final int MAX_WINDOW_BYTES = 1 << 20;
 
   /** Smaller chunks are read whole, because their offset index costs a request too. */
   private static final int MIN_INDEXED_BYTES = 1 << 20;
 
-  private record Range(long start, long end) {
-    long getLength() {
-      return end - start;
+  /** The bytes to read of one chunk, whose first data page starts at {@code firstRow}. */
+  private record Selection(List<FileRange> ranges, long firstRow) {}
+
+  private record Rows(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves) {
+    boolean isPartial() {
+      return startRow > 0 || endRow < rowGroup.getNum_rows();
     }
   }
 
-  /** The bytes to read of one chunk, whose first data page starts at {@code firstRow}. */
-  private record Selection(List<Range> ranges, long firstRow) {}
-
-  private record Request(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves) {}
-
-  private record FetchedChunk(List<ChunkInput> inputs, long firstRow) {}
+  private record PartialGroup(Rows rows, List<Selection> selections) {}
 
   private final PinnedFile file;
   private final boolean usesOffsetIndexes;
-  private @Nullable Request prefetchedRequest;
-  private List<FetchedChunk> prefetchedChunks = List.of();
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+  /** The announced row groups at the two ends of the batch, whose selections took a request. */
+  private final List<PartialGroup> partialGroups = new ArrayList<>();
+
+  private byte[] buffer = new byte[0];
 
   ChunkFetcher(PinnedFile file, boolean usesOffsetIndexes) {
     this.usesOffsetIndexes = usesOffsetIndexes;
@@ -66,81 +58,98 @@ final class ChunkFetcher {
    */
   void startRowGroup(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves)
       throws IOException {
-    List<FetchedChunk> chunks =
-        prefetchedRequest != null
-                && prefetchedRequest.equals(new Request(rowGroup, startRow, endRow, leaves))
-            ? prefetchedChunks
-            : fetchChunks(rowGroup, startRow, endRow, leaves);
-    prefetchedRequest = null;
-    prefetchedChunks = List.of();
-    List<ColumnChunk> columns = selectChunks(rowGroup, leaves);
+    List<ColumnChunk> chunks = selectChunks(rowGroup, leaves);
+    file.discardRange(new FileRange(0, getExtent(chunks).start()));
+    Rows rows = new Rows(rowGroup, startRow, endRow, leaves);
+    List<Selection> selections = selectRanges(rows);
+    announceSelections(rows, selections);
+    Function<FileRange, ChunkInput> inputs = fetchRanges(listRanges(selections));
     for (int i = 0; i < leaves.size(); i++) {
-      leaves.get(i).startChunk(columns.get(i).getMeta_data().getCodec(), chunks.get(i).inputs());
-      leaves.get(i).skipRecords(startRow - chunks.get(i).firstRow());
+      Selection selection = selections.get(i);
+      leaves
+          .get(i)
+          .startChunk(
+              chunks.get(i).getMeta_data().getCodec(),
+              selection.ranges().stream().map(inputs).toList());
+      leaves.get(i).skipRecords(startRow - selection.firstRow());
     }
   }
 
-  /** Makes the requests of the next {@link #startRowGroup}, if that has the same arguments. */
-  void prefetchRows(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves)
+  /** Starts the read-ahead for a later {@link #startRowGroup} with the same arguments. */
+  void announceRows(RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves)
       throws IOException {
-    prefetchedChunks = fetchChunks(rowGroup, startRow, endRow, leaves);
-    prefetchedRequest = new Request(rowGroup, startRow, endRow, leaves);
+    Rows rows = new Rows(rowGroup, startRow, endRow, leaves);
+    List<Selection> selections = selectRanges(rows);
+    if (rows.isPartial()) {
+      partialGroups.add(new PartialGroup(rows, selections));
+    }
+    announceSelections(rows, selections);
   }
 
-  private List<FetchedChunk> fetchChunks(
-      RowGroup rowGroup, long startRow, long endRow, List<LeafReader> leaves) throws IOException {
-    List<ColumnChunk> chunks = selectChunks(rowGroup, leaves);
-    chunks.stream()
-        .mapToLong(chunk -> getChunkRange(chunk.getMeta_data()).start())
-        .min()
-        .ifPresent(file::discardRanges);
-    boolean isPartial = startRow > 0 || endRow < rowGroup.getNum_rows();
-    Function<Range, ChunkInput> indexes =
-        fetchRanges(
-            chunks.stream()
-                .filter(chunk -> isPartial && isIndexed(chunk))
-                .map(ChunkFetcher::getIndexRange)
-                .toList());
+  /** Ends the read-ahead of a row group. */
+  void discardRowGroup(RowGroup rowGroup, List<LeafReader> leaves) {
+    file.discardRange(getExtent(selectChunks(rowGroup, leaves)));
+  }
+
+  /** Invalidates the inputs of the current row group. */
+  @Override
+  public void close() {
+    BufferPool.releaseBytes(buffer);
+    buffer = new byte[0];
+  }
+
+  private void announceSelections(Rows rows, List<Selection> selections) {
+    List<FileRange> ranges = listRanges(selections);
+    // A chunk without an index is selected whole, but a window stops at the last row.
+    boolean stopsEarly =
+        needsWindows(ranges)
+            && selectChunks(rows.rowGroup(), rows.leaves()).stream().noneMatch(this::isIndexed);
+    file.announceRanges(
+        ranges, stopsEarly ? (double) rows.endRow() / rows.rowGroup().getNum_rows() : 1);
+  }
+
+  private List<Selection> selectRanges(Rows rows) throws IOException {
+    for (PartialGroup group : partialGroups) {
+      if (rows.isPartial() && group.rows().equals(rows)) {
+        return group.selections();
+      }
+    }
+    List<ColumnChunk> chunks = selectChunks(rows.rowGroup(), rows.leaves());
+    List<FileRange> indexRanges =
+        chunks.stream()
+            .filter(chunk -> rows.isPartial() && isIndexed(chunk))
+            .map(ChunkFetcher::getIndexRange)
+            .toList();
+    file.announceRanges(indexRanges, 1);
+    Function<FileRange, ChunkInput> indexes = fetchRanges(indexRanges);
     List<Selection> selections = new ArrayList<>();
     for (ColumnChunk chunk : chunks) {
-      Range range = getChunkRange(chunk.getMeta_data());
+      FileRange range = getChunkRange(chunk.getMeta_data());
       selections.add(
-          isPartial && isIndexed(chunk)
+          rows.isPartial() && isIndexed(chunk)
               ? selectPages(
                   range,
                   Util.readOffsetIndex(indexes.apply(getIndexRange(chunk))).getPage_locations(),
-                  rowGroup.getNum_rows(),
-                  startRow,
-                  endRow)
+                  rows.rowGroup().getNum_rows(),
+                  rows.startRow(),
+                  rows.endRow())
               : new Selection(List.of(range), 0));
     }
-    Function<Range, ChunkInput> inputs =
-        fetchRanges(selections.stream().flatMap(selection -> selection.ranges().stream()).toList());
-    return selections.stream()
-        .map(
-            selection ->
-                new FetchedChunk(
-                    selection.ranges().stream().map(inputs).toList(), selection.firstRow()))
-        .toList();
+    return selections;
   }
 
-  /** Starts to fetch the first of the row groups that follow, as many as fit the memory limit. */
-  void prefetchRowGroups(Iterator<RowGroup> rowGroups, List<LeafReader> leaves) {
-    long byteCount = 0;
-    int requestCount = 0;
-    while (requestCount < MAX_PREFETCH_REQUESTS && rowGroups.hasNext()) {
-      List<Range> requests =
-          mergeRanges(
-              selectChunks(rowGroups.next(), leaves).stream()
-                  .map(chunk -> getChunkRange(chunk.getMeta_data()))
-                  .toList());
-      byteCount += requests.stream().mapToLong(Range::getLength).sum();
-      requestCount += Math.max(requests.size(), 1);
-      if (byteCount > MAX_FETCH_BYTES) {
-        return;
-      }
-      requests.forEach(request -> file.prefetchRange(request.start(), (int) request.getLength()));
-    }
+  private static List<FileRange> listRanges(List<Selection> selections) {
+    return selections.stream().flatMap(selection -> selection.ranges().stream()).toList();
+  }
+
+  /** Returns the range from the first byte of the chunks to their last. */
+  private static FileRange getExtent(List<ColumnChunk> chunks) {
+    List<FileRange> ranges =
+        FileRange.mergeRanges(
+            chunks.stream().map(chunk -> getChunkRange(chunk.getMeta_data())).toList());
+    return ranges.isEmpty()
+        ? new FileRange(0, 0)
+        : new FileRange(ranges.getFirst().start(), ranges.getLast().end());
   }
 
   private static List<ColumnChunk> selectChunks(RowGroup rowGroup, List<LeafReader> leaves) {
@@ -150,12 +159,12 @@ final class ChunkFetcher {
   }
 
   static ChunkInput openChunk(PinnedFile file, ColumnMetaData chunk, int windowBytes) {
-    Range range = getChunkRange(chunk);
+    FileRange range = getChunkRange(chunk);
     checkRange(file, range);
     return new ChunkInput(file, range.start(), range.end(), windowBytes);
   }
 
-  private static void checkRange(PinnedFile file, Range range) {
+  private static void checkRange(PinnedFile file, FileRange range) {
     if (range.start() < 0 || range.end() < range.start() || range.end() > file.getSize()) {
       throw new MalformedDataException(
           "the bytes from %d to %d are outside the file of %d bytes"
@@ -169,25 +178,25 @@ final class ChunkFetcher {
         && chunk.getMeta_data().getTotal_compressed_size() >= MIN_INDEXED_BYTES;
   }
 
-  private static Range getIndexRange(ColumnChunk chunk) {
-    return new Range(
+  private static FileRange getIndexRange(ColumnChunk chunk) {
+    return new FileRange(
         chunk.getOffset_index_offset(),
         chunk.getOffset_index_offset() + chunk.getOffset_index_length());
   }
 
-  private static Range getChunkRange(ColumnMetaData chunk) {
+  private static FileRange getChunkRange(ColumnMetaData chunk) {
     // Some writers store a dictionary offset of zero for a chunk without a dictionary.
     long dictionaryOffset = chunk.getDictionary_page_offset();
     long start =
         dictionaryOffset > 0
             ? Math.min(dictionaryOffset, chunk.getData_page_offset())
             : chunk.getData_page_offset();
-    return new Range(start, start + chunk.getTotal_compressed_size());
+    return new FileRange(start, start + chunk.getTotal_compressed_size());
   }
 
   /** Selects the dictionary page and the data pages that overlap the rows. */
   private static Selection selectPages(
-      Range chunk, List<PageLocation> pages, long rowCount, long startRow, long endRow) {
+      FileRange chunk, List<PageLocation> pages, long rowCount, long startRow, long endRow) {
     if (!isConsistent(chunk, pages, rowCount)) {
       return new Selection(List.of(chunk), 0);
     }
@@ -199,9 +208,9 @@ final class ChunkFetcher {
     while (end < pages.size() && pages.get(end).getFirst_row_index() < endRow) {
       end++;
     }
-    Range dictionary = new Range(chunk.start(), pages.getFirst().getOffset());
-    Range data =
-        new Range(
+    FileRange dictionary = new FileRange(chunk.start(), pages.getFirst().getOffset());
+    FileRange data =
+        new FileRange(
             pages.get(first).getOffset(),
             end < pages.size() ? pages.get(end).getOffset() : chunk.end());
     return new Selection(
@@ -210,7 +219,7 @@ final class ChunkFetcher {
   }
 
   /** Returns whether an offset index starts at row 0 and ascends within its chunk. */
-  private static boolean isConsistent(Range chunk, List<PageLocation> pages, long rowCount) {
+  private static boolean isConsistent(FileRange chunk, List<PageLocation> pages, long rowCount) {
     long previousOffset = chunk.start() - 1;
     long previousRow = -1;
     for (PageLocation page : pages) {
@@ -226,33 +235,35 @@ final class ChunkFetcher {
         && previousRow < rowCount;
   }
 
+  /** Returns whether the ranges are read through one window each, instead of at once. */
+  private static boolean needsWindows(List<FileRange> ranges) {
+    return FileRange.sumLengths(ranges) > PinnedFile.MAX_OPEN_BYTES;
+  }
+
   /** Returns a factory of inputs for {@code ranges}, which are valid until the next call. */
-  private Function<Range, ChunkInput> fetchRanges(List<Range> ranges) {
+  private Function<FileRange, ChunkInput> fetchRanges(List<FileRange> ranges) {
     ranges.forEach(range -> checkRange(file, range));
-    List<Range> requests = mergeRanges(ranges);
-    long totalBytes = requests.stream().mapToLong(Range::getLength).sum();
-    if (totalBytes > MAX_FETCH_BYTES) {
-      double share =
-          Math.min(1, (double) MAX_FETCH_BYTES / ranges.stream().mapToLong(Range::getLength).sum());
-      int minWindowBytes = Math.clamp(MAX_FETCH_BYTES / ranges.size(), 1, MIN_WINDOW_BYTES);
-      int maxWindowBytes = file.isRemote() ? MAX_FETCH_BYTES : MAX_LOCAL_WINDOW_BYTES;
+    long totalBytes = FileRange.sumLengths(ranges);
+    if (needsWindows(ranges)) {
+      double share = (double) PinnedFile.MAX_OPEN_BYTES / totalBytes;
+      int minWindowBytes =
+          Math.clamp(PinnedFile.MAX_OPEN_BYTES / ranges.size(), 1, MIN_WINDOW_BYTES);
       return range ->
           new ChunkInput(
               file,
               range.start(),
               range.end(),
-              Math.clamp((long) (range.getLength() * share), minWindowBytes, maxWindowBytes));
+              Math.clamp((long) (range.getLength() * share), minWindowBytes, MAX_WINDOW_BYTES));
     }
-    if (buffer.capacity() < totalBytes) {
-      buffer = ByteBuffer.allocate((int) (totalBytes + totalBytes / 8));
+    if (buffer.length < totalBytes) {
+      buffer = BufferPool.growBytes(buffer, 0, (int) (totalBytes + totalBytes / 8));
     }
-    requests.forEach(request -> file.prefetchRange(request.start(), (int) request.getLength()));
     NavigableMap<Long, ByteBuffer> contents = new TreeMap<>();
     int offset = 0;
-    for (Range request : requests) {
-      ByteBuffer content = buffer.slice(offset, (int) request.getLength());
-      file.readRange(request.start(), content);
-      contents.put(request.start(), content);
+    for (FileRange merged : FileRange.mergeRanges(ranges)) {
+      ByteBuffer content = ByteBuffer.wrap(buffer).slice(offset, (int) merged.getLength());
+      file.readRange(merged.start(), content);
+      contents.put(merged.start(), content);
       offset += content.capacity();
     }
     return range -> {
@@ -261,18 +272,5 @@ final class ChunkFetcher {
           file,
           entry.getValue().slice((int) (range.start() - entry.getKey()), (int) range.getLength()));
     };
-  }
-
-  private static List<Range> mergeRanges(List<Range> ranges) {
-    List<Range> merged = new ArrayList<>();
-    for (Range range : ranges.stream().sorted(Comparator.comparingLong(Range::start)).toList()) {
-      if (merged.isEmpty() || range.start() - merged.getLast().end() > MAX_GAP_BYTES) {
-        merged.add(range);
-      } else {
-        Range last = merged.removeLast();
-        merged.add(new Range(last.start(), Math.max(last.end(), range.end())));
-      }
-    }
-    return merged;
   }
 }

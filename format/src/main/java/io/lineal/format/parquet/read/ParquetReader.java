@@ -27,8 +27,6 @@ public final class ParquetReader implements FileReader {
   /** Pages of wide rows have fewer rows, so that they stay near this size. */
   private static final long TARGET_PAGE_BYTES = 8 << 20;
 
-  private static final int MAX_PREFETCHED_ROW_GROUPS = 16;
-
   /** Abandons the page that is being decoded, which is then read again through a spill file. */
   private static final class MemoryLimitException extends RuntimeException {}
 
@@ -52,6 +50,7 @@ public final class ParquetReader implements FileReader {
   private int pageRowLimit;
   private long nextRow;
   private boolean isSpilling;
+  private boolean isPrefetching;
   private @Nullable SpilledRows spilledRows;
 
   public ParquetReader(FileRequest request, ScanMemory memory) {
@@ -110,26 +109,19 @@ public final class ParquetReader implements FileReader {
   }
 
   @Override
-  public void prefetchFirstRows() {
-    long row = locator.locateRow(request.startOffset());
-    if (row >= batchEndRow) {
-      return;
-    }
-    RowGroup rowGroup = advanceRowGroup(row);
-    long firstRow = locator.getFirstRow(rowGroupIndex);
-    try {
-      if (mayMatch(rowGroup)) {
-        fetcher.prefetchRows(
-            rowGroup, row - firstRow, countBatchRows(rowGroup), binder.getLeaves());
-      }
-    } catch (IOException | RuntimeException e) {
-      throw file.createReadError("row group " + rowGroupIndex, e);
-    }
+  public void prefetchRows() {
+    prefetchRowGroups(locator.locateRow(request.startOffset()));
   }
 
   @Override
   public void setPruningPredicate(@Nullable Expression predicate) {
+    boolean isChanged = !Objects.equals(predicate, pruningPredicate);
     pruningPredicate = predicate;
+    if (isChanged && isPrefetching) {
+      file.getRowGroups().stream()
+          .filter(rowGroup -> !mayMatch(rowGroup))
+          .forEach(rowGroup -> fetcher.discardRowGroup(rowGroup, binder.getLeaves()));
+    }
   }
 
   @Override
@@ -166,6 +158,7 @@ public final class ParquetReader implements FileReader {
   public void close() {
     decompressor.close();
     binder.getLeaves().forEach(LeafReader::releaseBuffers);
+    fetcher.close();
     deleteSpilledRows();
   }
 
@@ -244,21 +237,29 @@ public final class ParquetReader implements FileReader {
     if (isSpilling) {
       spillRows(rowGroup, row - firstRow, endRow);
     } else {
+      prefetchRowGroups(row);
       fetcher.startRowGroup(rowGroup, row - firstRow, endRow, binder.getLeaves());
-      prefetchRowGroups();
     }
     isRowGroupOpen = true;
   }
 
-  private void prefetchRowGroups() {
-    if (request.file().isRemote()) {
-      IntStream following =
-          IntStream.range(rowGroupIndex + 1, file.getRowGroups().size())
-              .limit(MAX_PREFETCHED_ROW_GROUPS)
-              .takeWhile(index -> locator.getFirstRow(index + 1) <= batchEndRow);
-      fetcher.prefetchRowGroups(
-          following.mapToObj(file.getRowGroups()::get).filter(this::mayMatch).iterator(),
-          binder.getLeaves());
+  /** Announces the batch's rows from {@code startRow}, at the first call. */
+  private void prefetchRowGroups(long startRow) {
+    if (isPrefetching || !request.file().isRemote()) {
+      return;
+    }
+    isPrefetching = true;
+    for (int index = rowGroupIndex; locator.getFirstRow(index) < batchEndRow; index++) {
+      RowGroup rowGroup = file.getRowGroups().get(index);
+      long start = Math.max(startRow - locator.getFirstRow(index), 0);
+      long end = Math.min(batchEndRow - locator.getFirstRow(index), rowGroup.getNum_rows());
+      try {
+        if (start < end && mayMatch(rowGroup)) {
+          fetcher.announceRows(rowGroup, start, end, binder.getLeaves());
+        }
+      } catch (IOException | RuntimeException e) {
+        throw file.createReadError("row group " + index, e);
+      }
     }
   }
 
