@@ -17,7 +17,7 @@ public record Hardware(
   public record Disk(double bytesPerSecond, double readsPerSecond) {
     public static final Disk LOCAL_SSD = new Disk(2e9, 400_000);
 
-    double getBusySeconds(double byteCount, int readCount) {
+    double getBusySeconds(double byteCount, double readCount) {
       return Math.max(byteCount / bytesPerSecond, readCount / readsPerSecond);
     }
   }

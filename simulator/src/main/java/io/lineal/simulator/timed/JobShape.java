@@ -10,14 +10,16 @@ public enum JobShape {
   SHORT_ROWS,
 
   /**
-   * Rows of 147 bytes with late materialization: the last stage scans the clicks again. The bytes
-   * of clicks are measured; CPU times and the other bytes are estimates.
+   * Rows of 137 bytes with late materialization: the last stage scans the clicks again. The costs
+   * are from a run on one-core VMs that journal/recovery-on-vms.md lists.
    */
   REALISTIC_ROWS;
 
   /** The costs of one stage. A consumer reads only its columns, so inputs differ from outputs. */
   record StageCost(
       double cpuSeconds, double scanBytes, double shuffleReadBytes, double outputBytes) {}
+
+  static final int RANDOM_STAGE_ID = 2;
 
   private static final List<StageCost> SHORT_ROW_COSTS =
       List.of(
@@ -30,13 +32,13 @@ public enum JobShape {
 
   private static final List<StageCost> REALISTIC_ROW_COSTS =
       List.of(
-          new StageCost(80, 14_700e6, 0, 5800e6),
-          new StageCost(40, 0, 5800e6, 4300e6),
-          new StageCost(1.5, 246e6, 0, 210e6),
-          new StageCost(12, 0, 3500e6, 262e6),
-          new StageCost(1.7, 0, 261e6, 154e6),
-          new StageCost(15, 0, 4450e6, 600e6),
-          new StageCost(130, 14_700e6, 600e6, 12_500e6));
+          new StageCost(91, 13_700e6, 0, 5720e6),
+          new StageCost(56, 0, 5960e6, 4180e6),
+          new StageCost(3.5, 140e6, 0, 162e6),
+          new StageCost(25, 0, 3710e6, 209e6),
+          new StageCost(3.5, 0, 208e6, 134e6),
+          new StageCost(29, 0, 3930e6, 568e6),
+          new StageCost(184, 13_700e6, 588e6, 11_850e6));
 
   List<StageCost> getCosts() {
     return this == SHORT_ROWS ? SHORT_ROW_COSTS : REALISTIC_ROW_COSTS;

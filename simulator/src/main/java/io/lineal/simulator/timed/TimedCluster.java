@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /** Runs one job on the production scheduler in virtual time, to predict how long it takes. */
 public final class TimedCluster {
@@ -25,6 +26,7 @@ public final class TimedCluster {
    *
    * @param deliveryCount the leader's messages, counted once per recipient
    * @param storeRequestCount the requests of batches that read checkpoints directly
+   * @param newReaderRequestCount those of them for segments that had no worker when the batch began
    * @param schedulerNanos the real time spent in the scheduler
    */
   public record Result(
@@ -33,6 +35,7 @@ public final class TimedCluster {
       long deliveryCount,
       double storeBytes,
       double storeRequestCount,
+      double newReaderRequestCount,
       long schedulerNanos) {}
 
   private static final String JOB_ID = "job";
@@ -45,11 +48,13 @@ public final class TimedCluster {
   final Hardware hardware;
   final SplittableRandom random;
   final TimedStore store;
+  double newReaderRequestCount;
 
   private final SchedulerConfig config;
   private final Scheduler scheduler;
   private final List<TimedWorker> workersByConnection = new ArrayList<>();
   private final List<TimedWorker> liveWorkers = new ArrayList<>();
+  private final List<GrayFailure> pendingFailures = new ArrayList<>();
   private Runnable commitListener = () -> {};
   private long recordCount;
   private long batchCount;
@@ -71,6 +76,12 @@ public final class TimedCluster {
     commitListener = listener;
   }
 
+  /** Adds faults to the coming run, each on another worker. Those workers are never killed. */
+  public TimedCluster addGrayFailures(List<GrayFailure> failures) {
+    pendingFailures.addAll(failures);
+    return this;
+  }
+
   /** Runs the job until it ends, or until the timeout, after which its state is not terminal. */
   public Result runJob(Map<String, String> settings, KillPattern kills, long timeoutMillis) {
     return runJob(settings, kills.createSchedule(hardware.workerCount()), timeoutMillis);
@@ -81,6 +92,7 @@ public final class TimedCluster {
     for (int index = 0; index < hardware.workerCount(); index++) {
       addWorker();
     }
+    injectFailures(GrayFailure.DISK_2_MEBIBYTES::equals);
     new PausableExecutor(loop)
         .repeatAction(SchedulerConfig.TICK_INTERVAL_MILLIS, () -> handleEvent(new Event.Tick()));
     loop.scheduleAction(random.nextLong(kills.intervalMillis()), () -> killWorkers(kills));
@@ -92,7 +104,8 @@ public final class TimedCluster {
         batchCount,
         deliveryCount,
         store.bytes.getTotalUnits(),
-        store.gets.getTotalUnits(),
+        store.getSliceRequestCount(),
+        newReaderRequestCount,
         schedulerNanos);
   }
 
@@ -107,11 +120,20 @@ public final class TimedCluster {
     return workersByConnection.get(Integer.parseInt(workerId));
   }
 
+  private void injectFailures(Predicate<GrayFailure> filter) {
+    for (GrayFailure failure : pendingFailures.stream().filter(filter).toList()) {
+      TimedWorker worker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
+      worker.machine.injectFailure(failure);
+      segmentLists.markImpaired(worker.getId());
+    }
+    pendingFailures.removeIf(filter);
+  }
+
   private void killWorkers(KillSchedule kills) {
     for (int index = 0; index < kills.killCount(); index++) {
       TimedWorker killedWorker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
-      killedWorker.process.stopForever();
-      segmentLists.markDead(killedWorker.getId());
+      killedWorker.killProcess();
+      segmentLists.markImpaired(killedWorker.getId());
       loop.scheduleAction(kills.replacementMillis(), this::addWorker);
       if (kills.resetsConnection()) {
         loop.scheduleAction(
@@ -119,7 +141,6 @@ public final class TimedCluster {
             () -> handleEvent(new Event.ConnectionClosed(killedWorker.connectionId)));
       }
     }
-    liveWorkers.forEach(TimedWorker::checkAllInputs);
     loop.scheduleAction(kills.intervalMillis(), () -> killWorkers(kills));
   }
 
@@ -164,6 +185,9 @@ public final class TimedCluster {
     deliveryCount += send.connectionIds().size();
     if (send.message() instanceof CoordinatorMessage.UpdateSegments update) {
       segmentLists.applyUpdate(update);
+      if (update.stage().stageId() == JobShape.RANDOM_STAGE_ID) {
+        injectFailures(_ -> true);
+      }
       return;
     }
     if (send.message() instanceof CoordinatorMessage.RunBatch) {
@@ -171,7 +195,8 @@ public final class TimedCluster {
     }
     for (long connectionId : send.connectionIds()) {
       TimedWorker worker = workersByConnection.get((int) connectionId);
-      worker.process.scheduleAction(MESSAGE_MILLIS, () -> worker.applyMessage(send.message()));
+      worker.machine.process.scheduleAction(
+          MESSAGE_MILLIS, () -> worker.applyMessage(send.message()));
     }
   }
 }

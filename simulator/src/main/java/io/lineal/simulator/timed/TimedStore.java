@@ -7,47 +7,61 @@ import io.lineal.simulator.engine.EventLoop;
  * assumed to be spread evenly, and each prefix to be a partition of its own.
  */
 final class TimedStore {
-  static final long REQUEST_MILLIS = 30;
-
+  private static final long REQUEST_MILLIS = 30;
   private static final double PUTS_PER_PREFIX_SECOND = 3500;
   private static final double GETS_PER_PREFIX_SECOND = 5500;
 
-  // The request sizes of the shuffle's checkpoints.
+  // The requests of the shuffle's checkpoints.
   private static final double PUT_BYTES = 32 << 20;
   private static final double GET_BYTES = 8 << 20;
+  static final int REQUESTS_PER_SLICE = 2;
+  private static final int PARALLEL_REQUEST_COUNT = 16;
 
   final Bandwidth bytes;
 
-  /** The requests of batches that read checkpoints directly. */
-  final Bandwidth gets;
-
+  private final Bandwidth gets;
   private final Bandwidth puts;
-
-  /** A queue of their own, because a real restore does not wait for whole batches of requests. */
-  private final Bandwidth restoreGets;
+  private double sliceRequestCount;
 
   TimedStore(EventLoop loop, Hardware hardware, int prefixCount) {
     this.bytes = new Bandwidth(loop, hardware.storeBytesPerSecond());
-    double getsPerSecond =
-        Math.min(hardware.storeRequestsPerSecond(), prefixCount * GETS_PER_PREFIX_SECOND);
-    this.gets = new Bandwidth(loop, getsPerSecond);
-    this.restoreGets = new Bandwidth(loop, getsPerSecond);
+    this.gets =
+        new Bandwidth(
+            loop,
+            Math.min(hardware.storeRequestsPerSecond(), prefixCount * GETS_PER_PREFIX_SECOND));
     this.puts = new Bandwidth(loop, prefixCount * PUTS_PER_PREFIX_SECOND);
   }
 
-  /** Returns the milliseconds until a checkpoint is written, one request after the other. */
-  long reserveUpload(double byteCount) {
-    double requestCount = Math.ceil(byteCount / PUT_BYTES);
-    return Math.max(
-        Math.max(bytes.reserveUnits(byteCount), puts.reserveUnits(requestCount)),
-        (long) (requestCount * REQUEST_MILLIS));
+  /** Returns the requests of batches that read checkpoints directly. */
+  double getSliceRequestCount() {
+    return sliceRequestCount;
   }
 
-  /** Returns the milliseconds until a checkpoint is read, after one request for its size. */
-  long reserveRestore(double byteCount) {
+  /** Adds the write of a checkpoint, one request after the other. */
+  void addUpload(Operation operation, double byteCount) {
+    double requestCount = Math.ceil(byteCount / PUT_BYTES);
+    operation
+        .addRequest(bytes, byteCount)
+        .addRequest(puts, requestCount)
+        .addLatency((long) (requestCount * REQUEST_MILLIS));
+  }
+
+  /** Adds the read of a whole checkpoint, after one request for its size. */
+  void addRestore(Operation operation, double byteCount) {
     double requestCount = 1 + Math.ceil(byteCount / GET_BYTES);
-    return Math.max(
-        Math.max(bytes.reserveUnits(byteCount), restoreGets.reserveUnits(requestCount)),
-        (long) (requestCount * REQUEST_MILLIS));
+    operation
+        .addRequest(bytes, byteCount)
+        .addRequest(gets, requestCount)
+        .addLatency((long) (requestCount * REQUEST_MILLIS));
+  }
+
+  /** Adds a batch's read of its slice of each of {@code segmentCount} checkpoints. */
+  void addSliceReads(Operation operation, double byteCount, double segmentCount) {
+    double requestCount = REQUESTS_PER_SLICE * segmentCount;
+    sliceRequestCount += requestCount;
+    operation
+        .addRequest(bytes, byteCount)
+        .addRequest(gets, requestCount)
+        .addLatency(REQUEST_MILLIS * (long) Math.ceil(requestCount / PARALLEL_REQUEST_COUNT));
   }
 }

@@ -1,6 +1,8 @@
 package io.lineal.simulator.timed;
 
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.StageAttempt;
 import io.lineal.simulator.plan.PlanBuilder;
 import io.lineal.simulator.plan.SimulatedPlan;
 import io.lineal.simulator.timed.JobShape.StageCost;
@@ -30,6 +32,17 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
         share * cost.scanBytes(),
         share * cost.shuffleReadBytes(),
         share * cost.outputBytes());
+  }
+
+  /** Divides a batch's shuffle input between its producers, in the ratio of their outputs. */
+  double getInputBytes(CoordinatorMessage.RunBatch run, StageAttempt input) {
+    return getBatchCost(run.batch()).shuffleReadBytes()
+        * getOutputBytes(input)
+        / run.inputs().stream().mapToDouble(this::getOutputBytes).sum();
+  }
+
+  private double getOutputBytes(StageAttempt attempt) {
+    return shape.getCosts().get(attempt.stageId() - 1).outputBytes();
   }
 
   SimulatedPlan createPlan(Map<String, String> settings) {

@@ -34,12 +34,17 @@ class ScaleTest {
 
   private static TimedCluster.Result runOn40Workers(
       SchedulerConfig config, String checkpointMode, KillPattern kills) {
+    return runOn40Workers(config, checkpointMode, kills, TIMEOUT_MILLIS);
+  }
+
+  private static TimedCluster.Result runOn40Workers(
+      SchedulerConfig config, String checkpointMode, KillPattern kills, long timeoutMillis) {
     return new TimedCluster(
             Workload.createForInput(JobShape.SHORT_ROWS, 3e12, 6000),
             new Hardware(40, 16, 240e6, 20e9, 500),
             config,
             1)
-        .runJob(Map.of("checkpoint", checkpointMode), kills, TIMEOUT_MILLIS);
+        .runJob(Map.of("checkpoint", checkpointMode), kills, timeoutMillis);
   }
 
   @ParameterizedTest
@@ -61,12 +66,17 @@ class ScaleTest {
 
     TimedCluster.Result restored =
         runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.SPREAD);
-    TimedCluster.Result direct = runOn40Workers(directReads, "always", KillPattern.SPREAD);
+    TimedCluster.Result direct =
+        runOn40Workers(
+            directReads,
+            "always",
+            KillPattern.SPREAD,
+            (long) (2000 * restored.status().wallSeconds()));
 
     assertThat(restored.status().state()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(restored.storeRequestCount()).isLessThan(direct.storeRequestCount() / 5);
-    // Direct reads never finish, so this bounds the job's time by half of TIMEOUT_MILLIS.
-    assertThat(direct.status().wallSeconds()).isGreaterThan(2 * restored.status().wallSeconds());
+    assertThat(restored.newReaderRequestCount()).isLessThan(direct.newReaderRequestCount() / 5);
+    // Direct reads time out after twice as long, or fail with NO_PROGRESS before that.
+    assertThat(direct.status().state()).isNotEqualTo(JobState.SUCCEEDED);
   }
 
   @Test
@@ -76,7 +86,7 @@ class ScaleTest {
 
     assertThat(result.status().state()).isEqualTo(JobState.SUCCEEDED);
     // One wave of readers would send 640 x 2 requests for each of a worker's 70 or more segments.
-    assertThat(result.storeRequestCount()).isLessThan(640 * 2 * 70 / 2);
+    assertThat(result.newReaderRequestCount()).isLessThan(640 * 2 * 70 / 2);
   }
 
   @ParameterizedTest

@@ -1,0 +1,110 @@
+package io.lineal.simulator.timed;
+
+import io.lineal.simulator.engine.EventLoop;
+import io.lineal.simulator.engine.PausableExecutor;
+import java.util.List;
+
+/** The resources of one worker, and the faults that change them. */
+final class Machine {
+  private static final long STOP_PERIOD_MILLIS = 1000;
+  private static final long STOP_MILLIS = 900;
+
+  final PausableExecutor process;
+  final Bandwidth ingress;
+  final Bandwidth egress;
+
+  /** Its units are CPU seconds. */
+  final Bandwidth processor;
+
+  private final EventLoop loop;
+
+  /** Its units are seconds. */
+  private final Bandwidth diskTime;
+
+  /** Serves nothing. It stands for the connections that a fault has cut. */
+  private final Bandwidth cutLink;
+
+  private Hardware.Disk disk;
+  private boolean impaired;
+  private boolean cutInbound;
+  private boolean cutOutbound;
+
+  Machine(EventLoop loop, Hardware hardware) {
+    this.loop = loop;
+    this.process = new PausableExecutor(loop);
+    this.ingress = new Bandwidth(loop, hardware.linkBytesPerSecond());
+    this.egress = new Bandwidth(loop, hardware.linkBytesPerSecond());
+    this.processor = new Bandwidth(loop, 1, hardware.slotCount());
+    this.diskTime = new Bandwidth(loop, 1);
+    this.cutLink = new Bandwidth(loop, 0);
+    this.disk = hardware.disk();
+  }
+
+  boolean isImpaired() {
+    return impaired;
+  }
+
+  boolean canReachPeers() {
+    return !cutOutbound;
+  }
+
+  /** Returns whether a reader receives nothing from this machine now. */
+  boolean isSilent() {
+    return cutInbound || !process.isRunning();
+  }
+
+  void addDiskAccess(Operation operation, double byteCount, double readCount) {
+    operation.addRequest(diskTime, disk.getBusySeconds(byteCount, readCount));
+  }
+
+  /** Adds a transfer from this machine's disk to the reader. */
+  void addTransfer(Operation operation, Machine reader, double byteCount, double readCount) {
+    addDiskAccess(operation, byteCount, readCount);
+    if (reader != this) {
+      operation.addRequest(cutInbound || reader.cutOutbound ? cutLink : egress, byteCount);
+      operation.addRequest(reader.ingress, byteCount);
+    }
+  }
+
+  /** Adds a transfer that lasts until it is cancelled. */
+  void addCutTransfer(Operation operation) {
+    operation.addRequest(cutLink, 1);
+  }
+
+  void stopForever() {
+    impaired = true;
+    process.stopForever();
+    listResources().forEach(resource -> resource.setRate(0));
+  }
+
+  void injectFailure(GrayFailure failure) {
+    impaired = true;
+    switch (failure) {
+      case LINK_10_MEGABITS -> setLinkRate(10e6 / 8);
+      case LINK_25_MEGABITS -> setLinkRate(25e6 / 8);
+      case DISK_2_MEBIBYTES -> disk = new Hardware.Disk(2 << 20, disk.readsPerSecond());
+      case STOPS -> pausePeriodically();
+      case CUT_INBOUND -> cutInbound = true;
+      case CUT_OUTBOUND -> cutOutbound = true;
+    }
+  }
+
+  private void setLinkRate(double bytesPerSecond) {
+    ingress.setRate(bytesPerSecond);
+    egress.setRate(bytesPerSecond);
+  }
+
+  private void pausePeriodically() {
+    for (Bandwidth resource : listResources()) {
+      double rate = resource.getRate();
+      resource.setRate(0);
+      loop.scheduleAction(STOP_MILLIS, () -> resource.setRate(rate));
+    }
+    process.pauseFor(STOP_MILLIS);
+    loop.scheduleAction(STOP_PERIOD_MILLIS, this::pausePeriodically);
+  }
+
+  private List<Bandwidth> listResources() {
+    return List.of(ingress, egress, processor, diskTime);
+  }
+}

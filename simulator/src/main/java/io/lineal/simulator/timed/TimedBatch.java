@@ -1,0 +1,120 @@
+package io.lineal.simulator.timed;
+
+import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.BatchProgress;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.task.TaskResults;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A running batch. It fetches its shuffle inputs, and then computes while it scans and writes. */
+final class TimedBatch {
+  // The costs that are assumed, not measured.
+  private static final double SECONDS_PER_SLICE = 20e-6;
+  private static final double SECONDS_PER_PEER_REQUEST = 0.8e-3;
+  private static final double CPU_TIME_SIGMA = 0.15;
+
+  private final TimedCluster cluster;
+  private final Machine machine;
+  private final CoordinatorMessage.RunBatch run;
+  private final JobShape.StageCost cost;
+  private final Runnable listener;
+  private final long startMillis;
+  private final List<TimedInput> inputs = new ArrayList<>();
+  private final double cpuSeconds;
+  private @Nullable Operation computation;
+
+  TimedBatch(
+      TimedCluster cluster, Machine machine, CoordinatorMessage.RunBatch run, Runnable listener) {
+    this.cluster = cluster;
+    this.machine = machine;
+    this.run = run;
+    this.cost = cluster.workload.getBatchCost(run.batch());
+    this.listener = listener;
+    this.startMillis = cluster.loop.getNowMillis();
+    for (StageAttempt input : run.inputs()) {
+      double byteCount = cluster.workload.getInputBytes(run, input);
+      inputs.add(new TimedInput(cluster, machine, input, byteCount, this::startComputation));
+    }
+    int segmentCount = inputs.stream().mapToInt(TimedInput::getSegmentCount).sum();
+    this.cpuSeconds =
+        cost.cpuSeconds() * StrictMath.exp(CPU_TIME_SIGMA * cluster.random.nextGaussian())
+            + SECONDS_PER_SLICE * segmentCount
+            + SECONDS_PER_PEER_REQUEST * Math.min(segmentCount, cluster.hardware.workerCount());
+    startComputation();
+  }
+
+  private void startComputation() {
+    if (inputs.stream().allMatch(TimedInput::isComplete)) {
+      double tableBytes = run.outputDirectory() == null ? 0 : cost.outputBytes();
+      computation =
+          new Operation(cluster.loop, listener)
+              .addRequest(machine.processor, cpuSeconds)
+              .addRequest(machine.ingress, cost.scanBytes())
+              .addRequest(machine.egress, tableBytes)
+              .addRequest(cluster.store.bytes, cost.scanBytes() + tableBytes);
+      machine.addDiskAccess(computation, cost.outputBytes() - tableBytes, 0);
+    }
+  }
+
+  /** Follows the leader's lists, and returns false if an unread segment is lost. */
+  boolean updateSources() {
+    return inputs.stream().allMatch(TimedInput::updateSources);
+  }
+
+  void cancelBatch() {
+    inputs.forEach(TimedInput::cancelTransfers);
+    if (computation != null) {
+      computation.cancelOperation();
+    }
+  }
+
+  BatchProgress getProgress(long intervalMillis) {
+    List<BatchProgress.SourceWait> waits = new ArrayList<>();
+    inputs.forEach(input -> input.reportWaits(intervalMillis, waits::add));
+    double share = computation == null ? 0 : 1 - computation.getRemainingShare();
+    return new BatchProgress(
+        run.batch().executionId(), (long) (1e9 * cpuSeconds * share), 0, waits);
+  }
+
+  WorkerMessage.BatchSucceeded createReport() {
+    int taskCount = run.batch().tasks().getTaskCount();
+    long cpuNanos = (long) (1e9 * cpuSeconds);
+    return new WorkerMessage.BatchSucceeded(
+        run.batch(),
+        new TaskResults(new long[taskCount], new long[taskCount]),
+        List.of(),
+        createSizes(),
+        new BatchMetrics(
+            (cluster.loop.getNowMillis() - startMillis) * 1_000_000,
+            cpuNanos,
+            cpuNanos,
+            0,
+            (long) cost.scanBytes(),
+            (long) cost.shuffleReadBytes(),
+            (long) cost.outputBytes(),
+            0,
+            0));
+  }
+
+  /**
+   * Returns even sizes, in a summary as large as a real one, so that the leader's heap is
+   * realistic.
+   */
+  private PartitionSizes createSizes() {
+    if (run.outputDirectory() != null) {
+      return PartitionSizes.NONE;
+    }
+    int bucketCount = PartitionSizes.getBucketCount(cluster.workload.taskCount());
+    long[] bucketBytes = new long[bucketCount];
+    Arrays.fill(bucketBytes, (long) (cost.outputBytes() / bucketCount));
+    return new PartitionSizes(
+        bucketBytes, IntStream.range(0, bucketCount).toArray(), new long[bucketCount]);
+  }
+}
