@@ -318,8 +318,8 @@ class ShuffleRoundTripTest {
   @Test
   void leavesStringsUncompressedWhereTransfersAreFasterThanTheCodec() {
     Function<Random, String> generator =
-        random -> "ab".repeat(20 + random.nextInt(20)) + Long.toString(random.nextLong(), 36);
-    assertThat(measureBytesPerRow(generator, 1)).isGreaterThan(70);
+        random -> "ab".repeat(40 + random.nextInt(20)) + Long.toString(random.nextLong(), 36);
+    assertThat(measureBytesPerRow(generator, 1)).isGreaterThan(110);
     assertThat(measureBytesPerRow(generator, 100)).isLessThan(25);
   }
 

@@ -11,6 +11,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.shuffle.format.memory.ByteRange;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,15 @@ final class StringDecoder implements ColumnDecoder {
     int getFieldCount() {
       return pattern == null ? 0 : pattern.getFieldCount();
     }
+
+    /** Lets the next writer load whole words of every string without a copy. */
+    int getPaddingBytes() {
+      return pattern == null ? 2 * Long.BYTES : pattern.getReadableBytes();
+    }
   }
+
+  /** Adjacent output rows whose runs have equal headers. */
+  private record Span(Header header, int start, int end) {}
 
   private final StringDictionary dictionary = new StringDictionary();
   private final Header[] headers;
@@ -47,6 +56,8 @@ final class StringDecoder implements ColumnDecoder {
 
   private long[] numbers = new long[0];
   private final long[][] fields;
+  private final int paddingBytes;
+  private @Nullable PatternFormatter formatter;
 
   StringDecoder(List<ByteRange> headerChunks) {
     Map<ByteBuffer, Header> distinctHeaders = new HashMap<>();
@@ -70,6 +81,8 @@ final class StringDecoder implements ColumnDecoder {
       maxFieldCount = Math.max(maxFieldCount, fieldReaders[run].length);
     }
     fields = new long[maxFieldCount][0];
+    paddingBytes =
+        distinctHeaders.values().stream().mapToInt(Header::getPaddingBytes).max().orElse(0);
     byteReaders = new ByteReader[headers.length];
     decompressedPages = new ByteWriter[headers.length];
     Arrays.setAll(decompressedPages, _ -> new ByteWriter());
@@ -166,50 +179,79 @@ final class StringDecoder implements ColumnDecoder {
   private BytesColumn readStrings(RowSelection selection) {
     int rowCount = selection.getTotalRowCount();
     readNumbers(selection);
+    List<Span> spans = listSpans(selection);
     int[] offsets = Heap.allocateInts(rowCount + 1);
-    for (int i = 0, start = 0; i < selection.getSize(); start += selection.getRowCount(i++)) {
-      computeOffsets(
-          headers[selection.getRun(i)], start, start + selection.getRowCount(i), offsets);
+    for (Span span : spans) {
+      computeOffsets(span.header(), span.start(), span.end(), offsets);
     }
-    byte[] bytes = Heap.allocateBytes(offsets[rowCount] + StringPattern.MAX_LENGTH);
+    byte[] bytes = Heap.allocateBytes(Math.addExact(offsets[rowCount], paddingBytes));
+    for (Span span : spans) {
+      StringPattern pattern = span.header().pattern();
+      if (pattern != null) {
+        getFormatter()
+            .writeStrings(pattern, fields, numbers, span.start(), span.end(), bytes, offsets);
+      }
+    }
+    boolean hasStoredBytes = findMaxNumber(rowCount) > StringEncoding.EMPTY_CODE;
     for (int i = 0, start = 0; i < selection.getSize(); start += selection.getRowCount(i++)) {
-      writeStrings(selection.getRun(i), start, start + selection.getRowCount(i), bytes, offsets);
+      int run = selection.getRun(i);
+      if (hasStoredBytes || headers[run].mergedIds() != null) {
+        copyStrings(run, start, start + selection.getRowCount(i), bytes, offsets);
+      }
     }
     return new BytesColumn(rowCount, bytes, offsets, findNulls(rowCount));
   }
 
+  /** A run may have only a few rows in a page, which is too few for a vectorized loop. */
+  @SuppressWarnings("ReferenceEquality") // Equal headers are one object.
+  private List<Span> listSpans(RowSelection selection) {
+    List<Span> spans = new ArrayList<>();
+    int start = 0;
+    int end = 0;
+    for (int i = 0; i < selection.getSize(); i++) {
+      Header header = headers[selection.getRun(i)];
+      end += selection.getRowCount(i);
+      if (i + 1 == selection.getSize() || headers[selection.getRun(i + 1)] != header) {
+        spans.add(new Span(header, start, end));
+        start = end;
+      }
+    }
+    return spans;
+  }
+
+  private PatternFormatter getFormatter() {
+    if (formatter == null) {
+      formatter = new PatternFormatter();
+    }
+    return formatter;
+  }
+
   private void computeOffsets(Header header, int start, int end, int[] offsets) {
+    if (header.pattern() != null) {
+      getFormatter().computeOffsets(header.pattern(), fields, numbers, start, end, offsets);
+      return;
+    }
     int[] mergedIds = header.mergedIds();
     BytesColumn entries = dictionary.getEntries();
     for (int row = start; row < end; row++) {
-      int length;
-      if (mergedIds != null) {
-        length = entries.getLength(mergedIds[(int) numbers[row]]);
-      } else if (numbers[row] == StringEncoding.MATCH_CODE) {
-        length = StringPattern.getLength(fields, row);
-      } else {
-        length = getLength(row);
-      }
+      int length =
+          mergedIds != null ? entries.getLength(mergedIds[(int) numbers[row]]) : getLength(row);
       offsets[row + 1] = Math.addExact(offsets[row], length);
     }
   }
 
-  private void writeStrings(int run, int start, int end, byte[] target, int[] offsets) {
+  /** Writes the strings that the run stores in its dictionary or plain. */
+  private void copyStrings(int run, int start, int end, byte[] target, int[] offsets) {
     int[] mergedIds = headers[run].mergedIds();
     if (mergedIds != null) {
       copyEntries(mergedIds, start, end, target, offsets);
-      return;
-    }
-    StringPattern pattern = headers[run].pattern();
-    if (pattern == null) {
+    } else if (headers[run].pattern() == null) {
       copyPlain(byteReaders[run], start, end, target, offsets);
-      return;
-    }
-    // The rows that do not match get arbitrary bytes first.
-    pattern.formatStrings(fields, start, end, target, offsets);
-    for (int row = start; row < end; row++) {
-      if (numbers[row] > StringEncoding.EMPTY_CODE) {
-        copyPlain(byteReaders[run], row, row + 1, target, offsets);
+    } else {
+      for (int row = start; row < end; row++) {
+        if (numbers[row] > StringEncoding.EMPTY_CODE) {
+          copyPlain(byteReaders[run], row, row + 1, target, offsets);
+        }
       }
     }
   }
@@ -254,6 +296,14 @@ final class StringDecoder implements ColumnDecoder {
       }
     }
     return nulls;
+  }
+
+  private long findMaxNumber(int rowCount) {
+    long max = 0;
+    for (int row = 0; row < rowCount; row++) {
+      max = Math.max(max, numbers[row]);
+    }
+    return max;
   }
 
   private int getLength(int row) {

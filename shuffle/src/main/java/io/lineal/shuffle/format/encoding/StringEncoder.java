@@ -171,21 +171,22 @@ final class StringEncoder implements ColumnEncoder {
   }
 
   private @Nullable StringPattern findPattern(BytesColumn entries) {
-    StringPattern pattern = PatternFinder.findPattern(entries);
-    return pattern != null
-            && !(mayCompress && compressesFarBetter(entries, pattern))
-            && (long) pattern.getFieldCount() * ids.getMaxCount() <= MAX_CONVERTED_FIELDS_PER_BUCKET
-        ? pattern
+    PatternFinder.Result result = PatternFinder.findPattern(entries);
+    return result != null
+            && !(mayCompress && compressesFarBetter(entries, result.bitCount()))
+            && (long) result.pattern().getFieldCount() * ids.getMaxCount()
+                <= MAX_CONVERTED_FIELDS_PER_BUCKET
+        ? result.pattern()
         : null;
   }
 
-  /** Text that shifts behind a number of varying length has many variable bits, yet compresses. */
-  private static boolean compressesFarBetter(BytesColumn sample, StringPattern pattern) {
+  /** Text that shifts behind a word of varying length has many variable bits, yet compresses. */
+  private static boolean compressesFarBetter(BytesColumn sample, int patternBitCount) {
     ByteWriter chunk = new ByteWriter();
     chunk.writeBytes(sample.bytes(), 0, sample.offsets()[sample.rowCount()]);
     try (ChunkCompressor compressor = new ChunkCompressor()) {
       compressor.compressChunk(chunk);
     }
-    return 2L * Byte.SIZE * chunk.getSize() < (long) pattern.getBitCount() * sample.rowCount();
+    return 2L * Byte.SIZE * chunk.getSize() < (long) patternBitCount * sample.rowCount();
   }
 }

@@ -2,7 +2,8 @@ package io.lineal.shuffle.format.encoding;
 
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
-import io.lineal.core.codec.LittleEndian;
+import io.lineal.shuffle.format.encoding.PatternPart.Digits;
+import io.lineal.shuffle.format.encoding.PatternPart.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,83 +11,82 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Says which bits of a column's strings vary, as in UUIDs, digests and formatted numbers. A string
- * that matches is stored as numbers, called fields: its length, and its variable bits. Immutable.
+ * Says which bits of a column's strings vary, as in UUIDs, digests and text around numbers. A
+ * string that matches is stored as numbers, called fields. Optional parts come last; with them, the
+ * first field is the number of their bytes that the string lacks. Immutable.
  */
 final class StringPattern {
-  static final int MAX_LENGTH = 64;
-  private static final int LENGTH_FIELD = 0;
-  private static final long LOWEST_BITS = 0x0101010101010101L;
+  private static final int MISSING_BYTES_FIELD = 0;
+  private static final int OPTIONAL_FLAG = 0x10;
+  private static final int DIGITS_FLAG = 0x20;
 
   /**
-   * Eight bytes of the pattern, in little-endian order.
+   * Where a part is in the string, and where its bits are in the fields.
    *
-   * @param letterOffsets for each hexadecimal position, what is subtracted from a letter so that it
-   *     follows '9'. The digit then has four variable bits
+   * @param offset the length of the text parts before it
    */
-  record Word(long constantBits, long variableBits, long letterOffsets) {
-    long packText(long text) {
-      return Long.compress(text - selectOffsets(text), variableBits);
-    }
+  private record Placement(PatternPart part, int offset, int field, int shift) {}
 
-    /** Ignores the bits of {@code packed} above those of this word. */
-    long unpackText(long packed) {
-      long bits = Long.expand(packed, variableBits) | constantBits;
-      return bits + selectOffsets((bits & 0x3F * LOWEST_BITS) + 6 * LOWEST_BITS);
-    }
-
-    /** Keeps the offsets of the bytes in which bit 6 of {@code flags} is set. */
-    private long selectOffsets(long flags) {
-      return ((flags >>> 6 & LOWEST_BITS) * 0xFF) & letterOffsets;
-    }
-
-    int getBitCount() {
-      return Long.bitCount(variableBits);
-    }
-  }
-
-  /** Where a word is in the string, and where its bits are in the fields. */
-  private record Placement(Word word, int offset, int field, int shift) {}
-
-  private final List<Word> words;
-  private final int fieldCount;
-
-  /** By falling offset. */
   private final Placement[] placements;
+  private final int fieldCount;
+  private final int textLength;
+  private final int optionalLength;
+  private final int readableBytes;
 
-  StringPattern(List<Word> words) {
-    this.words = words;
-    placements = new Placement[words.size()];
-    int[] usedBits = new int[words.size() + 1];
-    int lastField = LENGTH_FIELD;
-    for (int index : sortByFallingBitCount(words)) {
-      Word word = words.get(index);
-      int field = LENGTH_FIELD + 1;
-      while (usedBits[field] + word.getBitCount() > Long.SIZE) {
-        field++;
+  StringPattern(List<PatternPart> parts) {
+    optionalLength =
+        parts.stream()
+            .mapToInt(part -> part instanceof Text text && text.isOptional() ? text.length() : 0)
+            .sum();
+    int[] usedBits = new int[parts.size() + 1];
+    usedBits[MISSING_BYTES_FIELD] = optionalLength > 0 ? Long.SIZE : 0;
+    int[] fields = assignFields(parts, usedBits);
+    fieldCount = Arrays.stream(fields).max().orElse(0) + 1;
+    placements = new Placement[parts.size()];
+    int offset = 0;
+    int digitBytes = 0;
+    for (int i = 0; i < placements.length; i++) {
+      PatternPart part = parts.get(i);
+      usedBits[fields[i]] -= getBitCount(part);
+      placements[i] = new Placement(part, offset, fields[i], usedBits[fields[i]]);
+      switch (part) {
+        case Text text -> offset += text.length();
+        case Digits digits -> digitBytes += Long.BYTES * digits.wordCount();
       }
-      placements[words.size() - 1 - index] =
-          new Placement(word, index * Long.BYTES, field, usedBits[field]);
-      usedBits[field] += word.getBitCount();
-      lastField = Math.max(lastField, field);
     }
-    fieldCount = lastField + 1;
+    textLength = offset;
+    readableBytes = textLength + digitBytes + Long.BYTES;
   }
 
   static StringPattern readPattern(ByteReader input) {
-    List<Word> words = new ArrayList<>();
-    for (int count = input.readByte(); count > 0; count--) {
-      words.add(new Word(input.readVarLong(), input.readVarLong(), input.readVarLong()));
+    List<PatternPart> parts = new ArrayList<>();
+    for (int count = input.readVarInt(); count > 0; count--) {
+      int tag = input.readByte();
+      parts.add(
+          (tag & DIGITS_FLAG) != 0
+              ? new Digits(tag & ~DIGITS_FLAG)
+              : new Text(
+                  tag & ~OPTIONAL_FLAG,
+                  (tag & OPTIONAL_FLAG) != 0,
+                  input.readVarLong(),
+                  input.readVarLong(),
+                  input.readVarLong()));
     }
-    return new StringPattern(words);
+    return new StringPattern(parts);
   }
 
   void writePattern(ByteWriter output) {
-    output.writeByte(words.size());
-    for (Word word : words) {
-      output.writeVarLong(word.constantBits());
-      output.writeVarLong(word.variableBits());
-      output.writeVarLong(word.letterOffsets());
+    output.writeVarLong(placements.length);
+    for (Placement placement : placements) {
+      switch (placement.part()) {
+        case Digits digits -> output.writeByte(DIGITS_FLAG | digits.wordCount());
+        case Text text -> {
+          output.writeByte(text.length() | (text.isOptional() ? OPTIONAL_FLAG : 0));
+          output.writeVarLong(text.constantBits());
+          output.writeVarLong(text.variableBits());
+          output.writeVarLong(text.letterOffsets());
+        }
+      }
     }
   }
 
@@ -94,79 +94,119 @@ final class StringPattern {
     return fieldCount;
   }
 
-  int getBitCount() {
-    return words.stream().mapToInt(Word::getBitCount).sum();
-  }
-
-  static int getLength(long[][] fields, int row) {
-    return (int) fields[LENGTH_FIELD][row];
+  /** Returns the number of bytes from a string's start that parsing and formatting may access. */
+  int getReadableBytes() {
+    return readableBytes;
   }
 
   /**
    * Writes field {@code f} of string {@code i} to {@code fields[f][offset + i]}, and lists the
-   * strings that do not match, whose fields are arbitrary. A string matches if unpacking restores
+   * strings that do not match, whose fields are arbitrary. A string matches if formatting restores
    * it, so no pattern can change a value.
    *
    * @return the number of {@code mismatches}
    */
   int parseStrings(StringBlock block, long[][] fields, int offset, int[] mismatches) {
-    for (int field = LENGTH_FIELD + 1; field < fieldCount; field++) {
+    for (int field = 0; field < fieldCount; field++) {
       Arrays.fill(fields[field], offset, offset + block.count, 0);
     }
-    long[] differences = block.differences;
-    Arrays.fill(differences, 0, block.count, 0);
+    Arrays.fill(block.differences, 0, block.count, 0);
+    System.arraycopy(block.starts, 0, block.positions, 0, block.count);
     for (Placement placement : placements) {
-      packWords(block, placement, fields[placement.field()], offset);
+      parsePart(placement, block, fields[placement.field()], offset);
     }
+    if (optionalLength > 0) {
+      for (int i = 0; i < block.count; i++) {
+        fields[MISSING_BYTES_FIELD][offset + i] = block.positions[i] + textLength - block.ends[i];
+      }
+    }
+    return listMismatches(block, mismatches);
+  }
+
+  /** Sets {@code lengths[row]} for the rows {@code start .. end)}. */
+  void computeLengths(long[][] fields, int start, int end, int[] lengths) {
+    Arrays.fill(lengths, start, end, textLength);
+    for (Placement placement : placements) {
+      if (placement.part() instanceof Digits) {
+        Digits.addLengths(fields[placement.field()], start, lengths, start, end - start);
+      }
+    }
+    if (optionalLength > 0) {
+      for (int row = start; row < end; row++) {
+        lengths[row] -= (int) fields[MISSING_BYTES_FIELD][row];
+      }
+    }
+  }
+
+  /**
+   * Writes the strings whose fields start at {@code offset} to the positions of {@code block}. Its
+   * bytes must be zero there, and it needs its ends only if a part is optional.
+   */
+  void formatStrings(long[][] fields, int offset, StringBlock block) {
+    for (Placement placement : placements) {
+      long[] field = fields[placement.field()];
+      if (placement.part() instanceof Text text) {
+        text.unpackWords(field, offset, placement.shift(), block);
+        if (text.isOptional()) {
+          block.truncateWords(placement.offset(), 0);
+        }
+        block.mergeWords(placement.offset());
+      } else {
+        for (int word = 0; word < ((Digits) placement.part()).wordCount(); word++) {
+          Digits.unpackWords(field, offset, word, block);
+          block.mergeWords(placement.offset() + Long.BYTES * word);
+        }
+        Digits.addLengths(field, offset, block.positions, 0, block.count);
+      }
+    }
+  }
+
+  private static void parsePart(Placement placement, StringBlock block, long[] field, int offset) {
+    if (placement.part() instanceof Text text) {
+      block.loadWords(placement.offset());
+      if (text.isOptional()) {
+        block.truncateWords(placement.offset(), text.constantBits());
+      }
+      text.packWords(block, field, offset, placement.shift());
+    } else {
+      for (int word = 0; word < ((Digits) placement.part()).wordCount(); word++) {
+        block.loadWords(placement.offset());
+        Digits.packWords(block, placement.offset(), field, offset);
+      }
+    }
+  }
+
+  private int listMismatches(StringBlock block, int[] mismatches) {
     int mismatchCount = 0;
     for (int i = 0; i < block.count; i++) {
-      int length = block.ends[i] - block.starts[i];
-      fields[LENGTH_FIELD][offset + i] = length;
-      if (differences[i] != 0 || length > placements.length * Long.BYTES) {
+      int missingByteCount = block.positions[i] + textLength - block.ends[i];
+      if (block.differences[i] != 0 || missingByteCount < 0 || missingByteCount > optionalLength) {
         mismatches[mismatchCount++] = i;
       }
     }
     return mismatchCount;
   }
 
-  /**
-   * Writes the strings of the rows {@code start .. end)} at their {@code offsets}, and overwrites
-   * up to {@link #MAX_LENGTH} bytes after the last. What a word writes past the end of its string
-   * is overwritten by a later row or a lower word.
-   */
-  void formatStrings(long[][] fields, int start, int end, byte[] target, int[] offsets) {
-    for (Placement placement : placements) {
-      unpackWords(placement, fields[placement.field()], start, end, target, offsets);
+  /** Returns the field of each part, by first fit in the order of falling size. */
+  private static int[] assignFields(List<PatternPart> parts, int[] usedBits) {
+    int[] fields = new int[parts.size()];
+    List<Integer> indexes =
+        IntStream.range(0, fields.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> -getBitCount(parts.get(index))))
+            .toList();
+    for (int index : indexes) {
+      int bitCount = getBitCount(parts.get(index));
+      while (usedBits[fields[index]] + bitCount > Long.SIZE) {
+        fields[index]++;
+      }
+      usedBits[fields[index]] += bitCount;
     }
+    return fields;
   }
 
-  private static void packWords(StringBlock block, Placement placement, long[] field, int offset) {
-    Word word = placement.word();
-    for (int i = 0; i < block.count; i++) {
-      int position = Math.min(block.starts[i] + placement.offset(), block.ends[i]);
-      long mask = StringBlock.getMask(block.ends[i] - position);
-      long text = LittleEndian.getLong(block.bytes, position) & mask;
-      long packed = word.packText(text);
-      field[offset + i] |= packed << placement.shift();
-      block.differences[i] |= (word.unpackText(packed) & mask) ^ text;
-    }
-  }
-
-  private static void unpackWords(
-      Placement placement, long[] field, int start, int end, byte[] target, int[] offsets) {
-    Word word = placement.word();
-    for (int row = start; row < end; row++) {
-      LittleEndian.putLong(
-          target,
-          offsets[row] + placement.offset(),
-          word.unpackText(field[row] >>> placement.shift()));
-    }
-  }
-
-  private static List<Integer> sortByFallingBitCount(List<Word> words) {
-    return IntStream.range(0, words.size())
-        .boxed()
-        .sorted(Comparator.comparingInt(index -> -words.get(index).getBitCount()))
-        .toList();
+  /** Digits have a field to themselves, which takes only the bits of a page's longest number. */
+  private static int getBitCount(PatternPart part) {
+    return part instanceof Text text ? text.getBitCount() : Long.SIZE;
   }
 }

@@ -53,8 +53,10 @@ final class StringWords {
 
   /** Converts the rows {@code rows[0 .. count)} of {@code source}. */
   void storeRows(BytesColumn source, int[] rows, int count, long[][] target) {
+    int readableBytes = Math.max(2 * Long.BYTES, pattern == null ? 0 : pattern.getReadableBytes());
     for (int offset = 0; offset < count; offset += StringBlock.CAPACITY) {
-      block.loadRows(source, rows, offset, Math.min(count - offset, StringBlock.CAPACITY));
+      block.loadRows(
+          source, rows, offset, Math.min(count - offset, StringBlock.CAPACITY), readableBytes);
       if (pattern != null) {
         parseBlock(pattern, target, offset);
       } else {

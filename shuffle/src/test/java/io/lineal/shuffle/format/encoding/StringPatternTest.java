@@ -23,7 +23,7 @@ class StringPatternTest {
   /** The neighbors of the digits and letters, and bytes that carry into the next byte. */
   private static final byte[] EDGE_BYTES = {0, '/', ':', '?', '@', 'A', 'G', '`', 'a', 'g', -1};
 
-  /** A kind of string, and the number of fields that it needs beside its length. */
+  /** A kind of string, and the number of fields that it needs. */
   record Format(String name, int fieldCount, Function<Random, String> generator) {}
 
   static Stream<Format> listFormats() {
@@ -31,19 +31,30 @@ class StringPatternTest {
         new Format("UUID", 2, StringPatternTest::createUuid),
         new Format("upper case", 2, random -> createUuid(random).toUpperCase(Locale.ROOT)),
         new Format("prefix", 1, random -> "clk_ü_%016x".formatted(random.nextLong())),
-        new Format("variable length", 1, random -> "user-" + random.nextInt(5000)),
+        new Format("number", 1, random -> "user-" + random.nextInt(5000)),
+        new Format("leading zeros", 1, random -> "0".repeat(1 + random.nextInt(14))),
+        new Format("long number", 2, random -> "" + (random.nextLong() >>> 1 + random.nextInt(40))),
+        new Format("optional end", 3, random -> Long.toString(random.nextLong() >>> 1, 36)),
+        new Format(
+            "optional end after a number",
+            3,
+            random -> "%d/%x".formatted(random.nextInt(500), random.nextInt())),
+        new Format(
+            "text between numbers",
+            2,
+            random -> "/p/%d?campaign=%d".formatted(random.nextInt(200), random.nextInt(200))),
         new Format(
             "two numbers",
-            2,
-            random -> "GA1.2.%d.%d".formatted(random.nextInt(1 << 30), random.nextInt(1 << 30))));
+            3,
+            random -> "GA1.2.%d.%d".formatted(random.nextInt(1 << 28), random.nextInt(1 << 28))));
   }
 
   @ParameterizedTest
   @MethodSource("listFormats")
   void packsTypicalStringsAndChangesNoOther(Format format) {
     Random random = new Random(1);
-    StringPattern pattern = PatternFinder.findPattern(createColumn(format.generator(), random));
-    assertThat(pattern.getFieldCount()).isEqualTo(1 + format.fieldCount());
+    StringPattern pattern = PatternFinder.findPattern(createColumn(format.generator(), random)).pattern();
+    assertThat(pattern.getFieldCount()).isEqualTo(format.fieldCount());
     assertThat(countRestoredRows(pattern, createColumn(format.generator(), random)))
         .isGreaterThan(ROW_COUNT * 9 / 10);
 
@@ -64,7 +75,7 @@ class StringPatternTest {
   @Test
   void findsNoPatternInLongOrUnevenText() {
     Random random = new Random(1);
-    assertThat(PatternFinder.findPattern(createColumn(r -> createUuid(r) + createUuid(r), random)))
+    assertThat(PatternFinder.findPattern(createColumn(r -> createUuid(r).repeat(3), random)))
         .isNull();
     assertThat(
             PatternFinder.findPattern(
@@ -75,20 +86,24 @@ class StringPatternTest {
   /** Checks that each row that matches is restored, and returns their count. */
   private static int countRestoredRows(StringPattern pattern, BytesColumn column) {
     StringBlock block = new StringBlock();
-    block.loadRows(column, IntStream.range(0, ROW_COUNT).toArray(), 0, ROW_COUNT);
+    block.loadRows(column, IntStream.range(0, ROW_COUNT).toArray(), 0, ROW_COUNT, pattern.getReadableBytes());
     long[][] fields = new long[pattern.getFieldCount()][ROW_COUNT];
     int[] mismatches = new int[ROW_COUNT];
     int mismatchCount = pattern.parseStrings(block, fields, 0, mismatches);
-    int[] offsets = column.offsets();
-    byte[] restored = new byte[offsets[ROW_COUNT] + StringPattern.MAX_LENGTH];
-    pattern.formatStrings(fields, 0, ROW_COUNT, restored, offsets);
-    for (int row = 0; row < ROW_COUNT; row++) {
-      if (Arrays.binarySearch(mismatches, 0, mismatchCount, row) < 0) {
-        assertThat(StringPattern.getLength(fields, row)).isEqualTo(column.getLength(row));
-        assertThat(Arrays.copyOfRange(restored, offsets[row], offsets[row + 1]))
-            .isEqualTo(Arrays.copyOfRange(column.bytes(), offsets[row], offsets[row + 1]));
-      }
+    long[] codes = new long[ROW_COUNT];
+    Arrays.fill(codes, StringEncoding.MATCH_CODE);
+    byte[] expected = Arrays.copyOf(column.bytes(), column.offsets()[ROW_COUNT]);
+    for (int row : Arrays.copyOf(mismatches, mismatchCount)) {
+      codes[row] = StringEncoding.EMPTY_CODE + (long) column.getLength(row);
+      Arrays.fill(expected, column.offsets()[row], column.offsets()[row + 1], (byte) 0);
     }
+    PatternFormatter formatter = new PatternFormatter();
+    int[] offsets = new int[ROW_COUNT + 1];
+    formatter.computeOffsets(pattern, fields, codes, 0, ROW_COUNT, offsets);
+    assertThat(offsets).isEqualTo(Arrays.copyOf(column.offsets(), ROW_COUNT + 1));
+    byte[] restored = new byte[expected.length + pattern.getReadableBytes()];
+    formatter.writeStrings(pattern, fields, codes, 0, ROW_COUNT, restored, offsets);
+    assertThat(Arrays.copyOf(restored, expected.length)).isEqualTo(expected);
     return ROW_COUNT - mismatchCount;
   }
 
