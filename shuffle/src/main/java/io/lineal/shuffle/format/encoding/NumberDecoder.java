@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the output of {@link NumberEncoder}. */
 final class NumberDecoder implements ColumnDecoder {
-  private static final int NO_NULL = Integer.MAX_VALUE;
-
   /** Indexed by word, then by run. */
   private final PackedLongReader[][] readers;
 
-  private final BitSet[] nullRows;
+  /** The null rows of each run's page, or null if it has none. */
+  private final @Nullable BitSet[] nullRows;
+
+  /** The cursor in each of {@link #nullRows}. */
   private final int[] nextRows;
-  private final int[] nextNullRows;
 
   NumberDecoder(int wordCount, int runCount) {
     readers = new PackedLongReader[wordCount][runCount];
@@ -31,21 +31,23 @@ final class NumberDecoder implements ColumnDecoder {
     }
     nullRows = new BitSet[runCount];
     nextRows = Heap.allocateInts(runCount);
-    nextNullRows = Heap.allocateInts(runCount);
   }
 
   @Override
   public long openPage(int run, ByteReader chunk, int rowCount) {
-    for (PackedLongReader[] wordReaders : readers) {
-      wordReaders[run].openValues(chunk, rowCount);
-    }
-    nextRows[run] = 0;
-    nextNullRows[run] = NO_NULL;
     int bitmapLength = chunk.readVarInt();
+    int valueCount = rowCount;
+    nullRows[run] = null;
     if (bitmapLength > 0) {
-      nullRows[run] =
-          BitSet.valueOf(ByteBuffer.wrap(chunk.getBytes(), chunk.getPosition(), bitmapLength));
-      findNextNull(run, 0);
+      BitSet nulls =
+          BitSet.valueOf(
+              ByteBuffer.wrap(chunk.getBytes(), chunk.skipBytes(bitmapLength), bitmapLength));
+      valueCount -= nulls.cardinality();
+      nullRows[run] = nulls;
+      nextRows[run] = 0;
+    }
+    for (PackedLongReader[] wordReaders : readers) {
+      wordReaders[run].openValues(chunk, valueCount);
     }
     return 0;
   }
@@ -59,19 +61,25 @@ final class NumberDecoder implements ColumnDecoder {
 
   @Override
   public void skipRows(int run, int rowCount) {
-    for (PackedLongReader[] wordReaders : readers) {
-      wordReaders[run].skipValues(rowCount);
+    int valueCount = rowCount;
+    BitSet nulls = nullRows[run];
+    if (nulls != null) {
+      valueCount -= nulls.get(nextRows[run], nextRows[run] + rowCount).cardinality();
+      nextRows[run] += rowCount;
     }
-    nextRows[run] += rowCount;
-    if (nextNullRows[run] < nextRows[run]) {
-      findNextNull(run, nextRows[run]);
+    for (PackedLongReader[] wordReaders : readers) {
+      wordReaders[run].skipValues(valueCount);
     }
   }
 
   @Override
   public void prefetchRows(RowSelection selection, Prefetcher prefetcher) {
-    for (PackedLongReader[] wordReaders : readers) {
-      selection.prefetchValues(wordReaders, prefetcher);
+    for (int i = 0; i < selection.getSize(); i++) {
+      int run = selection.getRun(i);
+      // A page with nulls has fewer values than rows.
+      for (int word = 0; nullRows[run] == null && word < readers.length; word++) {
+        readers[word][run].prefetchValues(selection.getRowCount(i), prefetcher);
+      }
     }
   }
 
@@ -85,12 +93,14 @@ final class NumberDecoder implements ColumnDecoder {
       }
       return new ConstantColumn(rowCount, new LongColumn(1, value, null));
     }
-    long[] first = readWords(readers[0], selection);
-    if (readers.length == 1) {
-      return new LongColumn(rowCount, first, readNulls(selection, first, first));
+    long[][] words = new long[readers.length][];
+    for (int word = 0; word < words.length; word++) {
+      words[word] = Heap.allocateLongs(rowCount);
     }
-    long[] second = readWords(readers[1], selection);
-    return new Int128Column(rowCount, first, second, readNulls(selection, first, second));
+    boolean[] nulls = readWords(selection, words);
+    return words.length == 1
+        ? new LongColumn(rowCount, words[0], nulls)
+        : new Int128Column(rowCount, words[0], words[1], nulls);
   }
 
   /** Returns whether all rows have one value of one word, and none is NULL. */
@@ -99,47 +109,56 @@ final class NumberDecoder implements ColumnDecoder {
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
       PackedLongReader reader = readers[0][run];
-      if (!reader.isConstant() || reader.getBase() != value || nextNullRows[run] != NO_NULL) {
+      if (!reader.isConstant() || reader.getBase() != value || nullRows[run] != null) {
         return false;
       }
     }
     return readers.length == 1;
   }
 
-  private static long[] readWords(PackedLongReader[] runReaders, RowSelection selection) {
-    long[] values = Heap.allocateLongs(selection.getTotalRowCount());
-    int offset = 0;
-    for (int i = 0; i < selection.getSize(); i++) {
-      runReaders[selection.getRun(i)].readLongs(values, offset, selection.getRowCount(i));
-      offset += selection.getRowCount(i);
-    }
-    return values;
-  }
-
-  /** Returns the null flags, and clears the values of null rows. */
-  private boolean @Nullable [] readNulls(RowSelection selection, long[] first, long[] second) {
-    boolean[] nulls = null;
-    int outputEnd = 0;
-    for (int i = 0; i < selection.getSize(); i++) {
+  /** Returns the null flags. */
+  private boolean @Nullable [] readWords(RowSelection selection, long[][] words) {
+    boolean[] flags = null;
+    for (int i = 0, offset = 0; i < selection.getSize(); offset += selection.getRowCount(i++)) {
       int run = selection.getRun(i);
-      outputEnd += selection.getRowCount(i);
-      nextRows[run] += selection.getRowCount(i);
-      while (nextNullRows[run] < nextRows[run]) {
-        if (nulls == null) {
-          nulls = Heap.allocateBooleans(first.length);
-        }
-        int outputRow = outputEnd - (nextRows[run] - nextNullRows[run]);
-        nulls[outputRow] = true;
-        first[outputRow] = 0;
-        second[outputRow] = 0;
-        findNextNull(run, nextNullRows[run] + 1);
+      int count = selection.getRowCount(i);
+      BitSet nulls = nullRows[run];
+      if (nulls == null) {
+        readValues(run, words, offset, count);
+      } else {
+        flags = readNullableRows(run, nulls, words, flags, offset, count);
       }
     }
-    return nulls;
+    return flags;
   }
 
-  private void findNextNull(int run, int firstRow) {
-    int row = nullRows[run].nextSetBit(firstRow);
-    nextNullRows[run] = row < 0 ? NO_NULL : row;
+  /**
+   * Alternates between ranges of values and of nulls, so it is quick if either kind is rare.
+   * Returns {@code flags}, which it allocates for the first null row.
+   */
+  private boolean @Nullable [] readNullableRows(
+      int run, BitSet nulls, long[][] words, boolean @Nullable [] flags, int offset, int count) {
+    boolean[] result = flags;
+    int row = nextRows[run];
+    int end = row + count;
+    int shift = offset - row;
+    while (row < end) {
+      int nextNull = nulls.nextSetBit(row);
+      int valueEnd = nextNull < 0 ? end : Math.min(nextNull, end);
+      readValues(run, words, row + shift, valueEnd - row);
+      row = Math.min(nulls.nextClearBit(valueEnd), end);
+      if (row > valueEnd) {
+        result = result == null ? Heap.allocateBooleans(words[0].length) : result;
+        Arrays.fill(result, valueEnd + shift, row + shift, true);
+      }
+    }
+    nextRows[run] = end;
+    return result;
+  }
+
+  private void readValues(int run, long[][] words, int offset, int count) {
+    for (int word = 0; word < words.length; word++) {
+      readers[word][run].readLongs(words[word], offset, count);
+    }
   }
 }

@@ -12,22 +12,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Encodes values of one or two words. A chunk is the packed values of each word, then a null
- * bitmap.
+ * Encodes values of one or two words. A chunk is a null bitmap, then each word's packed values of
+ * the other rows.
  */
 final class NumberEncoder implements ColumnEncoder {
   private final BucketedLongs[] words;
 
-  /** The null rows of each bucket, by arrival order. */
-  private final BitSet[] nullRows;
-
-  private long nullableRowCount;
+  private final BucketedNulls nullFlags;
 
   NumberEncoder(int wordCount, BlockArena arena, int bucketCount) {
     words = new BucketedLongs[wordCount];
     Arrays.setAll(words, _ -> new BucketedLongs(arena, bucketCount));
-    nullRows = new BitSet[bucketCount];
-    Arrays.setAll(nullRows, _ -> new BitSet(0));
+    nullFlags = new BucketedNulls(bucketCount);
   }
 
   @Override
@@ -41,7 +37,7 @@ final class NumberEncoder implements ColumnEncoder {
     FlatColumn flat = column.flatten();
     boolean[] nulls = flat.nulls();
     if (nulls != null) {
-      appendNulls(nulls, buckets);
+      nullFlags.appendFlags(nulls, buckets, words[0]);
     }
     if (flat instanceof Int128Column decimals) {
       words[0].appendLongs(decimals.high(), buckets);
@@ -53,7 +49,7 @@ final class NumberEncoder implements ColumnEncoder {
 
   @Override
   public long getRetainedBytes() {
-    return words.length * words[0].getRetainedBytes() + 2 * nullableRowCount / Byte.SIZE;
+    return words.length * words[0].getRetainedBytes() + nullFlags.getRetainedBytes();
   }
 
   @Override
@@ -63,11 +59,7 @@ final class NumberEncoder implements ColumnEncoder {
 
   @Override
   public void encodeBucket(BucketOrder order, ChunkList chunks) {
-    BitSet nulls = nullRows[order.getBucket()];
-    BitSet nullPositions = new BitSet();
-    for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
-      nullPositions.set(order.getPositions()[row]);
-    }
+    BitSet nullPositions = nullFlags.sortFlags(order);
     long[][] sortedWords = new long[words.length][];
     Arrays.setAll(sortedWords, word -> words[word].sortLongs(order, word));
     for (int page = 0; page < order.getPageCount(); page++) {
@@ -78,34 +70,29 @@ final class NumberEncoder implements ColumnEncoder {
     }
   }
 
-  private void appendNulls(boolean[] nulls, PageBuckets buckets) {
-    int[] rows = buckets.getRows();
-    int[] starts = buckets.getStarts();
-    for (int bucket = 0; bucket < nullRows.length; bucket++) {
-      int offset = words[0].getCount(bucket) - starts[bucket];
-      for (int i = starts[bucket]; i < starts[bucket + 1]; i++) {
-        if (nulls[rows[i]]) {
-          nullRows[bucket].set(offset + i);
-        }
-      }
-    }
-    nullableRowCount += buckets.getRowCount();
-  }
-
   private static void writeChunk(
       long[][] sortedWords, int start, int end, BitSet nulls, ByteWriter output) {
-    // Null rows copy a real value, because their zeros would widen the packed range.
-    int nonNullPosition = Math.min(start + nulls.nextClearBit(0), end - 1);
+    byte[] bitmap = nulls.toByteArray();
+    output.writeVarLong(bitmap.length);
+    output.writeBytes(bitmap, 0, bitmap.length);
     for (long[] values : sortedWords) {
-      for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
-        values[start + row] = values[nonNullPosition];
-      }
-      PackedLongWriter.writeLongs(values, start, end, output);
+      PackedLongWriter.writeLongs(values, start, removeNulls(values, start, end, nulls), output);
     }
-    output.writeVarLong((nulls.length() + Byte.SIZE - 1) / Byte.SIZE);
-    if (!nulls.isEmpty()) {
-      byte[] bitmap = nulls.toByteArray();
-      output.writeBytes(bitmap, 0, bitmap.length);
+  }
+
+  /** Moves the values of the other rows to {@code start}, and returns their end. */
+  private static int removeNulls(long[] values, int start, int end, BitSet nulls) {
+    if (nulls.isEmpty()) {
+      return end;
     }
+    int targetEnd = start;
+    for (int row = nulls.nextClearBit(0); row < end - start; ) {
+      int nextNull = nulls.nextSetBit(row);
+      int count = (nextNull < 0 ? end - start : nextNull) - row;
+      System.arraycopy(values, start + row, values, targetEnd, count);
+      targetEnd += count;
+      row = nulls.nextClearBit(row + count);
+    }
+    return targetEnd;
   }
 }

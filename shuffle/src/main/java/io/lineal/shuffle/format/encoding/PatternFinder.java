@@ -90,7 +90,9 @@ final class PatternFinder {
     return count;
   }
 
-  /** Adds a part if the cursors are at numbers that differ in length, but not in their successor. */
+  /**
+   * Adds a part if the cursors are at numbers that differ in length, but not in their successor.
+   */
   private boolean tryAddDigits() {
     int[] digitCounts = new int[rowCount];
     int[] successorCounts = new int[END_OF_STRING + 1];

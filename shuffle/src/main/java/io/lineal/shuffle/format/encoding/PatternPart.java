@@ -104,8 +104,9 @@ sealed interface PatternPart {
   }
 
   /**
-   * Any number of decimal digits that fit in {@code wordCount} words, one or two. Its field has four
-   * bits per digit. They are inverted, so that none is zero and the field also gives the length.
+   * Any number of decimal digits that fit in {@code wordCount} words, one or two. Its field has
+   * four bits per digit. They are inverted, so that none is zero and the field also gives the
+   * length.
    */
   record Digits(int wordCount) implements PatternPart {
     private static final long DIGIT_BITS = 0x0F * LOWEST_BITS;

@@ -53,7 +53,8 @@ class StringPatternTest {
   @MethodSource("listFormats")
   void packsTypicalStringsAndChangesNoOther(Format format) {
     Random random = new Random(1);
-    StringPattern pattern = PatternFinder.findPattern(createColumn(format.generator(), random)).pattern();
+    StringPattern pattern =
+        PatternFinder.findPattern(createColumn(format.generator(), random)).pattern();
     assertThat(pattern.getFieldCount()).isEqualTo(format.fieldCount());
     assertThat(countRestoredRows(pattern, createColumn(format.generator(), random)))
         .isGreaterThan(ROW_COUNT * 9 / 10);
@@ -86,7 +87,8 @@ class StringPatternTest {
   /** Checks that each row that matches is restored, and returns their count. */
   private static int countRestoredRows(StringPattern pattern, BytesColumn column) {
     StringBlock block = new StringBlock();
-    block.loadRows(column, IntStream.range(0, ROW_COUNT).toArray(), 0, ROW_COUNT, pattern.getReadableBytes());
+    block.loadRows(
+        column, IntStream.range(0, ROW_COUNT).toArray(), 0, ROW_COUNT, pattern.getReadableBytes());
     long[][] fields = new long[pattern.getFieldCount()][ROW_COUNT];
     int[] mismatches = new int[ROW_COUNT];
     int mismatchCount = pattern.parseStrings(block, fields, 0, mismatches);
