@@ -291,6 +291,17 @@ class ShuffleRoundTripTest {
   }
 
   @Test
+  void storesNoFieldsForNullStrings() {
+    assertThat(
+            measureBytesPerRow(
+                random ->
+                    random.nextInt(4) > 0
+                        ? null
+                        : new UUID(random.nextLong(), random.nextLong()).toString()))
+        .isEqualTo(4);
+  }
+
+  @Test
   void keepsStringsThatStopMatchingThePattern() {
     List<String> others =
         List.of("", "order-", "order-123456789", "order-1 was cancelled by its customer");

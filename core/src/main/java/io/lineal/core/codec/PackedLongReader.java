@@ -7,6 +7,7 @@ import java.util.Arrays;
 public final class PackedLongReader {
   private byte[] bytes = new byte[0];
   private long bitPosition;
+  private int endOffset;
   private int width;
   private long base;
   private long multiplier;
@@ -31,6 +32,7 @@ public final class PackedLongReader {
     multiplier = header == width ? 1 : input.readVarLong();
     bytes = input.getBytes();
     bitPosition = 8L * input.skipBytes(PackedLongWriter.getPackedLength(count, width));
+    endOffset = input.getPosition();
   }
 
   /** Returns whether all values are equal. */
@@ -47,9 +49,10 @@ public final class PackedLongReader {
     bitPosition += (long) count * width;
   }
 
+  /** Loads the next {@code count} values into the CPU cache, or all that remain. */
   public void prefetchValues(int count, Prefetcher prefetcher) {
-    prefetcher.prefetchBytes(
-        bytes, (int) (bitPosition >>> 3), (int) ((bitPosition + (long) count * width) >>> 3));
+    long end = Math.min((bitPosition + (long) count * width) >>> 3, endOffset);
+    prefetcher.prefetchBytes(bytes, (int) (bitPosition >>> 3), (int) end);
   }
 
   public long readLong() {

@@ -71,7 +71,12 @@ public final class BucketedLongs {
     return (long) sequences.length * LongSequence.OBJECT_BYTES;
   }
 
-  private void appendRows(long[] values, int count, int[] rows, int[] starts) {
+  /**
+   * Appends {@code values[rows[i]]} to bucket b for each i in {@code starts[b] .. starts[b + 1])}.
+   *
+   * @param count the number of values
+   */
+  void appendRows(long[] values, int count, int[] rows, int[] starts) {
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {

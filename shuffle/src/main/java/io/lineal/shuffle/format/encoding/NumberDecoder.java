@@ -74,12 +74,8 @@ final class NumberDecoder implements ColumnDecoder {
 
   @Override
   public void prefetchRows(RowSelection selection, Prefetcher prefetcher) {
-    for (int i = 0; i < selection.getSize(); i++) {
-      int run = selection.getRun(i);
-      // A page with nulls has fewer values than rows.
-      for (int word = 0; nullRows[run] == null && word < readers.length; word++) {
-        readers[word][run].prefetchValues(selection.getRowCount(i), prefetcher);
-      }
+    for (PackedLongReader[] wordReaders : readers) {
+      selection.prefetchValues(wordReaders, prefetcher);
     }
   }
 

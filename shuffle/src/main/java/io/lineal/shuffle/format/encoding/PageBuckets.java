@@ -51,6 +51,11 @@ public final class PageBuckets {
     return arrays.reserveWords(index, getRowCount());
   }
 
+  /** Returns an array of one int per row, which each column overwrites in turn. */
+  int[] getScratchInts(int index) {
+    return arrays.reserveInts(index, getRowCount());
+  }
+
   /** Returns the rows in their own order. */
   int[] listAllRows() {
     return arrays.reserveIndexes(getRowCount());

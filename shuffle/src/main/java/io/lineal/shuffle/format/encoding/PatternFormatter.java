@@ -2,60 +2,63 @@ package io.lineal.shuffle.format.encoding;
 
 import io.lineal.core.Heap;
 
-/** Writes the strings of an output page that match their run's pattern. Not thread-safe. */
+/**
+ * Writes the strings of an output page that match their run's pattern. Only they have fields, so
+ * they are numbered apart from the rows. Not thread-safe.
+ */
 final class PatternFormatter {
-  private final StringBlock block = new StringBlock();
-  private int[] lengths = new int[0];
+  /** The rows {@code start .. end)}, of which {@code firstMatch .. endMatch)} match. */
+  record Range(int start, int end, int firstMatch, int endMatch) {}
 
-  /** Continues {@code offsets} from {@code offsets[start]} for the rows {@code start .. end)}. */
+  private final StringBlock block = new StringBlock();
+  private int[] matchLengths = new int[0];
+  private int[] matchOffsets = new int[0];
+
+  /** Continues {@code offsets} from {@code offsets[range.start()]}. */
   void computeOffsets(
-      StringPattern pattern, long[][] fields, long[] codes, int start, int end, int[] offsets) {
-    if (lengths.length < end) {
-      lengths = Heap.allocateInts(codes.length);
+      StringPattern pattern, long[][] fields, long[] codes, Range range, int[] offsets) {
+    if (matchLengths.length < codes.length) {
+      matchLengths = Heap.allocateInts(codes.length);
+      matchOffsets = Heap.allocateInts(codes.length);
     }
-    pattern.computeLengths(fields, start, end, lengths);
-    sumLengths(lengths, codes, start, end, offsets);
+    pattern.computeLengths(fields, range.firstMatch(), range.endMatch(), matchLengths);
+    sumLengths(codes, range.start(), range.end(), range.firstMatch(), offsets);
   }
 
   /**
-   * Leaves the bytes of the other rows unchanged.
+   * Writes the matching rows at their computed offsets, and changes no other byte.
    *
-   * @param target is zero where the strings go, and ends with the pattern's readable bytes
+   * @param target is zero where the strings go, and is padded by the pattern's readable bytes
    */
-  void writeStrings(
-      StringPattern pattern,
-      long[][] fields,
-      long[] codes,
-      int start,
-      int end,
-      byte[] target,
-      int[] offsets) {
+  void writeStrings(StringPattern pattern, long[][] fields, Range range, byte[] target) {
     block.bytes = target;
-    for (int first = start; first < end; first += StringBlock.CAPACITY) {
-      block.count = Math.min(end - first, StringBlock.CAPACITY);
-      System.arraycopy(offsets, first, block.positions, 0, block.count);
-      System.arraycopy(offsets, first + 1, block.ends, 0, block.count);
-      redirectMismatches(codes, first, target.length - pattern.getReadableBytes());
+    for (int first = range.firstMatch(); first < range.endMatch(); first += StringBlock.CAPACITY) {
+      block.count = Math.min(range.endMatch() - first, StringBlock.CAPACITY);
+      System.arraycopy(matchOffsets, first, block.positions, 0, block.count);
+      System.arraycopy(matchLengths, first, block.ends, 0, block.count);
+      addInts(block.positions, block.ends, block.count);
       pattern.formatStrings(fields, first, block);
     }
   }
 
-  /** The fields of a row that does not match are arbitrary, so its text goes to the padding. */
-  private void redirectMismatches(long[] codes, int first, int paddingOffset) {
-    for (int i = 0; i < block.count; i++) {
-      if (codes[first + i] != StringEncoding.MATCH_CODE) {
-        block.positions[i] = paddingOffset;
-      }
-    }
-  }
-
-  private static void sumLengths(int[] lengths, long[] codes, int start, int end, int[] offsets) {
+  private void sumLengths(long[] codes, int start, int end, int firstMatch, int[] offsets) {
     long offset = offsets[start];
+    int match = firstMatch;
     for (int row = start; row < end; row++) {
-      long code = codes[row];
-      offset += code == StringEncoding.MATCH_CODE ? lengths[row] : StringEncoding.getLength(code);
+      if (codes[row] == StringEncoding.MATCH_CODE) {
+        matchOffsets[match] = (int) offset;
+        offset += matchLengths[match++];
+      } else {
+        offset += StringEncoding.getLength(codes[row]);
+      }
       offsets[row + 1] = (int) offset;
     }
     offsets[end] = Math.toIntExact(offset);
+  }
+
+  private static void addInts(int[] source, int[] target, int count) {
+    for (int i = 0; i < count; i++) {
+      target[i] += source[i];
+    }
   }
 }

@@ -66,7 +66,7 @@ sealed interface PatternPart {
         long text = words[i] & mask;
         long folded = text - selectOffsets(text, offsets);
         words[i] = folded;
-        differences[i] |= restoreText(folded & variable | constant, offsets) ^ text;
+        differences[i] |= restoreText((folded & variable) | constant, offsets) ^ text;
       }
     }
 
@@ -93,12 +93,12 @@ sealed interface PatternPart {
     }
 
     private static long restoreText(long folded, long offsets) {
-      return folded + selectOffsets((folded & 0x3F * LOWEST_BITS) + 6 * LOWEST_BITS, offsets);
+      return folded + selectOffsets((folded & (0x3F * LOWEST_BITS)) + 6 * LOWEST_BITS, offsets);
     }
 
     /** Keeps the offsets of the bytes in which bit 6 of {@code flags} is set. */
     private static long selectOffsets(long flags, long offsets) {
-      long bits = flags & 0x40 * LOWEST_BITS;
+      long bits = flags & (0x40 * LOWEST_BITS);
       return (bits - (bits >>> 6)) & offsets;
     }
   }

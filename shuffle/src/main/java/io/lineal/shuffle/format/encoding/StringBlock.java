@@ -73,7 +73,7 @@ final class StringBlock {
   void truncateWords(int offset, long filler) {
     for (int i = 0; i < count; i++) {
       long mask = getLeadingMask(ends[i] - positions[i] - offset);
-      words[i] = words[i] & mask | filler & ~mask;
+      words[i] = (words[i] & mask) | (filler & ~mask);
     }
   }
 

@@ -38,7 +38,7 @@ final class StringDecoder implements ColumnDecoder {
   }
 
   /** Adjacent output rows whose runs have equal headers. */
-  private record Span(Header header, int start, int end) {}
+  private record Span(Header header, PatternFormatter.Range rows) {}
 
   private final StringDictionary dictionary = new StringDictionary();
   private final Header[] headers;
@@ -51,6 +51,9 @@ final class StringDecoder implements ColumnDecoder {
 
   /** Indexed by run, then by the field of its pattern. */
   private final PackedLongReader[][] fieldReaders;
+
+  /** Whether every row of each run's page matches its pattern. */
+  private final boolean[] hasOnlyMatches;
 
   private final ByteWriter[] decompressedPages;
 
@@ -83,6 +86,7 @@ final class StringDecoder implements ColumnDecoder {
     fields = new long[maxFieldCount][0];
     paddingBytes =
         distinctHeaders.values().stream().mapToInt(Header::getPaddingBytes).max().orElse(0);
+    hasOnlyMatches = new boolean[headers.length];
     byteReaders = new ByteReader[headers.length];
     decompressedPages = new ByteWriter[headers.length];
     Arrays.setAll(decompressedPages, _ -> new ByteWriter());
@@ -94,8 +98,10 @@ final class StringDecoder implements ColumnDecoder {
     if (headers[run].usesZstd()) {
       input = ChunkCompressor.decompressChunk(chunk, decompressedPages[run]);
     }
+    int matchCount = headers[run].pattern() == null ? 0 : input.readVarInt();
+    hasOnlyMatches[run] = matchCount == rowCount;
     for (PackedLongReader reader : fieldReaders[run]) {
-      reader.openValues(input, rowCount);
+      reader.openValues(input, matchCount);
     }
     numberReaders[run].openValues(input, rowCount);
     byteReaders[run] = input;
@@ -118,8 +124,9 @@ final class StringDecoder implements ColumnDecoder {
       reserveNumbers(rowCount);
       numberReaders[run].readLongs(numbers, 0, rowCount);
       byteReaders[run].skipBytes(sumLengths(0, rowCount));
+      int matchCount = countMatches(run, 0, rowCount);
       for (PackedLongReader reader : fieldReaders[run]) {
-        reader.skipValues(rowCount);
+        reader.skipValues(matchCount);
       }
     }
   }
@@ -178,45 +185,27 @@ final class StringDecoder implements ColumnDecoder {
 
   private BytesColumn readStrings(RowSelection selection) {
     int rowCount = selection.getTotalRowCount();
-    readNumbers(selection);
-    List<Span> spans = listSpans(selection);
+    List<Span> spans = readNumbers(selection);
     int[] offsets = Heap.allocateInts(rowCount + 1);
     for (Span span : spans) {
-      computeOffsets(span.header(), span.start(), span.end(), offsets);
+      computeOffsets(span.header(), span.rows(), offsets);
     }
     byte[] bytes = Heap.allocateBytes(Math.addExact(offsets[rowCount], paddingBytes));
     for (Span span : spans) {
       StringPattern pattern = span.header().pattern();
       if (pattern != null) {
-        getFormatter()
-            .writeStrings(pattern, fields, numbers, span.start(), span.end(), bytes, offsets);
+        getFormatter().writeStrings(pattern, fields, span.rows(), bytes);
       }
     }
-    boolean hasStoredBytes = findMaxNumber(rowCount) > StringEncoding.EMPTY_CODE;
+    boolean[] nulls = null;
     for (int i = 0, start = 0; i < selection.getSize(); start += selection.getRowCount(i++)) {
-      int run = selection.getRun(i);
-      if (hasStoredBytes || headers[run].mergedIds() != null) {
-        copyStrings(run, start, start + selection.getRowCount(i), bytes, offsets);
+      if (!hasOnlyMatches[selection.getRun(i)]) {
+        int end = start + selection.getRowCount(i);
+        copyStrings(selection.getRun(i), start, end, bytes, offsets);
+        nulls = markNulls(start, end, nulls, rowCount);
       }
     }
-    return new BytesColumn(rowCount, bytes, offsets, findNulls(rowCount));
-  }
-
-  /** A run may have only a few rows in a page, which is too few for a vectorized loop. */
-  @SuppressWarnings("ReferenceEquality") // Equal headers are one object.
-  private List<Span> listSpans(RowSelection selection) {
-    List<Span> spans = new ArrayList<>();
-    int start = 0;
-    int end = 0;
-    for (int i = 0; i < selection.getSize(); i++) {
-      Header header = headers[selection.getRun(i)];
-      end += selection.getRowCount(i);
-      if (i + 1 == selection.getSize() || headers[selection.getRun(i + 1)] != header) {
-        spans.add(new Span(header, start, end));
-        start = end;
-      }
-    }
-    return spans;
+    return new BytesColumn(rowCount, bytes, offsets, nulls);
   }
 
   private PatternFormatter getFormatter() {
@@ -226,14 +215,14 @@ final class StringDecoder implements ColumnDecoder {
     return formatter;
   }
 
-  private void computeOffsets(Header header, int start, int end, int[] offsets) {
+  private void computeOffsets(Header header, PatternFormatter.Range rows, int[] offsets) {
     if (header.pattern() != null) {
-      getFormatter().computeOffsets(header.pattern(), fields, numbers, start, end, offsets);
+      getFormatter().computeOffsets(header.pattern(), fields, numbers, rows, offsets);
       return;
     }
     int[] mergedIds = header.mergedIds();
     BytesColumn entries = dictionary.getEntries();
-    for (int row = start; row < end; row++) {
+    for (int row = rows.start(); row < rows.end(); row++) {
       int length =
           mergedIds != null ? entries.getLength(mergedIds[(int) numbers[row]]) : getLength(row);
       offsets[row + 1] = Math.addExact(offsets[row], length);
@@ -271,39 +260,63 @@ final class StringDecoder implements ColumnDecoder {
     System.arraycopy(input.getBytes(), input.skipBytes(length), target, offsets[start], length);
   }
 
-  /** Reads the ids or length codes, and the fields of the runs that have a pattern. */
-  private void readNumbers(RowSelection selection) {
-    int start = 0;
+  /**
+   * Reads the ids or length codes, and the fields of the rows that match a pattern. It joins runs
+   * into spans, because each may have too few rows for a vectorized loop.
+   */
+  @SuppressWarnings("ReferenceEquality") // Equal headers are one object.
+  private List<Span> readNumbers(RowSelection selection) {
+    List<Span> spans = new ArrayList<>();
+    PatternFormatter.Range previous = new PatternFormatter.Range(0, 0, 0, 0);
+    int row = 0;
+    int match = 0;
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
-      numberReaders[run].readLongs(numbers, start, selection.getRowCount(i));
+      numberReaders[run].readLongs(numbers, row, selection.getRowCount(i));
+      int matchCount = countMatches(run, row, selection.getRowCount(i));
       for (int field = 0; field < fieldReaders[run].length; field++) {
-        fieldReaders[run][field].readLongs(fields[field], start, selection.getRowCount(i));
+        fieldReaders[run][field].readLongs(fields[field], match, matchCount);
       }
-      start += selection.getRowCount(i);
+      row += selection.getRowCount(i);
+      match += matchCount;
+      if (i + 1 == selection.getSize() || headers[selection.getRun(i + 1)] != headers[run]) {
+        previous = new PatternFormatter.Range(previous.end(), row, previous.endMatch(), match);
+        spans.add(new Span(headers[run], previous));
+      }
     }
+    return spans;
   }
 
-  /** NULL is stored as 0, both as a dictionary id and as a length. */
-  private boolean @Nullable [] findNulls(int rowCount) {
-    boolean[] nulls = null;
-    for (int row = 0; row < rowCount; row++) {
-      if (numbers[row] == 0) {
-        if (nulls == null) {
-          nulls = new boolean[rowCount];
+  private int countMatches(int run, int start, int count) {
+    if (hasOnlyMatches[run]) {
+      return count;
+    }
+    if (headers[run].pattern() == null) {
+      return 0;
+    }
+    int matchCount = 0;
+    for (int row = start; row < start + count; row++) {
+      matchCount += numbers[row] == StringEncoding.MATCH_CODE ? 1 : 0;
+    }
+    return matchCount;
+  }
+
+  /**
+   * NULL is stored as 0, both as a dictionary id and as a length. Returns {@code nulls}, which it
+   * allocates for the first null row.
+   */
+  private boolean @Nullable [] markNulls(
+      int start, int end, boolean @Nullable [] nulls, int rowCount) {
+    boolean[] result = nulls;
+    for (int row = start; row < end; row++) {
+      if (numbers[row] == StringEncoding.NULL_CODE) {
+        if (result == null) {
+          result = Heap.allocateBooleans(rowCount);
         }
-        nulls[row] = true;
+        result[row] = true;
       }
     }
-    return nulls;
-  }
-
-  private long findMaxNumber(int rowCount) {
-    long max = 0;
-    for (int row = 0; row < rowCount; row++) {
-      max = Math.max(max, numbers[row]);
-    }
-    return max;
+    return result;
   }
 
   private int getLength(int row) {

@@ -9,8 +9,8 @@ final class StringEncoding {
   static final int PLAIN = 1;
 
   /**
-   * The header holds a {@link StringPattern}, and a page the packed values of each field, followed
-   * by a PLAIN page with the strings that do not match.
+   * The header holds a {@link StringPattern}, and a page the number of strings that match, their
+   * packed values of each field, and a PLAIN page with the other strings.
    */
   static final int PATTERN = 2;
 

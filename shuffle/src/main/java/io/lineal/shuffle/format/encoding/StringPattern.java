@@ -117,7 +117,7 @@ final class StringPattern {
     }
     if (optionalLength > 0) {
       for (int i = 0; i < block.count; i++) {
-        fields[MISSING_BYTES_FIELD][offset + i] = block.positions[i] + textLength - block.ends[i];
+        fields[MISSING_BYTES_FIELD][offset + i] = countMissingBytes(block, i);
       }
     }
     return listMismatches(block, mismatches);
@@ -179,12 +179,16 @@ final class StringPattern {
   private int listMismatches(StringBlock block, int[] mismatches) {
     int mismatchCount = 0;
     for (int i = 0; i < block.count; i++) {
-      int missingByteCount = block.positions[i] + textLength - block.ends[i];
+      int missingByteCount = countMissingBytes(block, i);
       if (block.differences[i] != 0 || missingByteCount < 0 || missingByteCount > optionalLength) {
         mismatches[mismatchCount++] = i;
       }
     }
     return mismatchCount;
+  }
+
+  private int countMissingBytes(StringBlock block, int index) {
+    return block.positions[index] + textLength - block.ends[index];
   }
 
   /** Returns the field of each part, by first fit in the order of falling size. */

@@ -37,8 +37,28 @@ final class StringSequence {
   /** Appends one of {@code rows} of {@code source} for each row of {@code buckets}. */
   void appendRows(BytesColumn source, int[] rows, PageBuckets buckets) {
     long[][] pageWords = createWords(buckets::getScratchArray);
-    converter.storeRows(source, rows, buckets.getRowCount(), pageWords);
-    appendWords(pageWords, buckets);
+    boolean[] nulls = source.nulls();
+    if (nulls == null) {
+      converter.storeRows(source, rows, buckets.getRowCount(), pageWords);
+      appendWords(pageWords, buckets);
+      return;
+    }
+    // Only the other rows are converted, and all null rows share the words after them.
+    int count = buckets.getRowCount();
+    int[] valueRows = buckets.getScratchInts(0);
+    int[] valueIndexes = buckets.getScratchInts(1);
+    int valueCount = selectValues(nulls, rows, count, valueRows, valueIndexes);
+    converter.storeRows(source, valueRows, valueCount, pageWords);
+    if (valueCount < count) {
+      StringWords.storeNull(pageWords, valueCount);
+    }
+    int[] groupedIndexes = valueRows;
+    gatherIndexes(valueIndexes, buckets.getRows(), count, valueCount, groupedIndexes);
+    for (int word = 0; word < words.length; word++) {
+      words[word].appendRows(
+          pageWords[word], Math.min(valueCount + 1, count), groupedIndexes, buckets.getStarts());
+    }
+    rowCount += count;
   }
 
   /** Stores each row of {@code source} once, and returns its words for {@code appendEntries}. */
@@ -46,6 +66,11 @@ final class StringSequence {
     long[][] entries = new long[words.length][source.rowCount()];
     converter.storeRows(
         source, IntStream.range(0, source.rowCount()).toArray(), source.rowCount(), entries);
+    for (int row = 0; source.mayHaveNulls() && row < source.rowCount(); row++) {
+      if (source.isNull(row)) {
+        StringWords.storeNull(entries, row);
+      }
+    }
     return entries;
   }
 
@@ -95,6 +120,25 @@ final class StringSequence {
         }
         chunks.endChunk();
       }
+    }
+  }
+
+  /** Lists the rows that are not null. A null row gets the largest index. Returns their count. */
+  private static int selectValues(
+      boolean[] nulls, int[] rows, int count, int[] valueRows, int[] valueIndexes) {
+    int valueCount = 0;
+    for (int i = 0; i < count; i++) {
+      int isNull = nulls[rows[i]] ? 1 : 0;
+      valueRows[valueCount] = rows[i];
+      valueIndexes[i] = valueCount | (-isNull >>> 1);
+      valueCount += 1 - isNull;
+    }
+    return valueCount;
+  }
+
+  private static void gatherIndexes(int[] indexes, int[] rows, int count, int max, int[] target) {
+    for (int i = 0; i < count; i++) {
+      target[i] = Math.min(indexes[rows[i]], max);
     }
   }
 

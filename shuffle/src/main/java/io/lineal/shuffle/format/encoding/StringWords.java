@@ -51,7 +51,7 @@ final class StringWords {
     return byteCount;
   }
 
-  /** Converts the rows {@code rows[0 .. count)} of {@code source}. */
+  /** Converts the rows {@code rows[0 .. count)} of {@code source}, ignoring their null flags. */
   void storeRows(BytesColumn source, int[] rows, int count, long[][] target) {
     int readableBytes = Math.max(2 * Long.BYTES, pattern == null ? 0 : pattern.getReadableBytes());
     for (int offset = 0; offset < count; offset += StringBlock.CAPACITY) {
@@ -63,18 +63,30 @@ final class StringWords {
         storeBlock(target[0], target[1], offset);
       }
     }
-    boolean[] nulls = source.nulls();
-    for (int i = 0; nulls != null && i < count; i++) {
-      if (nulls[rows[i]]) {
-        target[1][i] = StringEncoding.NULL_CODE;
-      }
+  }
+
+  /** Its fields copy those of the first row, so that they do not widen the buffered ranges. */
+  static void storeNull(long[][] target, int row) {
+    target[0][row] = 0;
+    target[1][row] = StringEncoding.NULL_CODE;
+    for (int word = FIRST_FIELD_WORD; word < target.length; word++) {
+      target[word][row] = target[word][0];
     }
   }
 
-  /** Writes the rows {@code start .. end)}, and overwrites {@code lengthCodes}. */
+  /** Writes the rows {@code start .. end)}, and overwrites their fields and {@code lengthCodes}. */
   void writeChunk(long[][] sorted, int start, int end, long[] lengthCodes, ByteWriter output) {
-    for (int word = FIRST_FIELD_WORD; word < sorted.length; word++) {
-      PackedLongWriter.writeLongs(sorted[word], start, end, output);
+    if (pattern != null) {
+      int matchEnd = removeUnusedFields(sorted, start, end);
+      int matchCount = matchEnd - start;
+      output.writeVarLong(matchCount);
+      for (int word = FIRST_FIELD_WORD; word < sorted.length; word++) {
+        PackedLongWriter.writeLongs(sorted[word], start, matchEnd, output);
+      }
+      if (matchEnd == end) {
+        PackedLongWriter.writeLongs(sorted[1], start, end, output);
+        return;
+      }
     }
     if (!hasStoredStrings(sorted[1], start, end)) {
       PackedLongWriter.writeLongs(sorted[1], start, end, output);
@@ -91,18 +103,39 @@ final class StringWords {
     int mismatchCount = parser.parseStrings(block, fields, offset, mismatches);
     Arrays.fill(target[0], offset, offset + block.count, 0);
     Arrays.fill(target[1], offset, offset + block.count, StringEncoding.MATCH_CODE);
-    int firstMatch = 0;
-    while (firstMatch < Math.min(mismatchCount, block.count - 1)
-        && mismatches[firstMatch] == firstMatch) {
-      firstMatch++;
-    }
     for (int i = 0; i < mismatchCount; i++) {
       storeString(mismatches[i], target[0], target[1], offset);
-      // The row copies real values, because its own would widen the packed ranges.
-      for (long[] field : fields) {
-        field[offset + mismatches[i]] = field[offset + firstMatch];
-      }
     }
+  }
+
+  /** Moves the fields of the rows that match to {@code start}, and returns their end. */
+  private static int removeUnusedFields(long[][] sorted, int start, int end) {
+    int targetEnd = findMismatch(sorted[1], start, end);
+    for (int row = findMatch(sorted[1], targetEnd, end); row < end; ) {
+      int count = findMismatch(sorted[1], row, end) - row;
+      for (int word = FIRST_FIELD_WORD; word < sorted.length; word++) {
+        System.arraycopy(sorted[word], row, sorted[word], targetEnd, count);
+      }
+      targetEnd += count;
+      row = findMatch(sorted[1], row + count, end);
+    }
+    return targetEnd;
+  }
+
+  private static int findMismatch(long[] highs, int start, int end) {
+    int row = start;
+    while (row < end && highs[row] == StringEncoding.MATCH_CODE) {
+      row++;
+    }
+    return row;
+  }
+
+  private static int findMatch(long[] highs, int start, int end) {
+    int row = start;
+    while (row < end && highs[row] != StringEncoding.MATCH_CODE) {
+      row++;
+    }
+    return row;
   }
 
   private void storeBlock(long[] lows, long[] highs, int offset) {

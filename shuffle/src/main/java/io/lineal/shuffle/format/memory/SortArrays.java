@@ -11,6 +11,7 @@ import java.util.List;
  */
 public final class SortArrays {
   private final List<long[]> words = new ArrayList<>();
+  private final List<int[]> ints = new ArrayList<>();
   private int[] positions = new int[0];
   private int[] indexes = new int[0];
 
@@ -39,6 +40,17 @@ public final class SortArrays {
       words.set(index, Heap.allocateLongs(getCapacity(words.get(index).length, count)));
     }
     return words.get(index);
+  }
+
+  /** Returns a separate array for each {@code index}. */
+  public int[] reserveInts(int index, int count) {
+    while (ints.size() <= index) {
+      ints.add(new int[0]);
+    }
+    if (ints.get(index).length < count) {
+      ints.set(index, Heap.allocateInts(getCapacity(ints.get(index).length, count)));
+    }
+    return ints.get(index);
   }
 
   private static int getCapacity(int current, int required) {

@@ -33,7 +33,7 @@ class StringPatternTest {
         new Format("prefix", 1, random -> "clk_ü_%016x".formatted(random.nextLong())),
         new Format("number", 1, random -> "user-" + random.nextInt(5000)),
         new Format("leading zeros", 1, random -> "0".repeat(1 + random.nextInt(14))),
-        new Format("long number", 2, random -> "" + (random.nextLong() >>> 1 + random.nextInt(40))),
+        new Format("long number", 2, random -> "" + (random.nextLong() >>> random.nextInt(1, 41))),
         new Format("optional end", 3, random -> Long.toString(random.nextLong() >>> 1, 36)),
         new Format(
             "optional end after a number",
@@ -99,12 +99,20 @@ class StringPatternTest {
       codes[row] = StringEncoding.EMPTY_CODE + (long) column.getLength(row);
       Arrays.fill(expected, column.offsets()[row], column.offsets()[row + 1], (byte) 0);
     }
+    int matchCount = 0;
+    for (int row = 0; row < ROW_COUNT; row++) {
+      for (long[] field : fields) {
+        field[matchCount] = field[row];
+      }
+      matchCount += codes[row] == StringEncoding.MATCH_CODE ? 1 : 0;
+    }
+    PatternFormatter.Range range = new PatternFormatter.Range(0, ROW_COUNT, 0, matchCount);
     PatternFormatter formatter = new PatternFormatter();
     int[] offsets = new int[ROW_COUNT + 1];
-    formatter.computeOffsets(pattern, fields, codes, 0, ROW_COUNT, offsets);
+    formatter.computeOffsets(pattern, fields, codes, range, offsets);
     assertThat(offsets).isEqualTo(Arrays.copyOf(column.offsets(), ROW_COUNT + 1));
     byte[] restored = new byte[expected.length + pattern.getReadableBytes()];
-    formatter.writeStrings(pattern, fields, codes, 0, ROW_COUNT, restored, offsets);
+    formatter.writeStrings(pattern, fields, range, restored);
     assertThat(Arrays.copyOf(restored, expected.length)).isEqualTo(expected);
     return ROW_COUNT - mismatchCount;
   }
