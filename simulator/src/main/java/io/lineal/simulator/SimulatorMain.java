@@ -7,6 +7,7 @@ import io.lineal.simulator.timed.Calibration;
 import io.lineal.simulator.timed.LeaderBenchmark;
 import io.lineal.simulator.timed.PreemptionStudy;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.NavigableMap;
 
 /** The simulator's command line; docs/simulator.md describes it. */
@@ -16,7 +17,7 @@ public final class SimulatorMain {
       Usage: schedules FIRST_SEED SEED_COUNT THREAD_COUNT
              trace SEED [REMOVED_PROTECTION]
              protections SEED_COUNT THREAD_COUNT
-             preemption LINK_BYTES_PER_SECOND STORE_BYTES_PER_SECOND STORE_REQUESTS_PER_SECOND SEED_COUNT
+             preemption SEED_COUNT [SETTING VALUE]
              calibration
              leader""";
 
@@ -38,12 +39,10 @@ public final class SimulatorMain {
               printTrace(Long.parseLong(arguments[1]), RemovedProtection.valueOf(arguments[2]));
           case "protections/2" ->
               removeProtections(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
-          case "preemption/4" -> {
+          case "preemption/1", "preemption/3" -> {
             PreemptionStudy.printStudy(
-                Double.parseDouble(arguments[1]),
-                Double.parseDouble(arguments[2]),
-                Double.parseDouble(arguments[3]),
-                Integer.parseInt(arguments[4]));
+                Integer.parseInt(arguments[1]),
+                arguments.length == 2 ? Map.of() : Map.of(arguments[2], arguments[3]));
             yield true;
           }
           case "calibration/0" -> {

@@ -1,18 +1,21 @@
 package io.lineal.simulator.timed;
 
 import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.SchedulerConfig;
-import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Predicts the time of 30 TB on 400 workers of 16 cores, for each policy and kill pattern. */
+/** Predicts the time of 30 TB on 400 workers of 16 cores, for each cluster and kill pattern. */
 public final class PreemptionStudy {
-  private record Policy(String name, SchedulerConfig config, Map<String, String> settings) {}
+  private record Cluster(
+      String name, double linkBytesPerSecond, double storeBytesPerSecond, Hardware.Disk disk) {
+    Hardware createHardware() {
+      return new Hardware(400, 16, linkBytesPerSecond, storeBytesPerSecond, 1e6, disk);
+    }
+  }
 
   private static final Workload WORKLOAD =
       Workload.createForInput(JobShape.REALISTIC_ROWS, 30e12, 60_000);
@@ -20,97 +23,60 @@ public final class PreemptionStudy {
   /** A run that takes this multiple of the fastest failure-free time is stopped. */
   private static final int MAX_SLOWDOWN = 3;
 
-  private static final List<Policy> POLICIES =
+  private static final List<Cluster> CLUSTERS =
       List.of(
-          new Policy("never", SchedulerConfig.DEFAULT, Map.of("checkpoint", "never")),
-          new Policy("auto", SchedulerConfig.DEFAULT, Map.of()),
-          new Policy(
-              "auto, store only", SchedulerConfig.DEFAULT, Map.of("checkpoint.target", "store")),
-          new Policy("all stages, store", SchedulerConfig.DEFAULT, Map.of("checkpoint", "always")),
-          new Policy(
-              "all stages, peers",
-              SchedulerConfig.DEFAULT,
-              Map.of("checkpoint", "always", "checkpoint.target", "peer")),
-          new Policy("auto, peers", SchedulerConfig.DEFAULT, Map.of("checkpoint.target", "peer")));
+          new Cluster("links 1.25 GB/s, store 400 GB/s", 1.25e9, 400e9, Hardware.Disk.LOCAL_SSD),
+          new Cluster("links 240 MB/s, store 200 GB/s", 240e6, 200e9, Hardware.Disk.LOCAL_SSD),
+          new Cluster("links 1.25 GB/s, store 60 GB/s", 1.25e9, 60e9, Hardware.Disk.LOCAL_SSD),
+          new Cluster(
+              "disks 500 MB/s, 16,000 IOPS", 1.25e9, 400e9, new Hardware.Disk(500e6, 16_000)));
 
   private PreemptionStudy() {}
 
-  /** Prints the median and the worst slowdown over {@code seedCount} runs of each combination. */
-  public static void printStudy(
-      double linkBytesPerSecond,
-      double storeBytesPerSecond,
-      double storeRequestsPerSecond,
-      int seedCount) {
-    Hardware hardware =
-        new Hardware(400, 16, linkBytesPerSecond, storeBytesPerSecond, storeRequestsPerSecond);
-    double baseSeconds =
-        runJob(hardware, POLICIES.getFirst(), KillPattern.NONE, 0, Integer.MAX_VALUE)
-            .status()
-            .wallSeconds();
-    System.out.printf(
-        Locale.ROOT,
-        "Simulated. Without faults or checkpoints: %.0f s%n%-20s %9s",
-        baseSeconds,
-        "",
-        "batches");
-    Arrays.stream(KillPattern.values()).forEach(kills -> System.out.printf(" %13s", kills));
-    System.out.printf(" %16s%n", "SPREAD store TB/M requests");
-    for (Policy policy : POLICIES) {
-      Map<KillPattern, List<TimedCluster.Result>> results = new EnumMap<>(KillPattern.class);
+  /**
+   * Prints the median and the worst slowdown over {@code seedCount} runs with the settings. The
+   * base is the time without faults or checkpoints.
+   */
+  public static void printStudy(int seedCount, Map<String, String> settings) {
+    System.out.printf("%-32s %8s", "Simulated", "base, s");
+    for (KillPattern kills : KillPattern.values()) {
+      System.out.printf(" %10s", kills);
+    }
+    System.out.println();
+    for (Cluster cluster : CLUSTERS) {
+      double baseSeconds =
+          runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE);
+      System.out.printf(Locale.ROOT, "%-32s %8.0f", cluster.name(), baseSeconds);
+      long timeoutMillis = (long) (1000 * MAX_SLOWDOWN * baseSeconds);
       for (KillPattern kills : KillPattern.values()) {
-        results.put(
-            kills,
-            IntStream.range(0, kills == KillPattern.NONE ? 1 : seedCount)
+        double[] slowdowns =
+            IntStream.range(0, seedCount)
                 .parallel()
-                .mapToObj(
-                    seed ->
-                        runJob(
-                            hardware,
-                            policy,
-                            kills,
-                            seed,
-                            (long) (1000 * MAX_SLOWDOWN * baseSeconds)))
-                .toList());
+                .mapToDouble(
+                    seed -> runJob(cluster, settings, kills, seed, timeoutMillis) / baseSeconds)
+                .sorted()
+                .toArray();
+        System.out.printf(
+            " %10s",
+            String.format(
+                    Locale.ROOT, "%.2f/%.2f", slowdowns[seedCount / 2], slowdowns[seedCount - 1])
+                .replace("Infinity", "miss"));
       }
-      System.out.printf(
-          "%-20s %,9d",
-          policy.name(),
-          Objects.requireNonNull(results.get(KillPattern.NONE)).getFirst().batchCount());
-      results
-          .values()
-          .forEach(runs -> System.out.printf(" %13s", formatSlowdowns(runs, baseSeconds)));
-      TimedCluster.Result spread =
-          Objects.requireNonNull(results.get(KillPattern.SPREAD)).getFirst();
-      System.out.printf(
-          Locale.ROOT,
-          " %.0f/%.0f%n",
-          spread.storeBytes() / 1e12,
-          spread.storeRequestCount() / 1e6);
+      System.out.println();
     }
   }
 
-  private static TimedCluster.Result runJob(
-      Hardware hardware, Policy policy, KillPattern kills, long seed, long timeoutMillis) {
-    return new TimedCluster(WORKLOAD, hardware, policy.config(), seed)
-        .runJob(policy.settings(), kills, timeoutMillis);
-  }
-
-  private static String formatSlowdowns(List<TimedCluster.Result> runs, double baseSeconds) {
-    double[] slowdowns =
-        runs.stream()
-            .map(TimedCluster.Result::status)
-            .mapToDouble(
-                status ->
-                    status.state() == JobState.SUCCEEDED
-                        ? status.wallSeconds() / baseSeconds
-                        : Double.POSITIVE_INFINITY)
-            .sorted()
-            .toArray();
-    return String.format(
-            Locale.ROOT,
-            "%.2f/%.2f",
-            slowdowns[slowdowns.length / 2],
-            slowdowns[slowdowns.length - 1])
-        .replace("Infinity", "miss");
+  /** Returns the job's seconds, or infinity if it does not succeed. */
+  private static double runJob(
+      Cluster cluster,
+      Map<String, String> settings,
+      KillPattern kills,
+      long seed,
+      long timeoutMillis) {
+    JobStatus status =
+        new TimedCluster(WORKLOAD, cluster.createHardware(), SchedulerConfig.DEFAULT, seed)
+            .runJob(settings, kills, timeoutMillis)
+            .status();
+    return status.state() == JobState.SUCCEEDED ? status.wallSeconds() : Double.POSITIVE_INFINITY;
   }
 }
