@@ -10,7 +10,11 @@ import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.optimizer.LateMaterialization;
 import io.lineal.planner.optimizer.Optimizer;
 import io.lineal.planner.parser.ScriptParser;
@@ -19,6 +23,7 @@ import io.lineal.planner.parser.Statement;
 import io.lineal.planner.stage.DigestDependence;
 import io.lineal.planner.stage.StagePlanner;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Converts a SQL script to a graph of stages. */
@@ -50,10 +55,10 @@ public final class Planner {
       List<QueryOutput> optimized =
           new Optimizer(registry, factory, settings).optimizeOutputs(outputs);
       List<StagePlan> stages =
-          planCheaperStages(
+          planCheapestStages(
               optimized,
               settings,
-              new LateMaterialization(registry, factory),
+              () -> new LateMaterialization(registry, factory),
               () -> new StagePlanner(source, registry, factory, settings, context.slotCount()));
       return new JobPlan(sql, stages, settings, context.submitTimeMicros(), context.jarUris());
     } catch (StackOverflowError e) {
@@ -64,28 +69,39 @@ public final class Planner {
     }
   }
 
-  /** Plans the stages without and with late materialization, and returns the cheaper ones. */
-  private static List<StagePlan> planCheaperStages(
+  /** Plans the stages with each permitted degree of late materialization; returns the cheapest. */
+  private static List<StagePlan> planCheapestStages(
       List<QueryOutput> outputs,
       Settings settings,
-      LateMaterialization rewrite,
+      Supplier<LateMaterialization> rewriteFactory,
       Supplier<StagePlanner> plannerFactory) {
     StagePlanner earlyPlanner = plannerFactory.get();
-    List<StagePlan> earlyStages = earlyPlanner.planStages(outputs);
+    List<StagePlan> cheapestStages = earlyPlanner.planStages(outputs);
     Settings.LateMaterialization mode = settings.getValue(Settings.LATE_MATERIALIZATION);
-    List<QueryOutput> lateOutputs =
-        mode == Settings.LateMaterialization.NEVER ? null : rewrite.rewriteOutputs(outputs);
-    if (lateOutputs == null) {
-      return earlyStages;
+    double leastCost = earlyPlanner.getCost();
+    List<Boolean> keyLookupChoices =
+        switch (mode) {
+          case NEVER -> List.of();
+          case OUTPUT -> List.of(false);
+          case AUTO, ALWAYS -> List.of(false, true);
+        };
+    List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
+    Map<SharedPlan, LogicalNode> originals =
+        Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
+    for (boolean looksUpKeys : keyLookupChoices) {
+      originals.forEach(SharedPlan::setPlan);
+      List<QueryOutput> lateOutputs = rewriteFactory.get().rewriteOutputs(outputs, looksUpKeys);
+      if (lateOutputs == null) {
+        break;
+      }
+      StagePlanner latePlanner = plannerFactory.get();
+      List<StagePlan> lateStages = latePlanner.planStages(lateOutputs);
+      if (!DigestDependence.hasDependentDraw(lateStages)
+          && (mode != Settings.LateMaterialization.AUTO || latePlanner.getCost() < leastCost)) {
+        cheapestStages = lateStages;
+        leastCost = latePlanner.getCost();
+      }
     }
-    StagePlanner latePlanner = plannerFactory.get();
-    List<StagePlan> lateStages = latePlanner.planStages(lateOutputs);
-    if (DigestDependence.hasDependentDraw(lateStages)) {
-      return earlyStages;
-    }
-    return mode == Settings.LateMaterialization.ALWAYS
-            || latePlanner.getCost() < earlyPlanner.getCost()
-        ? lateStages
-        : earlyStages;
+    return cheapestStages;
   }
 }

@@ -28,6 +28,7 @@ public record Settings(Map<String, String> values) {
   public enum LateMaterialization {
     AUTO,
     ALWAYS,
+    OUTPUT,
     NEVER
   }
 
@@ -74,7 +75,7 @@ public record Settings(Map<String, String> values) {
           "scan.late_materialization",
           "auto",
           value -> LateMaterialization.valueOf(value.toUpperCase(Locale.ROOT)),
-          "Whether the last stage reads copied Parquet columns from the table, so that no shuffle carries them: always, never, or auto, when that moves fewer bytes.");
+          "Where stages read Parquet columns from the table again, so that shuffles do not carry them: never, output (in the last stage), always (also after an aggregation), or auto, by estimated cost.");
   public static final Key<CheckpointMode> CHECKPOINT =
       defineKey(
           "checkpoint",

@@ -45,6 +45,14 @@ final class CarriedColumns {
    */
   static Map.@Nullable Entry<Route, Map<Integer, ColumnReference>> findWidestRoute(
       LogicalNode plan, Estimate size) {
+    return findRoutes(plan).entrySet().stream()
+        .filter(entry -> !repeatsRows(entry.getKey(), size))
+        .max(Comparator.comparingDouble(entry -> size.getRowWidth(entry.getValue().values())))
+        .orElse(null);
+  }
+
+  /** Returns each route with its columns by table field. */
+  static Map<Route, Map<Integer, ColumnReference>> findRoutes(LogicalNode plan) {
     Map<ColumnReference, Source> sources = new LinkedHashMap<>();
     traceColumns(plan, Lists.zipToMap(plan.getColumns(), plan.getColumns()), List.of(), sources);
     Map<Route, Map<Integer, ColumnReference>> columnsByRoute = new LinkedHashMap<>();
@@ -53,10 +61,7 @@ final class CarriedColumns {
             columnsByRoute
                 .computeIfAbsent(source.route(), _ -> new TreeMap<>())
                 .putIfAbsent(source.field(), column));
-    return columnsByRoute.entrySet().stream()
-        .filter(entry -> !repeatsRows(entry.getKey(), size))
-        .max(Comparator.comparingDouble(entry -> size.getRowWidth(entry.getValue().values())))
-        .orElse(null);
+    return columnsByRoute;
   }
 
   /** A lookup in a dimension table would send all rows of a frequent key to one task. */

@@ -31,7 +31,7 @@ final class ColumnPruner {
 
   /** A rewrite that depends on which of an aggregation's columns are read. */
   interface AggregateRule {
-    Aggregate rewriteAggregate(Aggregate aggregate, Set<ColumnReference> required);
+    LogicalNode rewriteAggregate(Aggregate aggregate, Set<ColumnReference> required);
   }
 
   private ColumnPruner(AggregateRule aggregateRule) {

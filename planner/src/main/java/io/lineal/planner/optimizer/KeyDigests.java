@@ -8,46 +8,99 @@ import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.RowLookup;
+import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
- * Replaces the grouping keys that only a later row lookup needs by two hashes of them.
+ * Replaces the grouping keys that a row lookup can restore by hashes of them.
  *
  * <p>The hash keys are drawn for each job after its input is pinned, so no input can provoke a
- * collision. Two different values of 1,000 bytes have equal digests with a probability of 2^-100,
- * and even then the rows merge only if all other grouping keys are equal.
+ * collision. The hash count bounds the probability that any two groups of the job merge.
+ *
+ * @param groupSources by the column that has the least row id of each group
+ * @param looksUpKeys whether the keys that later operators read are replaced too, and looked up
+ *     directly after the aggregation
  */
-record KeyDigests(ColumnRegistry registry, Estimator estimator, Set<ColumnReference> groupRowIds)
+record KeyDigests(
+    ColumnRegistry registry,
+    Estimator estimator,
+    Map<ColumnReference, GroupSource> groupSources,
+    boolean looksUpKeys)
     implements ColumnPruner.AggregateRule {
-  private static final int HASH_COUNT = 2;
+  /** Two different values of 1,000 bytes have an equal hash with a probability of 2^-50. */
+  private static final int BITS_PER_HASH = 50;
+
+  /** An aggregation merges any two groups with a probability of at most 2^-40. */
+  private static final int SAFETY_BITS = 40;
+
+  private static final int MIN_HASH_COUNT = 2;
+
+  /**
+   * The table rows behind an aggregation's groups.
+   *
+   * @param scanRowId the row id column of the first scan
+   * @param keyScan reads the grouping keys that are unchanged columns of the table
+   */
+  record GroupSource(ColumnReference scanRowId, Scan keyScan) {}
 
   @Override
-  public Aggregate rewriteAggregate(Aggregate aggregate, Set<ColumnReference> required) {
-    if (Collections.disjoint(groupRowIds, aggregate.getDefinedColumns())) {
+  public LogicalNode rewriteAggregate(Aggregate aggregate, Set<ColumnReference> required) {
+    List<ColumnReference> rowIds =
+        Lists.filter(aggregate.getDefinedColumns(), groupSources::containsKey);
+    if (rowIds.isEmpty()) {
       return aggregate;
     }
-    List<ColumnReference> unreadKeys =
-        Lists.filter(
-            aggregate.keys(),
-            key ->
-                !required.contains(key)
-                    && key.type().children().isEmpty()
-                    && !key.type().isFloatingPoint());
-    if (estimator.estimateSize(aggregate.input()).getRowWidth(unreadKeys)
-        <= HASH_COUNT * Long.BYTES) {
+    GroupSource source = Objects.requireNonNull(groupSources.get(rowIds.getFirst()));
+    Scan scan = source.keyScan();
+    List<Integer> restoredIndexes =
+        Lists.findIndexes(
+            scan.columns(), key -> looksUpKeys && required.contains(key) && canHash(key));
+    if (!restoredIndexes.isEmpty()) {
+      // The pruner visits the aggregation again, and finds that nothing reads the restored keys.
+      List<ColumnReference> restoredKeys = Lists.select(scan.columns(), restoredIndexes);
+      return new RowLookup(
+          aggregate,
+          rowIds.getFirst(),
+          source.scanRowId(),
+          new Scan(
+              scan.name(),
+              scan.table(),
+              Lists.select(scan.fields(), restoredIndexes),
+              restoredKeys),
+          Lists.filter(aggregate.getColumns(), required::contains));
+    }
+    return replaceKeys(
+        aggregate,
+        Lists.filter(aggregate.keys(), key -> !required.contains(key) && canHash(key)),
+        scan.table().estimateRowCount());
+  }
+
+  private static boolean canHash(ColumnReference key) {
+    return key.type().children().isEmpty() && !key.type().isFloatingPoint();
+  }
+
+  private Aggregate replaceKeys(
+      Aggregate aggregate, List<ColumnReference> unreadKeys, long tableRowCount) {
+    Estimate input = estimator.estimateSize(aggregate.input());
+    int hashCount = countHashes(Math.max(input.rowCount(), (double) tableRowCount));
+    if (input.getRowWidth(unreadKeys) <= hashCount * Long.BYTES) {
       return aggregate;
     }
     SecureRandom random = new SecureRandom();
     List<ColumnReference> keys = Lists.filter(aggregate.keys(), key -> !unreadKeys.contains(key));
     List<Assignment> hashes = new ArrayList<>();
-    for (int i = 0; i < HASH_COUNT; i++) {
+    for (int i = 0; i < hashCount; i++) {
       List<Expression> arguments =
           Lists.concat(List.of(Expressions.createBigint(random.nextLong())), unreadKeys);
       keys.add(
@@ -55,5 +108,11 @@ record KeyDigests(ColumnRegistry registry, Estimator estimator, Set<ColumnRefere
     }
     return new Aggregate(
         Plans.addColumns(aggregate.input(), hashes), keys, aggregate.aggregations());
+  }
+
+  /** Applies the union bound over all pairs of {@code rowCount} rows. */
+  private static int countHashes(double rowCount) {
+    double pairBits = Math.log(rowCount * rowCount / 2) / Math.log(2);
+    return Math.max(MIN_HASH_COUNT, (int) Math.ceil((pairBits + SAFETY_BITS) / BITS_PER_HASH));
   }
 }

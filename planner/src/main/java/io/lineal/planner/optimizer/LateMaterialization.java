@@ -25,10 +25,8 @@ import io.lineal.planner.optimizer.CarriedColumns.Route;
 import io.lineal.planner.statistics.Estimator;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +47,7 @@ public final class LateMaterialization {
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
   private final Map<SharedRoute, Identified> identifiedPlans = new HashMap<>();
-  private final Set<ColumnReference> groupRowIds = new HashSet<>();
+  private final Map<ColumnReference, KeyDigests.GroupSource> groupSources = new HashMap<>();
 
   public LateMaterialization(ColumnRegistry registry, ExpressionFactory factory) {
     this.registry = registry;
@@ -59,8 +57,11 @@ public final class LateMaterialization {
   /**
    * Returns the rewritten outputs, or null if none copies a column from a table. It changes their
    * shared plans, so {@code outputs} cannot be planned afterwards.
+   *
+   * @param looksUpKeys whether an aggregation shuffles a digest of all its keys, and a further
+   *     lookup restores those that later operators read
    */
-  public @Nullable List<QueryOutput> rewriteOutputs(List<QueryOutput> outputs) {
+  public @Nullable List<QueryOutput> rewriteOutputs(List<QueryOutput> outputs, boolean looksUpKeys) {
     Estimator estimator = new Estimator();
     List<QueryOutput> rewritten = new ArrayList<>();
     boolean changed = false;
@@ -70,7 +71,7 @@ public final class LateMaterialization {
       rewritten.add(plan == null ? output : output.withPlan(plan));
     }
     return changed
-        ? ColumnPruner.pruneOutputs(rewritten, new KeyDigests(registry, estimator, groupRowIds))
+        ? ColumnPruner.pruneOutputs(rewritten, new KeyDigests(registry, estimator, groupSources, looksUpKeys))
         : null;
   }
 
@@ -85,19 +86,23 @@ public final class LateMaterialization {
     if (widest == null) {
       return null;
     }
-    Scan scan = widest.getKey().scan();
-    Map<Integer, ColumnReference> columnsByField = widest.getValue();
     Identified input = addRowId(plan, widest.getKey().inputIndexes());
     return new RowLookup(
         input.plan(),
         input.rowId(),
         input.scanRowId(),
-        new Scan(
-            scan.name(),
-            scan.table(),
-            List.copyOf(columnsByField.keySet()),
-            List.copyOf(columnsByField.values())),
+        createScan(widest),
         plan.getColumns());
+  }
+
+  private static Scan createScan(Map.Entry<Route, Map<Integer, ColumnReference>> carried) {
+    Scan scan = carried.getKey().scan();
+    Map<Integer, ColumnReference> columnsByField = carried.getValue();
+    return new Scan(
+        scan.name(),
+        scan.table(),
+        List.copyOf(columnsByField.keySet()),
+        List.copyOf(columnsByField.values()));
   }
 
   private static boolean isArranged(LogicalNode plan) {
@@ -128,7 +133,7 @@ public final class LateMaterialization {
                   project.input(),
                   Lists.append(project.assignments(), new Assignment(rowId, rowId))),
               rowId);
-      case Aggregate aggregate -> addRowIdToAggregate(aggregate, input);
+      case Aggregate aggregate -> addRowIdToAggregate(aggregate, input, route);
       case LogicalNode other -> input.withPlan(other, rowId);
     };
   }
@@ -171,11 +176,17 @@ public final class LateMaterialization {
   }
 
   /** The carried columns are keys, so any row of a group has them. The least id is repeatable. */
-  private Identified addRowIdToAggregate(Aggregate aggregate, Identified input) {
+  private Identified addRowIdToAggregate(Aggregate aggregate, Identified input, List<Integer> route) {
     Aggregation leastRowId =
         factory.createAggregation(
             registry, "min", List.of(input.rowId()), null, SourcePosition.NONE);
-    groupRowIds.add(leastRowId.column());
+    Scan keyScan =
+        createScan(
+            CarriedColumns.findRoutes(aggregate).entrySet().stream()
+                .filter(entry -> entry.getKey().inputIndexes().equals(route))
+                .findFirst()
+                .orElseThrow());
+    groupSources.put(leastRowId.column(), new KeyDigests.GroupSource(input.scanRowId(), keyScan));
     return input.withPlan(
         new Aggregate(
             aggregate.input(),
