@@ -70,7 +70,7 @@ final class ScanPlanner {
                 first.taskCount(),
                 context.estimateSize(lookup.input()),
                 "");
-    context.graph().countSortedRows(context.estimateSize(lookup).rowCount());
+    context.graph().addSortCost(input, context.estimateSize(lookup));
     Scan scan = lookup.scan();
     List<ColumnReference> scanned =
         Lists.append(

@@ -26,10 +26,9 @@ final class StageGraph {
   /** Writing a byte to a shuffle costs about as much as reading this many. */
   private static final int SHUFFLE_WRITE_COST = 2;
 
-  /**
-   * Sorting a row, as a shuffle does by partition, costs about as much as reading this many bytes.
-   */
-  private static final int ROW_SORT_COST = 128;
+  // Sorting a row, as a shuffle does by partition, costs about as much as reading this many bytes.
+  private static final int SORT_COST_PER_ROW = 48;
+  private static final int SORT_COST_PER_VALUE = 16;
 
   /** A slot could read this many bytes while a stage starts and ends. */
   private static final int STAGE_COST_PER_SLOT = 8 << 20;
@@ -46,7 +45,7 @@ final class StageGraph {
   private final List<Draft> drafts = new ArrayList<>();
   private int commitGroup;
   private double shuffledBytes;
-  private double sortedRowCount;
+  private double sortCost;
   private double sourceBytes;
 
   StageGraph(Settings settings, TaskSizing sizing) {
@@ -121,7 +120,7 @@ final class StageGraph {
             commitGroup));
     double byteCount = size.rowCount() * size.getRowWidth(producer.columns());
     shuffledBytes += byteCount;
-    countSortedRows(size.rowCount());
+    addSortCost(producer, size);
     taskCount.raiseEstimate(sizing.countForInput(byteCount));
     if (!(producer.root() instanceof PlanNode.Aggregate
         || producer.root() instanceof PlanNode.TopN)) {
@@ -155,15 +154,15 @@ final class StageGraph {
         stored.columns());
   }
 
-  void countSortedRows(double rowCount) {
-    sortedRowCount += rowCount;
+  void addSortCost(Fragment input, Estimate size) {
+    sortCost += size.rowCount() * (SORT_COST_PER_ROW + SORT_COST_PER_VALUE * input.columns().size());
   }
 
   /** Returns the bytes that all stages read, plus the equivalent of their other costs. */
   double estimateCost() {
     return drafts.stream().mapToDouble(draft -> draft.fragment().traits().inputBytes()).sum()
         + SHUFFLE_WRITE_COST * shuffledBytes
-        + ROW_SORT_COST * sortedRowCount
+        + sortCost
         + (double) STAGE_COST_PER_SLOT * sizing.slotCount() * drafts.size();
   }
 

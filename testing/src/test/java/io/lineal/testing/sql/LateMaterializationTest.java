@@ -59,6 +59,10 @@ class LateMaterializationTest {
           keyed_hash | SELECT url, referrer, k, count(*), sum(position) FROM events GROUP BY ALL
           Expand     | SELECT url, k, count(*) FROM events GROUP BY GROUPING SETS ((url, k), (url, k, cost))
           keyed_hash | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT u.*, c FROM u LEFT JOIN (SELECT k, count(*) c FROM u GROUP BY k) USING (k)
+          keyed_hash | SELECT * FROM (SELECT DISTINCT k, url, referrer, zero FROM events WHERE position > 9) JOIN visits USING (k) WHERE length(url) < n
+          keyed_hash | SELECT url, referrer, length(referrer), c FROM (SELECT url, referrer, k % 7, count(*) c FROM events GROUP BY ALL)
+          keyed_hash | SELECT DISTINCT url, n, r FROM (SELECT DISTINCT k, url, referrer, referrer AS r, length(url) FROM events) JOIN visits USING (k)
+          keyed_hash | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT a.url, b.cost FROM u a JOIN u b ON a.k = b.k + 1 AND a.url < b.url
           RowLookup  | SELECT * FROM events JOIN visits USING (k)
           RowLookup  | SELECT n, url, url AS copy, upper(referrer) FROM visits JOIN events USING (k)
           RowLookup  | SELECT * FROM events LEFT JOIN visits USING (k) WHERE position BETWEEN 4200 AND 9005
@@ -74,7 +78,7 @@ class LateMaterializationTest {
     List<String> expected = formatRows(PlanRunner.runPlan(planQuery(sql, "never", 3), directory));
     assertThat(expected).isNotEmpty();
     for (int taskCount : new int[] {1, 2, 37}) {
-      JobPlan plan = planQuery(sql, "always", taskCount);
+      JobPlan plan = planQuery(sql, taskCount == 2 ? "output" : "always", taskCount);
       assertThat(Explainer.formatText(plan)).contains(expectedOperator);
       assertThat(formatRows(PlanRunner.runPlan(plan, taskCount, 50_000, directory).rows()))
           .isEqualTo(expected);
@@ -92,6 +96,23 @@ class LateMaterializationTest {
     assertThat(explainQuery(twoShuffles.replace("SELECT *", "SELECT cost, position"), large))
         .doesNotContain("RowLookup");
     assertThat(explainQuery("SELECT * FROM events WHERE k > 3", large)).doesNotContain("RowLookup");
+  }
+
+  @Test
+  void looksUpWideKeysAfterDeduplication() {
+    String sql =
+        "SELECT *, count(*) OVER (PARTITION BY %s) FROM (SELECT DISTINCT position, k, url, referrer FROM events)";
+    Catalog large = new ScaledCatalog(catalog, _ -> 50_000L);
+    assertThat(explainQuery(sql.formatted("length(url)"), large).split("RowLookup")).hasSize(3);
+    assertThat(explainQuery(sql.formatted("k + 1"), large).split("RowLookup")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50000, 2", "50000000, 3"})
+  void addsHashesAsRowPairsGrow(long scale, int expectedHashCount) {
+    String plan =
+        explainQuery("SELECT DISTINCT position, url FROM events", new ScaledCatalog(catalog, _ -> scale));
+    assertThat(plan.split("keyed_hash")).hasSize(expectedHashCount + 1);
   }
 
   private static String explainQuery(String sql, Catalog tables) {
