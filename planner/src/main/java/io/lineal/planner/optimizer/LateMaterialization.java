@@ -61,7 +61,8 @@ public final class LateMaterialization {
    * @param looksUpKeys whether an aggregation shuffles a digest of all its keys, and a further
    *     lookup restores those that later operators read
    */
-  public @Nullable List<QueryOutput> rewriteOutputs(List<QueryOutput> outputs, boolean looksUpKeys) {
+  public @Nullable List<QueryOutput> rewriteOutputs(
+      List<QueryOutput> outputs, boolean looksUpKeys) {
     Estimator estimator = new Estimator();
     List<QueryOutput> rewritten = new ArrayList<>();
     boolean changed = false;
@@ -71,7 +72,8 @@ public final class LateMaterialization {
       rewritten.add(plan == null ? output : output.withPlan(plan));
     }
     return changed
-        ? ColumnPruner.pruneOutputs(rewritten, new KeyDigests(registry, estimator, groupSources, looksUpKeys))
+        ? ColumnPruner.pruneOutputs(
+            rewritten, new KeyDigests(registry, estimator, groupSources, looksUpKeys))
         : null;
   }
 
@@ -88,11 +90,7 @@ public final class LateMaterialization {
     }
     Identified input = addRowId(plan, widest.getKey().inputIndexes());
     return new RowLookup(
-        input.plan(),
-        input.rowId(),
-        input.scanRowId(),
-        createScan(widest),
-        plan.getColumns());
+        input.plan(), input.rowId(), input.scanRowId(), createScan(widest), plan.getColumns());
   }
 
   private static Scan createScan(Map.Entry<Route, Map<Integer, ColumnReference>> carried) {
@@ -176,7 +174,8 @@ public final class LateMaterialization {
   }
 
   /** The carried columns are keys, so any row of a group has them. The least id is repeatable. */
-  private Identified addRowIdToAggregate(Aggregate aggregate, Identified input, List<Integer> route) {
+  private Identified addRowIdToAggregate(
+      Aggregate aggregate, Identified input, List<Integer> route) {
     Aggregation leastRowId =
         factory.createAggregation(
             registry, "min", List.of(input.rowId()), null, SourcePosition.NONE);

@@ -155,7 +155,8 @@ final class StageGraph {
   }
 
   void addSortCost(Fragment input, Estimate size) {
-    sortCost += size.rowCount() * (SORT_COST_PER_ROW + SORT_COST_PER_VALUE * input.columns().size());
+    sortCost +=
+        size.rowCount() * (SORT_COST_PER_ROW + SORT_COST_PER_VALUE * input.columns().size());
   }
 
   /** Returns the bytes that all stages read, plus the equivalent of their other costs. */

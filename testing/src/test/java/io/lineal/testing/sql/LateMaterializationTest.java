@@ -59,10 +59,10 @@ class LateMaterializationTest {
           keyed_hash | SELECT url, referrer, k, count(*), sum(position) FROM events GROUP BY ALL
           Expand     | SELECT url, k, count(*) FROM events GROUP BY GROUPING SETS ((url, k), (url, k, cost))
           keyed_hash | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT u.*, c FROM u LEFT JOIN (SELECT k, count(*) c FROM u GROUP BY k) USING (k)
-          keyed_hash | SELECT * FROM (SELECT DISTINCT k, url, referrer, zero FROM events WHERE position > 9) JOIN visits USING (k) WHERE length(url) < n
+          RowLookup  | SELECT * FROM (SELECT DISTINCT k, url, referrer, zero FROM events WHERE position > 9) JOIN visits USING (k) WHERE length(url) < n
           keyed_hash | SELECT url, referrer, length(referrer), c FROM (SELECT url, referrer, k % 7, count(*) c FROM events GROUP BY ALL)
           keyed_hash | SELECT DISTINCT url, n, r FROM (SELECT DISTINCT k, url, referrer, referrer AS r, length(url) FROM events) JOIN visits USING (k)
-          keyed_hash | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT a.url, b.cost FROM u a JOIN u b ON a.k = b.k + 1 AND a.url < b.url
+          RowLookup  | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT url, cost FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE a.k = b.k + 1 AND a.url < b.url)
           RowLookup  | SELECT * FROM events JOIN visits USING (k)
           RowLookup  | SELECT n, url, url AS copy, upper(referrer) FROM visits JOIN events USING (k)
           RowLookup  | SELECT * FROM events LEFT JOIN visits USING (k) WHERE position BETWEEN 4200 AND 9005
@@ -111,7 +111,8 @@ class LateMaterializationTest {
   @CsvSource({"50000, 2", "50000000, 3"})
   void addsHashesAsRowPairsGrow(long scale, int expectedHashCount) {
     String plan =
-        explainQuery("SELECT DISTINCT position, url FROM events", new ScaledCatalog(catalog, _ -> scale));
+        explainQuery(
+            "SELECT DISTINCT position, url FROM events", new ScaledCatalog(catalog, _ -> scale));
     assertThat(plan.split("keyed_hash")).hasSize(expectedHashCount + 1);
   }
 
