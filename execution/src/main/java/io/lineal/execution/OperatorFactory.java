@@ -1,5 +1,7 @@
 package io.lineal.execution;
 
+import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.TaskInput;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.aggregate.AggregateOperator;
 import io.lineal.execution.aggregate.AggregateTable;
@@ -40,13 +42,16 @@ final class OperatorFactory {
   private final int taskCount;
   private final BroadcastTables broadcastTables;
   private final BypassPolicy bypassPolicy;
+  private final TransientColumns transientColumns;
   private final ScanPruning scanPruning = new ScanPruning();
 
   OperatorFactory(
       BatchResources resources,
       int taskCount,
       BroadcastTables broadcastTables,
-      BypassPolicy bypassPolicy) {
+      BypassPolicy bypassPolicy,
+      TransientColumns transientColumns) {
+    this.transientColumns = transientColumns;
     this.resources = resources;
     this.taskCount = taskCount;
     this.broadcastTables = broadcastTables;
@@ -85,8 +90,7 @@ final class OperatorFactory {
       return createPartial(plan, createInput(plan));
     }
     return switch (plan) {
-      case PlanNode.Scan node ->
-          resources.createLeaf(context -> scanPruning.openScan(context, node));
+      case PlanNode.Scan node -> resources.createLeaf(context -> openScan(context, node));
       case PlanNode.ShuffleRead node -> resources.createLeaf(context -> context.openShuffle(node));
       case PlanNode.BroadcastRead node -> _ -> resources.readBroadcast(node);
       case PlanNode.Values node -> new ValuesOperator(resources, node);
@@ -106,7 +110,7 @@ final class OperatorFactory {
               broadcastTables,
               scanPruning);
       case PlanNode.RowLookup node ->
-          new RowLookupOperator(resources, createInput(node), createOperator(node.scan()), node);
+          new RowLookupOperator(resources, createInput(node), createOperator(node.scan()), node, transientColumns.getColumns(node));
       case PlanNode.Window node -> createWindow(node);
       case PlanNode.TopN node when node.limit() == 0 -> _ -> PageSource.EMPTY;
       case PlanNode.TopN node -> new TopNOperator(resources, createInput(node), node);
@@ -130,6 +134,12 @@ final class OperatorFactory {
             ? new AggregateTable(resources, aggregate)
             : new TopNTable((PlanNode.TopN) node);
     return new PartialOperator(resources, input, reducer, bypassPolicy);
+  }
+
+  private TaskInput openScan(BatchContext context, PlanNode.Scan node) {
+    TaskInput input = scanPruning.openScan(context, node);
+    input.setTransientColumns(transientColumns.getColumns(node));
+    return input;
   }
 
   private Operator createFilter(PlanNode.Filter node, List<Integer> outputColumns) {

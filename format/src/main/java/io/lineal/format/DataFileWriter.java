@@ -109,6 +109,11 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     PageSlicer.slicePage(page, this::writeSlice);
   }
 
+  @Override
+  public boolean retainsPages() {
+    return false;
+  }
+
   /** Starts to store the buffered rows, and returns the bytes that uploads hold until they end. */
   public long startUploads() {
     List.copyOf(openFiles.keySet()).forEach(this::storeFile);

@@ -23,7 +23,7 @@ public interface Store extends RangeReader {
 
   /**
    * Durably creates or replaces an object in one bounded request; readers never see a part. The
-   * positions of the buffers do not change.
+   * positions of the buffers do not change, and the caller may overwrite them after the return.
    */
   void putObject(String uri, List<ByteBuffer> content);
 

@@ -1,5 +1,6 @@
 package io.lineal.core.codec;
 
+import io.lineal.core.BufferPool;
 import io.lineal.core.Heap;
 
 /**
@@ -11,15 +12,36 @@ public final class ByteWriter {
 
   private byte[] bytes = new byte[64];
   private int size;
+  private boolean isPooled;
+
+  /** Creates a writer that recycles its array when it grows, so no caller may keep the old one. */
+  public static ByteWriter createPooled() {
+    ByteWriter writer = new ByteWriter();
+    writer.isPooled = true;
+    return writer;
+  }
+
+  /** Empties the writer and recycles its array, which no code may read afterwards. */
+  public void releaseBytes() {
+    BufferPool.releaseBytes(bytes);
+    bytes = new byte[PADDING_BYTES];
+    size = 0;
+  }
 
   /** Returns the backing array, with capacity for {@code byteCount} more bytes and padding. */
   public byte[] reserveBytes(long byteCount) {
     long required = size + byteCount + PADDING_BYTES;
     if (required > bytes.length) {
-      long doubled = Math.min(2L * bytes.length, Integer.MAX_VALUE - PADDING_BYTES);
-      bytes = Heap.copyArray(bytes, Math.toIntExact(Math.max(required, doubled)));
+      growArray(required);
     }
     return bytes;
+  }
+
+  private void growArray(long required) {
+    long doubled = Math.min(2L * bytes.length, Integer.MAX_VALUE - PADDING_BYTES);
+    int length = Math.toIntExact(Math.max(required, doubled));
+    bytes =
+        isPooled ? BufferPool.growBytes(bytes, bytes.length, length) : Heap.copyArray(bytes, length);
   }
 
   /** Appends {@code byteCount} bytes for the caller to fill, and returns their offset. */

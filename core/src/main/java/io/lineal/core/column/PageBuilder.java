@@ -5,11 +5,17 @@ import java.util.List;
 
 /** Appends rows and builds a page of flat columns. Not thread-safe. */
 public final class PageBuilder {
+  private final List<DataType> types;
   private final ColumnBuilder[] builders;
   private int rowCount;
 
   public PageBuilder(List<DataType> types) {
+    this.types = types;
     builders = types.stream().map(ColumnBuilder::create).toArray(ColumnBuilder[]::new);
+  }
+
+  public List<DataType> getTypes() {
+    return types;
   }
 
   public int getRowCount() {

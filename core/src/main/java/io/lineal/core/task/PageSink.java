@@ -6,12 +6,17 @@ import org.jspecify.annotations.Nullable;
 /** Receives the output of a batch from one thread, tasks in rising order. */
 public interface PageSink {
   /**
-   * Takes a page, which the sink may retain.
+   * Takes a page, which the sink may retain if {@link #retainsPages} says so.
    *
    * @param partitions the partition of each row, valid only during the call; null unless the stage
    *     writes a shuffle
    */
   void addPage(Page page, int @Nullable [] partitions);
+
+  /** Returns false if the sink reads a page only during {@link #addPage}. */
+  default boolean retainsPages() {
+    return true;
+  }
 
   /**
    * Announces the next task of the batch, so that the sink can extrapolate the size of the stage.

@@ -1,5 +1,9 @@
 package io.lineal.execution.join;
 
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.Column;
+import java.util.Arrays;
+import java.util.Set;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
@@ -13,18 +17,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts its input by row id and merges it with a scan. The scan's strings are passed on as views,
- * and it is read only as far as the last id.
+ * Sorts its input by row id and merges it with a scan. The scan's strings and the input's
+ * transient columns are passed on as views. The scan is read only as far as the last id.
  */
 public final class RowLookupOperator implements Operator {
   private final Operator input;
   private final Operator scan;
   private final int rowIdColumn;
+  private final Set<Integer> transientColumns;
   private final ExternalSorter sorter;
-  private int[] scanRows = new int[0];
+  private final int[] scanRows = new int[Page.TARGET_ROW_COUNT];
 
   public RowLookupOperator(
-      BatchResources resources, Operator input, Operator scan, PlanNode.RowLookup node) {
+      BatchResources resources, Operator input, Operator scan, PlanNode.RowLookup node, Set<Integer> transientColumns) {
+    this.transientColumns = transientColumns;
     this.input = input;
     this.scan = scan;
     rowIdColumn = node.rowIdColumn();
@@ -35,12 +41,26 @@ public final class RowLookupOperator implements Operator {
 
   @Override
   public PageSource openTask(int taskIndex) {
-    PageSource sortedPages = sorter.sortPages(input.openTask(taskIndex));
+    PageSource sortedPages = sorter.sortViews(input.openTask(taskIndex));
     return new Merge(sortedPages, scan.openTask(taskIndex));
   }
 
   private static long[] getRowIds(Page page, int column) {
     return ((LongColumn) page.getColumn(column).flatten()).values();
+  }
+
+  /** The sorter reuses its buffer, so a column that may be retained cannot be a view of it. */
+  private Page selectInputRows(Page page, int start, int count) {
+    if (!(page.getColumn(0) instanceof DictionaryColumn first)) {
+      return page.copyRange(start, count);
+    }
+    int[] rows = Arrays.copyOfRange(first.ids(), start, start + count);
+    Column[] columns = new Column[page.columns().length];
+    for (int i = 0; i < columns.length; i++) {
+      Column view = new DictionaryColumn(count, rows, Column.getBase(page.getColumn(i)));
+      columns[i] = transientColumns.contains(i) ? view : view.flatten();
+    }
+    return new Page(count, columns);
   }
 
   private final class Merge implements PageSource {
@@ -71,8 +91,8 @@ public final class RowLookupOperator implements Operator {
       Page rows = inputPage;
       Page scanned = seekScan(inputIds[inputRow]);
       int firstRow = inputRow;
-      int count = matchRows(rows.rowCount(), scanIds[scanned.rowCount() - 1]);
-      return (count == rows.rowCount() ? rows : rows.copyRange(firstRow, count))
+      int count = matchRows(Math.min(rows.rowCount(), firstRow + Page.TARGET_ROW_COUNT), scanIds[scanned.rowCount() - 1]);
+      return selectInputRows(rows, firstRow, count)
           .appendColumns(Columns.selectRows(scanned, scanRows, count).columns());
     }
 
@@ -90,12 +110,11 @@ public final class RowLookupOperator implements Operator {
     }
 
     /** Finds the scan row of each input row up to {@code lastId}, and returns their count. */
-    private int matchRows(int inputRowCount, long lastId) {
-      scanRows = Columns.ensureLength(scanRows, inputRowCount);
+    private int matchRows(int endRow, long lastId) {
       int row = inputRow;
       int match = scanRow;
       int count = 0;
-      for (; row < inputRowCount && inputIds[row] <= lastId; row++) {
+      for (; row < endRow && inputIds[row] <= lastId; row++) {
         while (scanIds[match] < inputIds[row]) {
           match++;
         }

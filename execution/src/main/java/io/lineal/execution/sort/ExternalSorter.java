@@ -1,5 +1,10 @@
 package io.lineal.execution.sort;
 
+import io.lineal.core.WeakPool;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.Column;
+import java.util.Arrays;
+import java.util.function.Function;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.plan.SortKey;
@@ -27,6 +32,9 @@ public final class ExternalSorter {
   /** A merge step can copy all its pages into a buffer, which grows by doubling. */
   private static final long MERGE_COPY_COUNT = 3;
 
+  /** Empty buffers of {@link #sortViews}, which a batch of one task would grow from nothing. */
+  private static final WeakPool<PageBuilder> IDLE_BUFFERS = new WeakPool<>();
+
   private final BatchResources resources;
   private final List<DataType> types;
   private final List<SortKey> keys;
@@ -52,6 +60,18 @@ public final class ExternalSorter {
     return finish();
   }
 
+  /**
+   * Like {@link #sortPages}, but rows that fit in memory are not copied again: they are one page of
+   * views, which share their ids and are valid until the next page is requested.
+   */
+  public PageSource sortViews(PageSource input) {
+    clear();
+    PageBuilder idle = IDLE_BUFFERS.pollObject(builder -> builder.getTypes().equals(types));
+    buffer = idle == null ? buffer : idle;
+    input.forEachPage(this::addPage);
+    return finish(this::createSortedViews).runAtEnd(this::releaseBuffer);
+  }
+
   public void addPage(Page page) {
     buffer.appendPage(page);
     // The buffer may double with the next page.
@@ -63,10 +83,14 @@ public final class ExternalSorter {
 
   /** Returns the rows added since the last {@link #clear} in order, as flat pages. */
   public PageSource finish() {
+    return finish(this::sortPage);
+  }
+
+  private PageSource finish(Function<Page, PageSource> sortBuffer) {
     if (runs.isEmpty()) {
       reservation.forceResize(
           buffer.getRetainedBytes() + (long) Integer.BYTES * buffer.getRowCount());
-      return sortPage(buffer.build()).runAtEnd(this::clear);
+      return sortBuffer.apply(buffer.build()).runAtEnd(this::clear);
     }
     spillBuffer();
     // A third of the budget leaves room for the other input of a join, and for the consumer.
@@ -100,6 +124,19 @@ public final class ExternalSorter {
         Math.clamp(pageRowCount, 64, Page.TARGET_ROW_COUNT),
         2 * TARGET_PAGE_BYTES,
         (start, count) -> page.gatherRows(rows, start, count));
+  }
+
+  private void releaseBuffer() {
+    IDLE_BUFFERS.addObject(buffer);
+    buffer = new PageBuilder(types);
+    reservation.release();
+  }
+
+  private PageSource createSortedViews(Page page) {
+    int[] rows = sorter.sortRows(page);
+    Column[] views = new Column[types.size()];
+    Arrays.setAll(views, i -> new DictionaryColumn(rows.length, rows, page.getColumn(i).flatten()));
+    return PageSource.of(rows.length == 0 ? null : new Page(rows.length, views));
   }
 
   private void spillBuffer() {

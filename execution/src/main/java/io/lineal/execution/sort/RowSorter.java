@@ -1,5 +1,6 @@
 package io.lineal.execution.sort;
 
+import io.lineal.execution.runtime.CountingSort;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
@@ -20,6 +21,9 @@ public final class RowSorter {
   public static final int BYTES_PER_ROW = Long.BYTES + Integer.BYTES;
 
   private static final int MAX_INSERTION_SORT_ROWS = 4;
+
+  /** Bounds the arrays of a counting sort, which are not reserved and must stay in the cache. */
+  private static final int MAX_COUNTING_SORT_ROWS = 1 << 18;
 
   /** Bounds the recursion on very long strings. */
   private static final int MAX_PREFIX_DEPTH = 64;
@@ -47,6 +51,13 @@ public final class RowSorter {
     for (int i = 0; i < groupCount; i++) {
       run.sortRange(offsets[i], offsets[i + 1], 0, 0);
     }
+  }
+
+  /** Returns whether a counting sort suits {@code count} prefixes from {@code min} to {@code max}. */
+  private static boolean isDense(long min, long max, int count) {
+    return min != max
+        && count <= MAX_COUNTING_SORT_ROWS
+        && Long.compareUnsigned(max - min, 2L * count) < 0;
   }
 
   /** The state of one sort. */
@@ -122,6 +133,10 @@ public final class RowSorter {
         min = Math.min(min, prefixes[i]);
         max = Math.max(max, prefixes[i]);
       }
+      if (end - start == page.rowCount() && isDense(min, max, end - start)) {
+        sortByCounting(min, (int) (max - min) + 1);
+        return false;
+      }
       int droppedBits = Math.max(0, rowBits + 1 - Long.numberOfLeadingZeros(max - min));
       for (int i = start; i < end; i++) {
         prefixes[i] = ((prefixes[i] - min) >>> droppedBits) << rowBits | rows[i];
@@ -134,6 +149,19 @@ public final class RowSorter {
         }
       }
       return droppedBits > 0;
+    }
+
+    /** Sorts all rows of the page, and leaves their prefixes as {@link #packAndSort} does. */
+    private void sortByCounting(long min, int keyCount) {
+      int count = page.rowCount();
+      int[] keysByRow = new int[count];
+      for (int i = 0; i < count; i++) {
+        keysByRow[rows[i]] = (int) (prefixes[i] - min);
+      }
+      CountingSort.sortRows(keysByRow, count, keyCount, new int[keyCount + 1], rows);
+      for (int i = 0; i < count; i++) {
+        prefixes[i] = (long) keysByRow[rows[i]] << rowBits;
+      }
     }
 
     private int findTieEnd(int tieStart, int end) {

@@ -35,6 +35,7 @@ public final class UploadQueue implements AutoCloseable {
         BackgroundTasks.startTask(
             () -> {
               store.putObject(uri, content.getBuffers());
+              content.releaseBuffers();
               return uri;
             });
     uploads.add(new Upload(task, content.getSize()));

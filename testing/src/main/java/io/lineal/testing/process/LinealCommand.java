@@ -63,6 +63,10 @@ public record LinealCommand(Map<String, String> environment) {
     ProcessBuilder builder =
         new ProcessBuilder(Stream.concat(Stream.of(program), arguments.stream()).toList());
     builder.environment().putAll(environment);
+    // Overwrites expired buffers, so that reading one changes the job's result.
+    builder
+        .environment()
+        .merge("LINEAL_JAVA_OPTIONS", "-ea:io.lineal.core...", (given, added) -> given + " " + added);
     try {
       Process process = builder.start();
       process.getOutputStream().close();

@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.BufferPool;
 import io.lineal.format.parquet.encoding.MalformedDataException;
 import io.lineal.format.scan.PinnedFile;
 import java.io.InputStream;
@@ -60,8 +61,25 @@ final class ChunkInput extends InputStream {
   /** Frees a window that grew for one page, because a wide table cannot afford one per column. */
   void shrinkWindow() {
     if (windowBytes > 0 && window.capacity() > 4L * windowBytes) {
-      window = ByteBuffer.allocate(window.remaining()).put(window).flip();
+      moveWindow(window.remaining());
+      window.flip();
     }
+  }
+
+  /** Ends the use of this input. */
+  void releaseWindow() {
+    if (windowBytes > 0) {
+      window.limit(0);
+      moveWindow(0);
+    }
+  }
+
+  /** Like {@link ByteBuffer#compact}, into a new window. */
+  @SuppressWarnings("ByteBufferBackingArray") // The whole array is released.
+  private void moveWindow(int capacity) {
+    ByteBuffer previous = window;
+    window = ByteBuffer.wrap(BufferPool.acquireBytes(capacity)).slice(0, capacity).put(previous);
+    BufferPool.releaseBytes(previous.array());
   }
 
   void skipBytes(int length) {
@@ -110,11 +128,11 @@ final class ChunkInput extends InputStream {
     int fetchedLength =
         (int) Math.min(Math.max(length - window.remaining(), minLength), endOffset - nextOffset);
     int size = window.remaining() + fetchedLength;
-    boolean isReusable = size <= window.capacity() && size >= window.capacity() / 2;
-    window =
-        isReusable
-            ? window.compact()
-            : ByteBuffer.allocate(size + Math.min(size / 4, windowBytes)).put(window);
+    if (size <= window.capacity() && size >= window.capacity() / 2) {
+      window.compact();
+    } else {
+      moveWindow(size + Math.min(size / 4, windowBytes));
+    }
     file.readRange(nextOffset, window.limit(size));
     nextOffset += fetchedLength;
     window.rewind();

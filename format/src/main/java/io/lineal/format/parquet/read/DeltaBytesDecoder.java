@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaBytesDecoder implements ValueDecoder {
   private final ByteInput input;
+  private final ValueBuffer buffer;
   private final long @Nullable [] prefixLengths;
   private final long[] suffixLengths;
   private byte[] previous = new byte[0];
   private int index;
 
-  DeltaBytesDecoder(ByteInput input, boolean hasPrefixes) {
+  DeltaBytesDecoder(ByteInput input, boolean hasPrefixes, ValueBuffer buffer) {
+ this.buffer = buffer;
     this.input = input;
     this.prefixLengths = hasPrefixes ? readLengths(input) : null;
     this.suffixLengths = readLengths(input);
@@ -34,9 +36,9 @@ final class DeltaBytesDecoder implements ValueDecoder {
           Math.addExact(
               offsets[i], Math.addExact(prefixLength, getLength(suffixLengths, index + i)));
     }
-    byte[] bytes = new byte[offsets[count]];
+    byte[] bytes = buffer.allocateColumn(offsets[count]);
     if (prefixLengths == null) {
-      input.readBytes(bytes, 0, bytes.length);
+      input.readBytes(bytes, 0, offsets[count]);
     } else if (count > 0) {
       joinPrefixes(prefixLengths, bytes, offsets, count);
     }

@@ -27,6 +27,7 @@ final class FieldBinder {
   private final boolean truncatesNanoseconds;
   private final Decompressor decompressor;
   private final Runnable memoryCheck;
+  private final ValueBuffer valueBuffer = new ValueBuffer(false);
   private final List<LeafReader> leaves = new ArrayList<>();
 
   FieldBinder(
@@ -52,6 +53,12 @@ final class FieldBinder {
   /** Returns the leaf readers of all columns bound so far. */
   List<LeafReader> getLeaves() {
     return leaves;
+  }
+
+  /** Ends the chunks of all leaves, and drops their buffers. */
+  void releaseBuffers() {
+    leaves.forEach(LeafReader::releaseBuffers);
+    valueBuffer.releaseBytes();
   }
 
   @Nullable FileField findColumn(Field column) {
@@ -209,7 +216,7 @@ final class FieldBinder {
           }
         };
     LeafReader reader =
-        new LeafReader(stored, type, checkedConversion, isNested, decompressor, memoryCheck);
+        new LeafReader(stored, type, checkedConversion, isNested, decompressor, valueBuffer, memoryCheck);
     leaves.add(reader);
     return reader;
   }

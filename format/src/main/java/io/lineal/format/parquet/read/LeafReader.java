@@ -27,6 +27,8 @@ final class LeafReader implements FieldReader {
   private final boolean isNested;
   private final PageReader pages;
   private final Runnable memoryCheck;
+  private final ValueBuffer sharedBuffer;
+  private @Nullable ValueBuffer transientBuffer;
   private Levels levels = new Levels();
 
   private @Nullable ChunkDictionary dictionary;
@@ -46,7 +48,9 @@ final class LeafReader implements FieldReader {
       UnaryOperator<FlatColumn> conversion,
       boolean isNested,
       Decompressor decompressor,
+      ValueBuffer sharedBuffer,
       Runnable memoryCheck) {
+    this.sharedBuffer = sharedBuffer;
     this.memoryCheck = memoryCheck;
     this.field = field;
     this.type = type;
@@ -64,8 +68,19 @@ final class LeafReader implements FieldReader {
     return type;
   }
 
+  /**
+   * Lets each read of a top-level string column overwrite the result of the previous one. Such a
+   * read stays within {@link #getRecordLimit}, so it has only one part.
+   */
+  void reuseStringArrays() {
+    if (type.getLayout() == Layout.BYTES && field.repetitionLevel() == 0) {
+      transientBuffer = new ValueBuffer(true);
+    }
+  }
+
   long getRetainedBytes() {
     return pages.getRetainedBytes()
+        + (transientBuffer == null ? 0 : transientBuffer.getRetainedBytes())
         + (dictionary == null ? 0 : dictionary.getRetainedBytes())
         + levels.getRetainedBytes()
         + 4L * pageRepetitions.length;
@@ -74,6 +89,9 @@ final class LeafReader implements FieldReader {
   /** Ends the chunk and drops all buffers. */
   void releaseBuffers() {
     pages.releaseBuffers();
+    if (transientBuffer != null) {
+ transientBuffer.releaseBytes();
+ }
     levels = new Levels();
     pageRepetitions = new int[0];
     dictionary = null;
@@ -138,6 +156,9 @@ final class LeafReader implements FieldReader {
     }
     if (parts.size() == 1) {
       return parts.getFirst();
+    }
+    if (transientBuffer != null) {
+      throw new IllegalStateException("A read of a transient column spans several pages");
     }
     ColumnBuilder builder = ColumnBuilder.create(type);
     builder.reserveRows(levels.count);
@@ -227,7 +248,7 @@ final class LeafReader implements FieldReader {
     }
     if (valueDecoder == null) {
       valueDecoder =
-          ValueDecoders.createDecoder(field.element(), current.encoding(), current.values());
+          ValueDecoders.createDecoder(field.element(), current.encoding(), current.values(), Objects.requireNonNullElse(transientBuffer, sharedBuffer));
     }
     FlatColumn values = conversion.apply(valueDecoder.readValues(valueCount));
     return nulls == null ? values : NullExpansion.insertNulls(values, nulls, rowCount);
@@ -257,7 +278,7 @@ final class LeafReader implements FieldReader {
       int entryCount = DataPage.getEntryCount(header);
       if (header.isSetDictionary_page_header()) {
         ValueDecoder decoder =
-            ValueDecoders.createDecoder(field.element(), Encoding.PLAIN, pages.readPage(header));
+            ValueDecoders.createDecoder(field.element(), Encoding.PLAIN, pages.readPage(header), sharedBuffer);
         dictionary =
             new ChunkDictionary(
                 conversion.apply(

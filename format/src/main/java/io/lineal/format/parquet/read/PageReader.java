@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.BufferPool;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.lineal.format.parquet.encoding.ByteInput;
@@ -47,14 +48,14 @@ final class PageReader {
   void startChunk(CompressionCodec chunkCodec, List<ChunkInput> parts) {
     codec = chunkCodec;
     streamedPage = null;
-    inputs.clear();
+    releaseInputs();
     inputs.addAll(parts);
   }
 
   /** Returns the next header, or null at the end. The caller then reads or skips the page. */
   @Nullable PageHeader readHeader() throws IOException {
     while (!inputs.isEmpty() && inputs.getFirst().getRemaining() == 0) {
-      inputs.removeFirst();
+      inputs.removeFirst().releaseWindow();
     }
     return inputs.isEmpty() ? null : Util.readPageHeader(inputs.getFirst());
   }
@@ -65,7 +66,8 @@ final class PageReader {
   }
 
   void releaseBuffers() {
-    inputs.clear();
+    releaseInputs();
+    BufferPool.releaseBytes(pageBytes);
     pageBytes = new byte[0];
     streamedPage = null;
     if (zstdStream != null) {
@@ -76,6 +78,11 @@ final class PageReader {
       }
       zstdStream = null;
     }
+  }
+
+  private void releaseInputs() {
+    inputs.forEach(ChunkInput::releaseWindow);
+    inputs.clear();
   }
 
   /** Must follow the last value that is read from a data page. */
@@ -144,10 +151,15 @@ final class PageReader {
     byte[] bytes = pageBytes;
     if (bytes.length - ByteInput.PADDING < size) {
       // The margin avoids a new array for each slightly larger page.
-      bytes = new byte[Math.addExact(size, Math.min(size / 8, 1 << 20) + ByteInput.PADDING)];
-      // A dictionary is often the largest page, and a wide table cannot afford a buffer of its size
-      // per column.
-      pageBytes = header.isSetDictionary_page_header() ? pageBytes : bytes;
+      int length = Math.addExact(size, Math.min(size / 8, 1 << 20) + ByteInput.PADDING);
+      if (header.isSetDictionary_page_header()) {
+        // A dictionary is often the largest page, and a wide table cannot afford a buffer of its
+        // size per column.
+        bytes = new byte[length];
+      } else {
+        pageBytes = BufferPool.growBytes(pageBytes, 0, length);
+        bytes = pageBytes;
+      }
     }
     ByteBuffer target = ByteBuffer.wrap(bytes, 0, size);
     int levelBytes = getLevelBytes(header);

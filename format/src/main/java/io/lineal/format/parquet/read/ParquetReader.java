@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.read;
 
+import java.util.Set;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
@@ -99,7 +100,7 @@ public final class ParquetReader implements FileReader {
           ? readRows(endRow)
           : null;
     } catch (MemoryLimitException e) {
-      binder.getLeaves().forEach(LeafReader::releaseBuffers);
+      binder.releaseBuffers();
       isSpilling = true;
       isRowGroupOpen = false;
       return readPage(startOffset, endOffset);
@@ -121,6 +122,15 @@ public final class ParquetReader implements FileReader {
       file.getRowGroups().stream()
           .filter(rowGroup -> !mayMatch(rowGroup))
           .forEach(rowGroup -> fetcher.discardRowGroup(rowGroup, binder.getLeaves()));
+    }
+  }
+
+  @Override
+  public void setTransientColumns(Set<Integer> columns) {
+    for (int i = 0; i < readers.length; i++) {
+      if (readers[i] instanceof LeafReader leaf && columns.contains(request.columns().get(i))) {
+        leaf.reuseStringArrays();
+      }
     }
   }
 
@@ -157,7 +167,7 @@ public final class ParquetReader implements FileReader {
   @Override
   public void close() {
     decompressor.close();
-    binder.getLeaves().forEach(LeafReader::releaseBuffers);
+    binder.releaseBuffers();
     fetcher.close();
     deleteSpilledRows();
   }

@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
@@ -57,7 +58,11 @@ final class SpilledRows {
 
   void appendPart(Column part) {
     FlatColumn values = part.flatten();
-    byteCount += values.getRetainedBytes();
+    // A transient column's array can be much longer than its values.
+    byteCount +=
+        values instanceof BytesColumn strings
+            ? strings.offsets()[strings.rowCount()] + (long) Integer.BYTES * strings.rowCount()
+            : values.getRetainedBytes();
     file.appendPage(new Page(values.rowCount(), new Column[] {values}));
   }
 

@@ -18,24 +18,24 @@ import org.apache.parquet.format.Type;
 final class ValueDecoders {
   private ValueDecoders() {}
 
-  static ValueDecoder createDecoder(SchemaElement element, Encoding encoding, ByteInput input) {
+  static ValueDecoder createDecoder(SchemaElement element, Encoding encoding, ByteInput input, ValueBuffer buffer) {
     Type type = element.getType();
     boolean isInteger = type == Type.INT32 || type == Type.INT64;
     boolean isFixed = type == Type.FIXED_LEN_BYTE_ARRAY;
     if (encoding == Encoding.PLAIN) {
-      return createPlainDecoder(element, input);
+      return createPlainDecoder(element, input, buffer);
     } else if (encoding == Encoding.RLE && type == Type.BOOLEAN) {
       return createBooleanDecoder(new HybridDecoder(input.readSlice(input.readInt()), 1));
     } else if (encoding == Encoding.DELTA_BINARY_PACKED && isInteger) {
       return createDeltaDecoder(new DeltaDecoder(input), type == Type.INT32);
     } else if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY && type == Type.BYTE_ARRAY) {
-      return new DeltaBytesDecoder(input, false);
+      return new DeltaBytesDecoder(input, false, buffer);
     } else if (encoding == Encoding.DELTA_BYTE_ARRAY && (type == Type.BYTE_ARRAY || isFixed)) {
-      return new DeltaBytesDecoder(input, true);
+      return new DeltaBytesDecoder(input, true, buffer);
     } else if (encoding == Encoding.BYTE_STREAM_SPLIT
         && type != Type.BOOLEAN
         && type != Type.BYTE_ARRAY) {
-      return createPlainDecoder(element, interleaveStreams(input, getPlainWidth(element)));
+      return createPlainDecoder(element, interleaveStreams(input, getPlainWidth(element)), buffer);
     }
     throw new MalformedDataException("encoding " + encoding + " is not supported for type " + type);
   }
@@ -50,14 +50,14 @@ final class ValueDecoders {
     };
   }
 
-  private static ValueDecoder createPlainDecoder(SchemaElement element, ByteInput input) {
+  private static ValueDecoder createPlainDecoder(SchemaElement element, ByteInput input, ValueBuffer buffer) {
     return switch (element.getType()) {
       case BOOLEAN -> createBooleanDecoder(HybridDecoder.createForBits(input));
       case INT32, FLOAT -> count -> readInts(input, count);
       case INT64, DOUBLE -> count -> readLongs(input, count);
       case INT96, FIXED_LEN_BYTE_ARRAY ->
           count -> readFixedBytes(input, count, getPlainWidth(element));
-      case BYTE_ARRAY -> count -> readByteArrays(input, count);
+      case BYTE_ARRAY -> count -> readByteArrays(input, count, buffer);
     };
   }
 
@@ -115,40 +115,40 @@ final class ValueDecoders {
         count, Arrays.copyOfRange(input.getBytes(), offset, offset + count * width), offsets, null);
   }
 
-  private static BytesColumn readByteArrays(ByteInput input, int count) {
-    int[] offsets = readOffsets(input, count);
-    int start = input.consumeBytes(offsets[count] + (long) count * Integer.BYTES);
-    byte[] source = input.getBytes();
-    byte[] bytes = new byte[offsets[count]];
-    for (int i = 0; i < count; i++) {
-      int offset = offsets[i];
-      System.arraycopy(
-          source, start + offset + (i + 1) * Integer.BYTES, bytes, offset, offsets[i + 1] - offset);
-    }
-    return new BytesColumn(count, bytes, offsets, null);
-  }
-
-  /** Loads {@code count} values, without consuming them, and returns their cumulative lengths. */
-  private static int[] readOffsets(ByteInput input, int count) {
+  private static BytesColumn readByteArrays(ByteInput input, int count, ValueBuffer buffer) {
     if (count > input.getRemaining() / Integer.BYTES) {
       throw new MalformedDataException(
           "a page of " + input.getRemaining() + " bytes cannot hold " + count + " values");
     }
     int[] offsets = new int[count + 1];
-    long byteCount = 0;
-    for (int i = 0; i < count; ) {
-      input.requireBytes(byteCount + Integer.BYTES);
-      byte[] source = input.getBytes();
-      int start = input.getPosition();
-      for (int last = input.getLoadedLength() - Integer.BYTES; i < count && byteCount <= last; ) {
-        int length = LittleEndian.getInt(source, start + (int) byteCount);
-        byteCount += Integer.BYTES + Integer.toUnsignedLong(length);
-        i++;
-        offsets[i] = (int) byteCount - i * Integer.BYTES;
-      }
+    for (int index = 0; index < count; ) {
+      input.requireBytes(Integer.BYTES);
+      int length = LittleEndian.getInt(input.getBytes(), input.getPosition());
+      input.requireBytes(Integer.BYTES + Integer.toUnsignedLong(length));
+      byte[] target = buffer.reserveBytes(offsets[index], offsets[index] + length);
+      index = copyLoadedValues(input, target, offsets, index);
     }
-    input.requireBytes(byteCount);
-    return offsets;
+    return new BytesColumn(count, buffer.finishColumn(offsets[count]), offsets, null);
+  }
+
+  /** Copies values from {@code index} while they are loaded and fit; returns the next index. */
+  private static int copyLoadedValues(ByteInput input, byte[] target, int[] offsets, int index) {
+    byte[] source = input.getBytes();
+    int position = input.getPosition();
+    int last = position + input.getLoadedLength() - Integer.BYTES;
+    int next = index;
+    for (int end = offsets[next]; next < offsets.length - 1 && position <= last; ) {
+      int length = LittleEndian.getInt(source, position);
+      if (length < 0 || length > Math.min(last - position, target.length - end)) {
+        break;
+      }
+      System.arraycopy(source, position + Integer.BYTES, target, end, length);
+      position += Integer.BYTES + length;
+      end += length;
+      offsets[++next] = end;
+    }
+    input.consumeBytes(position - input.getPosition());
+    return next;
   }
 
   /** Converts a BYTE_STREAM_SPLIT page to a PLAIN one. */

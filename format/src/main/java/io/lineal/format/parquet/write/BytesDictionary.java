@@ -13,7 +13,7 @@ final class BytesDictionary {
   private static final long HASH_FLAG = Long.MIN_VALUE;
 
   private final LongDictionary keys = new LongDictionary();
-  private final ByteWriter content = new ByteWriter();
+  private final ByteWriter content = ByteWriter.createPooled();
   private int[] offsets = new int[1];
   private int size;
   private int maximumLength;
@@ -34,9 +34,16 @@ final class BytesDictionary {
     return keys.getRetainedBytes() + content.getBytes().length + 4L * offsets.length;
   }
 
-  /** Returns the entries so far; later additions do not change the result. */
-  BytesColumn getEntries() {
-    return new BytesColumn(size, content.getBytes(), offsets, null);
+  /** Returns the first {@code count} entries, which are valid until the next change. */
+  BytesColumn getEntries(int count) {
+    return new BytesColumn(count, content.getBytes(), offsets, null);
+  }
+
+  /** Ends the use of the dictionary, and returns a copy of its first {@code count} entries. */
+  BytesColumn extractEntries(int count) {
+    byte[] bytes = Arrays.copyOf(content.getBytes(), offsets[count]);
+    content.releaseBytes();
+    return new BytesColumn(count, bytes, Arrays.copyOf(offsets, count + 1), null);
   }
 
   int addValue(byte[] bytes, int start, int end) {

@@ -32,8 +32,11 @@ final class BytesEncoder implements ValueEncoder {
   private BytesDictionary dictionary = new BytesDictionary();
   private boolean usesDictionary = true;
 
-  /** The entries that written pages use. */
-  private BytesColumn acceptedEntries = dictionary.getEntries();
+  /** The number of entries that written pages use. */
+  private int acceptedCount;
+
+  /** Those entries, once the dictionary is abandoned. */
+  private BytesColumn acceptedEntries = dictionary.getEntries(0);
 
   private int[] ids = new int[HybridEncoder.PADDING];
   private int idCount;
@@ -70,9 +73,9 @@ final class BytesEncoder implements ValueEncoder {
     } else if (column instanceof DictionaryColumn encoded && prepareTranslation(encoded)) {
       translateIds(encoded);
     } else {
-      BytesColumn values = (BytesColumn) column.flatten();
+      BytesColumn values = (BytesColumn) Column.getBase(column);
       for (int i = 0; i < count; i++) {
-        ids[idCount + i] = addEntry(values, i);
+        ids[idCount + i] = addEntry(values, Column.getBaseRow(column, i));
       }
     }
     idCount += count;
@@ -95,19 +98,21 @@ final class BytesEncoder implements ValueEncoder {
     int count = idCount;
     idCount = 0;
     int size = dictionary.getSize();
-    if (size - acceptedEntries.rowCount() <= MAX_NEW_ENTRY_SHARE * count
+    if (size - acceptedCount <= MAX_NEW_ENTRY_SHARE * count
         && dictionary.getByteCount() <= MAX_DICTIONARY_BYTES
         && reservation.tryGrow(dictionary.getRetainedBytes())) {
-      acceptedEntries = dictionary.getEntries();
+      acceptedCount = size;
       return ValueEncoder.writeIds(ids, count, size, output);
     }
-    directPage.addValues(new DictionaryColumn(count, ids, dictionary.getEntries()));
+    directPage.addValues(new DictionaryColumn(count, ids, dictionary.getEntries(size)));
+    Encoding encoding = directPage.writePage(output);
     abandonDictionary();
-    return directPage.writePage(output);
+    return encoding;
   }
 
   private void abandonDictionary() {
     usesDictionary = false;
+    acceptedEntries = dictionary.extractEntries(acceptedCount);
     reservation.shrinkTo(acceptedEntries.getRetainedBytes());
     dictionary = new BytesDictionary();
     ids = new int[0];
@@ -117,9 +122,15 @@ final class BytesEncoder implements ValueEncoder {
 
   @Override
   public int writeDictionary(ByteWriter output) {
-    bounds.addValues(acceptedEntries);
-    BytesPage.writePlain(acceptedEntries, output);
-    return acceptedEntries.rowCount();
+    BytesColumn entries = usesDictionary ? dictionary.getEntries(acceptedCount) : acceptedEntries;
+    bounds.addValues(entries);
+    BytesPage.writePlain(entries, output);
+    return acceptedCount;
+  }
+
+  @Override
+  public void releaseBuffers() {
+    directPage.releaseBuffer();
   }
 
   /** Includes the dictionary's entries only after {@link #writeDictionary}. */
@@ -131,7 +142,7 @@ final class BytesEncoder implements ValueEncoder {
   @Override
   public long getRetainedBytes() {
     return directPage.getRetainedBytes()
-        + Math.max(dictionary.getRetainedBytes(), acceptedEntries.getRetainedBytes())
+        + dictionary.getRetainedBytes() + acceptedEntries.getRetainedBytes()
         + 4L * (ids.length + translatedIds.length);
   }
 

@@ -17,7 +17,7 @@ final class BytesPage {
   private final BytesBounds bounds;
 
   /** A copy of the earlier inputs, which may be views of much larger arrays. */
-  private final ByteWriter buffer = new ByteWriter();
+  private final ByteWriter buffer = ByteWriter.createPooled();
 
   /** The input that filled the page, and is copied straight into the page's content. */
   private @Nullable Column lastInput;
@@ -40,6 +40,10 @@ final class BytesPage {
 
   long getRetainedBytes() {
     return buffer.getBytes().length + 4L * offsets.length;
+  }
+
+  void releaseBuffer() {
+    buffer.releaseBytes();
   }
 
   void addValues(Column column) {

@@ -101,6 +101,7 @@ final class ChunkWriter {
     if (pageEntryCount > 0) {
       writeDataPage();
     }
+    encoder.releaseBuffers();
     ColumnMetaData metadata =
         new ColumnMetaData()
             .setType(column.element().getType())

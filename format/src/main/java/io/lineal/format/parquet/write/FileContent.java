@@ -9,7 +9,18 @@ import java.util.zip.CRC32C;
 public final class FileContent {
   private final List<ByteBuffer> buffers = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
+  private final PageArena arena;
   private long size;
+
+  FileContent(PageArena arena) {
+    this.arena = arena;
+  }
+
+  /** Recycles the buffers, which no code may read afterwards. */
+  public void releaseBuffers() {
+    buffers.clear();
+    arena.releaseBlocks();
+  }
 
   public List<ByteBuffer> getBuffers() {
     return buffers;

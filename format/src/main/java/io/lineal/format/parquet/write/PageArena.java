@@ -1,6 +1,6 @@
 package io.lineal.format.parquet.write;
 
-import io.lineal.core.Heap;
+import io.lineal.core.BufferPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,17 +10,22 @@ import java.util.List;
  * collector would copy each several times as an array of its own, but never copies a whole block.
  */
 final class PageArena {
-  /** With its header, an array of this size fills one heap region. */
-  private static final int BLOCK_BYTES = (1 << 20) - 64;
-
   /** A partitioned table can have thousands of small open files, whose blocks stay small. */
   private static final int SMALL_FILE_BYTES = 2 << 20;
 
   private ByteBuffer block = ByteBuffer.allocate(0);
+  private final List<byte[]> blocks = new ArrayList<>();
   private long capacityBytes;
 
   long getUnusedBytes() {
     return block.remaining();
+  }
+
+  /** Invalidates all copies. */
+  void releaseBlocks() {
+    blocks.forEach(BufferPool::releaseBytes);
+    blocks.clear();
+    block = ByteBuffer.allocate(0);
   }
 
   /** Returns a copy of the bytes, in one part per block. */
@@ -28,10 +33,10 @@ final class PageArena {
     List<ByteBuffer> parts = new ArrayList<>(2);
     for (int copied = 0; copied < length; ) {
       if (!block.hasRemaining()) {
-        int size =
-            capacityBytes < SMALL_FILE_BYTES ? Math.min(length - copied, BLOCK_BYTES) : BLOCK_BYTES;
-        block = ByteBuffer.wrap(Heap.allocateBytes(size));
-        capacityBytes += size;
+        int size = capacityBytes < SMALL_FILE_BYTES ? length - copied : BufferPool.BLOCK_BYTES;
+        blocks.add(BufferPool.acquireBytes(Math.min(size, BufferPool.BLOCK_BYTES)));
+        block = ByteBuffer.wrap(blocks.getLast());
+        capacityBytes += block.capacity();
       }
       int count = Math.min(length - copied, block.remaining());
       parts.add(block.slice(block.position(), count));

@@ -52,9 +52,9 @@ public final class PageCompressor implements AutoCloseable {
 
   private final ZstdContext zstd = new ZstdContext();
   private final CRC32 crc = new CRC32();
-  private final ByteWriter content = new ByteWriter();
+  private final ByteWriter content = ByteWriter.createPooled();
   private final ByteWriter header = new ByteWriter();
-  private final ByteWriter compressed = new ByteWriter();
+  private final ByteWriter compressed = ByteWriter.createPooled();
   private int compressedSize;
   private @Nullable Effort configuredEffort;
 
@@ -124,6 +124,8 @@ public final class PageCompressor implements AutoCloseable {
 
   @Override
   public void close() {
+    content.releaseBytes();
+    compressed.releaseBytes();
     zstd.close();
   }
 }

@@ -31,7 +31,7 @@ public final class ParquetWriter {
   private final PageCompressor compressor;
   private final long memoryBytes;
   private final PageArena arena = new PageArena();
-  private final FileContent content = new FileContent();
+  private final FileContent content = new FileContent(arena);
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<List<WrittenChunk>> writtenChunks = new ArrayList<>();
   private final long[] nullCounts;

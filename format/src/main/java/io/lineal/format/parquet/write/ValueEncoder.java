@@ -30,6 +30,9 @@ interface ValueEncoder {
 
   long getRetainedBytes();
 
+  /** Follows the last page. */
+  default void releaseBuffers() {}
+
   /** Writes a value section of dictionary ids; the array has the encoder's padding. */
   static Encoding writeIds(int[] ids, int count, int dictionarySize, ByteWriter output) {
     int bitWidth = getIdWidth(dictionarySize);

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.memory;
 
+import io.lineal.core.BufferPool;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -8,14 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recycles the large arrays that buffer shuffle data. They live for a whole batch, so the garbage
- * collector would otherwise copy each of them at least once. Free arrays are softly referenced, so
+ * collector would otherwise copy each of them at least once. Free arrays are not strongly referenced, so
  * they yield to stages that need the memory for something else. Thread-safe.
  */
 public final class BlockPool {
   /** With its object header, a block fits in one heap region of 1 MiB. */
-  static final int BLOCK_BYTES = (1 << 20) - 64;
+  static final int BLOCK_BYTES = BufferPool.BLOCK_BYTES;
 
-  private final Deque<SoftReference<byte[]>> freeBlocks = new ArrayDeque<>();
   private final Deque<SoftReference<SortArrays>> freeSortArrays = new ArrayDeque<>();
 
   public SortArrays takeSortArrays() {
@@ -28,12 +28,12 @@ public final class BlockPool {
 
   /** Returns a block with arbitrary content. */
   byte[] takeBlock() {
-    return Objects.requireNonNullElseGet(pollValue(freeBlocks), () -> new byte[BLOCK_BYTES]);
+    return BufferPool.acquireBytes(BLOCK_BYTES);
   }
 
-  synchronized void returnBlock(byte[] block) {
+  void returnBlock(byte[] block) {
     if (block.length == BLOCK_BYTES) {
-      freeBlocks.push(new SoftReference<>(block));
+      BufferPool.releaseBytes(block);
     }
   }
 

@@ -1,0 +1,78 @@
+package io.lineal.execution;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.execution.runtime.Columns;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the output columns of each plan node that nothing reads after the node's next page is
+ * requested, so that the node may reuse their arrays. Such a column passes only through operators
+ * that hold one page at a time, and ends in a digest or in a sink that copies it. Any other operator
+ * or function is assumed to retain its input.
+ */
+final class TransientColumns {
+  private final Map<PlanNode, Set<Integer>> columnsByNode = new IdentityHashMap<>();
+
+  TransientColumns(PlanNode root, boolean isOutputRetained) {
+    addNode(root, isOutputRetained ? Set.of() : getAllColumns(root));
+  }
+
+  Set<Integer> getColumns(PlanNode node) {
+    return columnsByNode.getOrDefault(node, Set.of());
+  }
+
+  private void addNode(PlanNode node, Set<Integer> columns) {
+    // A node with two consumers must satisfy both.
+    columnsByNode.computeIfAbsent(node, _ -> new HashSet<>(columns)).retainAll(columns);
+    switch (node) {
+      case PlanNode.Filter filter -> {
+        Set<Integer> inputColumns = new HashSet<>(columns);
+        removeRetainedColumns(filter.predicate(), inputColumns);
+        addNode(filter.input(), inputColumns);
+      }
+      case PlanNode.Project project -> {
+        Set<Integer> inputColumns = getAllColumns(project.input());
+        for (int i = 0; i < project.expressions().size(); i++) {
+          Expression expression = project.expressions().get(i);
+          if (!(columns.contains(i) && expression instanceof Expression.ColumnReference)) {
+            removeRetainedColumns(expression, inputColumns);
+          }
+        }
+        addNode(project.input(), inputColumns);
+      }
+      case PlanNode.RowLookup lookup -> {
+        int inputCount = lookup.input().outputTypes().size();
+        addNode(lookup.input(), Set.of());
+        addNode(
+            lookup.scan(),
+            columns.stream()
+                .filter(column -> column >= inputCount)
+                .map(column -> column - inputCount)
+                .collect(Collectors.toSet()));
+      }
+      default -> node.getInputs().forEach(input -> addNode(input, Set.of()));
+    }
+  }
+
+  private static void removeRetainedColumns(Expression expression, Set<Integer> columns) {
+    if (expression instanceof Expression.ColumnReference reference) {
+      columns.remove(reference.index());
+    } else if (expression instanceof Expression.Call call) {
+      boolean isDigest = call.function().equals("keyed_hash");
+      for (Expression argument : call.arguments()) {
+        if (!(isDigest && argument instanceof Expression.ColumnReference)) {
+          removeRetainedColumns(argument, columns);
+        }
+      }
+    }
+  }
+
+  private static Set<Integer> getAllColumns(PlanNode node) {
+    return new HashSet<>(Columns.createIndexes(0, node.outputTypes().size()));
+  }
+}
