@@ -33,7 +33,9 @@ public final class BufferPool {
     // An array occupies whole regions, so the rest of the last one is free.
     long regionBytes = Math.ceilDiv((long) minLength + HEADER_BYTES, REGION_BYTES) * REGION_BYTES;
     int length = (int) Math.max(minLength, Math.min(regionBytes, 1L << 31) - HEADER_BYTES);
-    byte[] bytes = FREE_ARRAYS.pollObject(free -> free.length >= minLength && free.length - length <= length / 2);
+    byte[] bytes =
+        FREE_ARRAYS.pollObject(
+            free -> free.length >= minLength && free.length - length <= length / 2);
     return bytes != null ? bytes : Heap.allocateBytes(length);
   }
 

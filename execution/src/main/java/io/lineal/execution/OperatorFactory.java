@@ -1,8 +1,8 @@
 package io.lineal.execution;
 
+import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.TaskInput;
-import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.aggregate.AggregateOperator;
 import io.lineal.execution.aggregate.AggregateTable;
 import io.lineal.execution.aggregate.DistinctOperator;
@@ -110,7 +110,12 @@ final class OperatorFactory {
               broadcastTables,
               scanPruning);
       case PlanNode.RowLookup node ->
-          new RowLookupOperator(resources, createInput(node), createOperator(node.scan()), node, transientColumns.getColumns(node));
+          new RowLookupOperator(
+              resources,
+              createInput(node),
+              createOperator(node.scan()),
+              node,
+              transientColumns.getColumns(node));
       case PlanNode.Window node -> createWindow(node);
       case PlanNode.TopN node when node.limit() == 0 -> _ -> PageSource.EMPTY;
       case PlanNode.TopN node -> new TopNOperator(resources, createInput(node), node);

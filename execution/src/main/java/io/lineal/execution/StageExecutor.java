@@ -76,7 +76,12 @@ public final class StageExecutor implements AutoCloseable {
           new BatchRunner(
               context,
               resources,
-              new OperatorFactory(resources, stage.taskCount(), broadcastTables, bypassPolicy, new TransientColumns(stage.root(), context.getSink().retainsPages())),
+              new OperatorFactory(
+                  resources,
+                  stage.taskCount(),
+                  broadcastTables,
+                  bypassPolicy,
+                  new TransientColumns(stage.root(), context.getSink().retainsPages())),
               createPartitioner(resources, hasher));
       if (!fingerprintsInput) {
         return runner.runTasks(stage.root(), hasher);

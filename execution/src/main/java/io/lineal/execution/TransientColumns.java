@@ -5,18 +5,17 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.Columns;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * Finds the output columns of each plan node that nothing reads after the node's next page is
  * requested, so that the node may reuse their arrays. Such a column passes only through operators
- * that hold one page at a time, and ends in a digest or in a sink that copies it. Any other operator
- * or function is assumed to retain its input.
+ * that hold one page at a time, and ends in a digest or in a sink that copies it. Any other
+ * operator or function is assumed to retain its input.
  */
 final class TransientColumns {
-  private final Map<PlanNode, Set<Integer>> columnsByNode = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Set<Integer>> columnsByNode = new IdentityHashMap<>();
 
   TransientColumns(PlanNode root, boolean isOutputRetained) {
     addNode(root, isOutputRetained ? Set.of() : getAllColumns(root));

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +56,23 @@ class SortTest {
       Reference.assertSameRows(actual, expected);
       assertThat(getKeys(actual, SortKeys.getColumns(keys)))
           .isEqualTo(getKeys(expected, SortKeys.getColumns(keys)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, -2000, Long.MAX_VALUE - 4000})
+  void sortsDenseKeysAndTheirTies(long minimum) {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT);
+    List<List<Object>> rows =
+        LongStream.range(0, 5000)
+            .mapToObj(i -> List.<Object>of(minimum + i * i % 3989, i * 37 % 5000))
+            .toList();
+    for (boolean descending : List.of(false, true)) {
+      List<SortKey> keys = List.of(new SortKey(0, descending, true), new SortKey(1, false, true));
+      TestStage stage = new TestStage(directory);
+      PlanNode input = stage.addShuffle(new RandomRows(1), types, List.of(rows));
+      assertThat(stage.run(new PlanNode.Sort(input, keys, types)).rows())
+          .isEqualTo(rows.stream().sorted(Reference.createComparator(keys)).toList());
     }
   }
 

@@ -165,7 +165,7 @@ final class TestFiles {
       List<Field> schema,
       Map<String, Integer> fieldIds,
       List<Integer> partitionColumns,
-      List<Page> pages,
+      Iterable<Page> pages,
       MemoryBudget budget) {
     String uri = Uris.normalizeUri(directory.toString());
     TableTarget target =

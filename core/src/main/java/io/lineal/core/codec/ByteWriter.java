@@ -41,7 +41,9 @@ public final class ByteWriter {
     long doubled = Math.min(2L * bytes.length, Integer.MAX_VALUE - PADDING_BYTES);
     int length = Math.toIntExact(Math.max(required, doubled));
     bytes =
-        isPooled ? BufferPool.growBytes(bytes, bytes.length, length) : Heap.copyArray(bytes, length);
+        isPooled
+            ? BufferPool.growBytes(bytes, bytes.length, length)
+            : Heap.copyArray(bytes, length);
   }
 
   /** Appends {@code byteCount} bytes for the caller to fill, and returns their offset. */

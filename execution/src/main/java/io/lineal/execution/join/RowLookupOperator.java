@@ -1,9 +1,7 @@
 package io.lineal.execution.join;
 
-import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.Column;
-import java.util.Arrays;
-import java.util.Set;
+import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
@@ -13,12 +11,14 @@ import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.sort.ExternalSorter;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts its input by row id and merges it with a scan. The scan's strings and the input's
- * transient columns are passed on as views. The scan is read only as far as the last id.
+ * Sorts its input by row id and merges it with a scan. The scan's strings and the input's transient
+ * columns are passed on as views. The scan is read only as far as the last id.
  */
 public final class RowLookupOperator implements Operator {
   private final Operator input;
@@ -29,7 +29,11 @@ public final class RowLookupOperator implements Operator {
   private final int[] scanRows = new int[Page.TARGET_ROW_COUNT];
 
   public RowLookupOperator(
-      BatchResources resources, Operator input, Operator scan, PlanNode.RowLookup node, Set<Integer> transientColumns) {
+      BatchResources resources,
+      Operator input,
+      Operator scan,
+      PlanNode.RowLookup node,
+      Set<Integer> transientColumns) {
     this.transientColumns = transientColumns;
     this.input = input;
     this.scan = scan;
@@ -91,7 +95,10 @@ public final class RowLookupOperator implements Operator {
       Page rows = inputPage;
       Page scanned = seekScan(inputIds[inputRow]);
       int firstRow = inputRow;
-      int count = matchRows(Math.min(rows.rowCount(), firstRow + Page.TARGET_ROW_COUNT), scanIds[scanned.rowCount() - 1]);
+      int count =
+          matchRows(
+              Math.min(rows.rowCount(), firstRow + Page.TARGET_ROW_COUNT),
+              scanIds[scanned.rowCount() - 1]);
       return selectInputRows(rows, firstRow, count)
           .appendColumns(Columns.selectRows(scanned, scanRows, count).columns());
     }

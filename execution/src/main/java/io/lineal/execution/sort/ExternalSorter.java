@@ -1,10 +1,8 @@
 package io.lineal.execution.sort;
 
 import io.lineal.core.WeakPool;
-import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.Column;
-import java.util.Arrays;
-import java.util.function.Function;
+import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.plan.SortKey;
@@ -15,8 +13,10 @@ import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.RowSizes;
 import io.lineal.execution.runtime.SpillFile;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Sorts rows in memory, or by merging sorted runs from spill files. It is reusable. */

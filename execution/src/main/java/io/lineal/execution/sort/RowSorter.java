@@ -1,12 +1,12 @@
 package io.lineal.execution.sort;
 
-import io.lineal.execution.runtime.CountingSort;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.CountingSort;
 import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
@@ -53,7 +53,9 @@ public final class RowSorter {
     }
   }
 
-  /** Returns whether a counting sort suits {@code count} prefixes from {@code min} to {@code max}. */
+  /**
+   * Returns whether a counting sort suits {@code count} prefixes from {@code min} to {@code max}.
+   */
   private static boolean isDense(long min, long max, int count) {
     return min != max
         && count <= MAX_COUNTING_SORT_ROWS

@@ -66,7 +66,8 @@ public record LinealCommand(Map<String, String> environment) {
     // Overwrites expired buffers, so that reading one changes the job's result.
     builder
         .environment()
-        .merge("LINEAL_JAVA_OPTIONS", "-ea:io.lineal.core...", (given, added) -> given + " " + added);
+        .merge(
+            "LINEAL_JAVA_OPTIONS", "-ea:io.lineal.core...", (given, added) -> given + " " + added);
     try {
       Process process = builder.start();
       process.getOutputStream().close();

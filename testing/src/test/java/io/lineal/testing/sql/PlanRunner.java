@@ -303,25 +303,37 @@ final class PlanRunner {
 
     @Override
     public PageSink getSink() {
-      return (page, partitions) -> {
-        if (partitions == null) {
-          addResultRows(page);
-          return;
+      return new PageSink() {
+        @Override
+        public void addPage(Page page, int[] partitions) {
+          if (partitions == null) {
+            addResultRows(page);
+          } else {
+            addShuffledRows(page, partitions);
+          }
         }
-        IntStream.range(0, page.rowCount())
-            .boxed()
-            .collect(Collectors.groupingBy(row -> partitions[row]))
-            .forEach(
-                (partition, members) ->
-                    partitionsByStage
-                        .get(stage.id())
-                        .get(partition)
-                        .add(
-                            page.gatherRows(
-                                members.stream().mapToInt(Integer::intValue).toArray(),
-                                0,
-                                members.size())));
+
+        @Override
+        public boolean retainsPages() {
+          return stage.output() instanceof StageOutput.Shuffle;
+        }
       };
+    }
+
+    private void addShuffledRows(Page page, int[] partitions) {
+      IntStream.range(0, page.rowCount())
+          .boxed()
+          .collect(Collectors.groupingBy(row -> partitions[row]))
+          .forEach(
+              (partition, members) ->
+                  partitionsByStage
+                      .get(stage.id())
+                      .get(partition)
+                      .add(
+                          page.gatherRows(
+                              members.stream().mapToInt(Integer::intValue).toArray(),
+                              0,
+                              members.size())));
     }
 
     private void addResultRows(Page page) {

@@ -111,7 +111,9 @@ final class ChunkStatistics {
     } else if (bytes.length == ValueDecoders.getPlainWidth(element)) {
       ByteInput input =
           new ByteInput(Arrays.copyOf(bytes, bytes.length + ByteInput.PADDING), 0, bytes.length);
-      value = ValueDecoders.createDecoder(element, Encoding.PLAIN, input, new ValueBuffer(false)).readValues(1);
+      value =
+          ValueDecoders.createDecoder(element, Encoding.PLAIN, input, new ValueBuffer(false))
+              .readValues(1);
     } else {
       return null;
     }

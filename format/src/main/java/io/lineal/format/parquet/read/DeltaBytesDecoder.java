@@ -21,7 +21,7 @@ final class DeltaBytesDecoder implements ValueDecoder {
   private int index;
 
   DeltaBytesDecoder(ByteInput input, boolean hasPrefixes, ValueBuffer buffer) {
- this.buffer = buffer;
+    this.buffer = buffer;
     this.input = input;
     this.prefixLengths = hasPrefixes ? readLengths(input) : null;
     this.suffixLengths = readLengths(input);

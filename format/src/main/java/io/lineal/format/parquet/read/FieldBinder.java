@@ -216,7 +216,8 @@ final class FieldBinder {
           }
         };
     LeafReader reader =
-        new LeafReader(stored, type, checkedConversion, isNested, decompressor, valueBuffer, memoryCheck);
+        new LeafReader(
+            stored, type, checkedConversion, isNested, decompressor, valueBuffer, memoryCheck);
     leaves.add(reader);
     return reader;
   }

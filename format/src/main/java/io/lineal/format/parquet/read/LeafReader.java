@@ -90,8 +90,8 @@ final class LeafReader implements FieldReader {
   void releaseBuffers() {
     pages.releaseBuffers();
     if (transientBuffer != null) {
- transientBuffer.releaseBytes();
- }
+      transientBuffer.releaseBytes();
+    }
     levels = new Levels();
     pageRepetitions = new int[0];
     dictionary = null;
@@ -248,7 +248,11 @@ final class LeafReader implements FieldReader {
     }
     if (valueDecoder == null) {
       valueDecoder =
-          ValueDecoders.createDecoder(field.element(), current.encoding(), current.values(), Objects.requireNonNullElse(transientBuffer, sharedBuffer));
+          ValueDecoders.createDecoder(
+              field.element(),
+              current.encoding(),
+              current.values(),
+              Objects.requireNonNullElse(transientBuffer, sharedBuffer));
     }
     FlatColumn values = conversion.apply(valueDecoder.readValues(valueCount));
     return nulls == null ? values : NullExpansion.insertNulls(values, nulls, rowCount);
@@ -278,7 +282,8 @@ final class LeafReader implements FieldReader {
       int entryCount = DataPage.getEntryCount(header);
       if (header.isSetDictionary_page_header()) {
         ValueDecoder decoder =
-            ValueDecoders.createDecoder(field.element(), Encoding.PLAIN, pages.readPage(header), sharedBuffer);
+            ValueDecoders.createDecoder(
+                field.element(), Encoding.PLAIN, pages.readPage(header), sharedBuffer);
         dictionary =
             new ChunkDictionary(
                 conversion.apply(

@@ -1,8 +1,8 @@
 package io.lineal.format.parquet.read;
 
-import io.lineal.core.BufferPool;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.lineal.core.BufferPool;
 import io.lineal.format.parquet.encoding.ByteInput;
 import io.lineal.format.parquet.encoding.MalformedDataException;
 import java.io.IOException;

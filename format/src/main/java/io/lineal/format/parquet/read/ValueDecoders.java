@@ -18,7 +18,8 @@ import org.apache.parquet.format.Type;
 final class ValueDecoders {
   private ValueDecoders() {}
 
-  static ValueDecoder createDecoder(SchemaElement element, Encoding encoding, ByteInput input, ValueBuffer buffer) {
+  static ValueDecoder createDecoder(
+      SchemaElement element, Encoding encoding, ByteInput input, ValueBuffer buffer) {
     Type type = element.getType();
     boolean isInteger = type == Type.INT32 || type == Type.INT64;
     boolean isFixed = type == Type.FIXED_LEN_BYTE_ARRAY;
@@ -50,7 +51,8 @@ final class ValueDecoders {
     };
   }
 
-  private static ValueDecoder createPlainDecoder(SchemaElement element, ByteInput input, ValueBuffer buffer) {
+  private static ValueDecoder createPlainDecoder(
+      SchemaElement element, ByteInput input, ValueBuffer buffer) {
     return switch (element.getType()) {
       case BOOLEAN -> createBooleanDecoder(HybridDecoder.createForBits(input));
       case INT32, FLOAT -> count -> readInts(input, count);

@@ -142,7 +142,8 @@ final class BytesEncoder implements ValueEncoder {
   @Override
   public long getRetainedBytes() {
     return directPage.getRetainedBytes()
-        + dictionary.getRetainedBytes() + acceptedEntries.getRetainedBytes()
+        + dictionary.getRetainedBytes()
+        + acceptedEntries.getRetainedBytes()
         + 4L * (ids.length + translatedIds.length);
   }
 

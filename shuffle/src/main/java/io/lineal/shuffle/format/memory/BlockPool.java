@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recycles the large arrays that buffer shuffle data. They live for a whole batch, so the garbage
- * collector would otherwise copy each of them at least once. Free arrays are not strongly referenced, so
- * they yield to stages that need the memory for something else. Thread-safe.
+ * collector would otherwise copy each of them at least once. Free arrays are not strongly
+ * referenced, so they yield to stages that need the memory for something else. Thread-safe.
  */
 public final class BlockPool {
   /** With its object header, a block fits in one heap region of 1 MiB. */
