@@ -14,8 +14,12 @@ public final class Digests {
   }
 
   public static String computeDigest(byte[] content) {
+    return HexFormat.of().formatHex(computeDigestBytes(content));
+  }
+
+  public static byte[] computeDigestBytes(byte[] content) {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+      return MessageDigest.getInstance("SHA-256").digest(content);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("The JDK lacks SHA-256", e);
     }

@@ -1,93 +1,106 @@
 package io.lineal.functions.expression;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.StructColumn;
 import io.lineal.core.plan.Expression;
 import io.lineal.functions.kernel.CallSite;
 import java.util.List;
-import java.util.Objects;
-import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code keyed_hash(key, value, ...)}, which only the planner calls: the sum of an independently
- * keyed Polymur hash of each value. For a random key, two given rows that differ in a value of n
- * bytes collide with a probability of about n / 2^60, whatever their content.
+ * {@code keyed_hash(key, value, ...)}, which only the planner calls: a struct of two BIGINTs, the
+ * sum of an independently keyed {@link UniversalHash} of each value. It keeps no value of a page
+ * for later pages, so its arguments may be transient columns.
  */
 public final class KeyedHashNode implements Node {
   private final List<ArgumentHasher> arguments;
 
   public KeyedHashNode(CallSite site) {
     String key = ((Expression.Literal) site.arguments().getFirst()).value();
-    SplittableRandom keys = new SplittableRandom(Long.parseLong(Objects.requireNonNull(key)));
-    arguments = site.nodes().stream().skip(1).map(node -> new ArgumentHasher(node, keys)).toList();
+    arguments =
+        IntStream.range(1, site.getArgumentCount())
+            .mapToObj(i -> new ArgumentHasher(site.getNode(i), new UniversalHash(key + ":" + i)))
+            .toList();
   }
 
   @Override
   public Column evaluate(Frame frame) {
-    long[] sums = new long[frame.getRowCount()];
+    int rowCount = frame.getRowCount();
+    long[] first = new long[rowCount];
+    long[] second = new long[rowCount];
     for (ArgumentHasher argument : arguments) {
-      argument.addHashes(frame, sums);
+      argument.addHashes(frame, first, second);
     }
-    return new LongColumn(sums.length, sums, null);
+    return new StructColumn(
+        rowCount,
+        List.of(new LongColumn(rowCount, first, null), new LongColumn(rowCount, second, null)),
+        null);
   }
 
   private static final class ArgumentHasher {
     private final Node node;
-    private final Hasher64 hasher;
-    private final long nullHash;
+    private final UniversalHash hash;
     private @Nullable FlatColumn dictionary;
-    private long[] dictionaryHashes = new long[0];
+    private long[] entryFirst = new long[0];
+    private long[] entrySecond = new long[0];
 
-    ArgumentHasher(Node node, SplittableRandom keys) {
+    ArgumentHasher(Node node, UniversalHash hash) {
       this.node = node;
-      hasher = Hashing.polymurHash2_0(0, keys.nextLong(), keys.nextLong());
-      nullHash = keys.nextLong();
+      this.hash = hash;
     }
 
-    void addHashes(Frame frame, long[] sums) {
+    void addHashes(Frame frame, long[] first, long[] second) {
       Column column = node.evaluate(frame);
-      FlatColumn base = Column.getBase(column);
-      if (column instanceof DictionaryColumn encoded && base.rowCount() < sums.length) {
-        addEntryHashes(base, encoded.ids(), sums);
+      if (column instanceof FlatColumn flat) {
+        addRowHashes(flat, null, first, second);
         return;
       }
-      for (int row = 0; row < sums.length; row++) {
-        sums[row] += hashValue(base, Column.getBaseRow(column, row));
+      FlatColumn entries = Column.getBase(column);
+      int[] ids =
+          column instanceof DictionaryColumn encoded ? encoded.ids() : new int[first.length];
+      if (entries.rowCount() < first.length) {
+        addEntryHashes(entries, ids, first, second);
+      } else {
+        addRowHashes(entries, ids, first, second);
       }
     }
 
-    private void addEntryHashes(FlatColumn entries, int[] ids, long[] sums) {
+    private void addEntryHashes(FlatColumn entries, int[] ids, long[] first, long[] second) {
       // Column records compare their arrays by identity, so this takes constant time.
       if (!entries.equals(dictionary)) {
         dictionary = entries;
-        dictionaryHashes = new long[entries.rowCount()];
-        for (int entry = 0; entry < dictionaryHashes.length; entry++) {
-          dictionaryHashes[entry] = hashValue(entries, entry);
-        }
+        entryFirst = new long[entries.rowCount()];
+        entrySecond = new long[entries.rowCount()];
+        addRowHashes(entries, null, entryFirst, entrySecond);
       }
-      for (int row = 0; row < sums.length; row++) {
-        sums[row] += dictionaryHashes[ids[row]];
+      for (int row = 0; row < first.length; row++) {
+        first[row] += entryFirst[ids[row]];
+        second[row] += entrySecond[ids[row]];
       }
     }
 
-    private long hashValue(FlatColumn column, int row) {
-      if (column.isNull(row)) {
-        return nullHash;
+    private void addRowHashes(
+        FlatColumn values, int @Nullable [] ids, long[] first, long[] second) {
+      boolean[] nulls = values.nulls();
+      for (int row = 0; row < first.length; row++) {
+        int index = ids == null ? row : ids[row];
+        if (nulls != null && nulls[index]) {
+          hash.addNull(first, second, row);
+        } else if (values instanceof BytesColumn strings) {
+          int start = strings.offsets()[index];
+          hash.addBytes(strings.bytes(), start, strings.getLength(index), first, second, row);
+        } else if (values instanceof Int128Column decimals) {
+          hash.addInt128(decimals.high()[index], decimals.low()[index], first, second, row);
+        } else {
+          hash.addLong(((LongColumn) values).values()[index], first, second, row);
+        }
       }
-      if (column instanceof BytesColumn strings) {
-        return hasher.hashBytesToLong(
-            strings.bytes(), strings.offsets()[row], strings.getLength(row));
-      }
-      return column instanceof Int128Column decimals
-          ? hasher.hashLongLongToLong(decimals.high()[row], decimals.low()[row])
-          : hasher.hashLongToLong(((LongColumn) column).values()[row]);
     }
   }
 }

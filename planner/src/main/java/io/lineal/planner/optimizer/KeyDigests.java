@@ -3,7 +3,9 @@ package io.lineal.planner.optimizer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
@@ -15,6 +17,7 @@ import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,13 +41,19 @@ record KeyDigests(
     Map<ColumnReference, GroupSource> groupSources,
     boolean looksUpKeys)
     implements ColumnPruner.AggregateRule {
-  /** Two different values of 1,000 bytes have an equal hash with a probability of 2^-50. */
-  private static final int BITS_PER_HASH = 50;
+  /** A keyed_hash call gives two hashes. The first has 59 bits of its bound, and both have 110. */
+  private static final int BITS_PER_HASH = 55;
+
+  private static final int HASHES_PER_CALL = 2;
 
   /** An aggregation merges any two groups with a probability of at most 2^-40. */
   private static final int SAFETY_BITS = 40;
 
   private static final int MIN_HASH_COUNT = 2;
+
+  private static final DataType DIGEST_TYPE =
+      DataType.createStruct(
+          List.of(new Field("first", DataType.BIGINT), new Field("second", DataType.BIGINT)));
 
   /**
    * The table rows behind an aggregation's groups.
@@ -100,11 +109,15 @@ record KeyDigests(
     SecureRandom random = new SecureRandom();
     List<ColumnReference> keys = Lists.filter(aggregate.keys(), key -> !unreadKeys.contains(key));
     List<Assignment> hashes = new ArrayList<>();
-    for (int i = 0; i < hashCount; i++) {
-      List<Expression> arguments =
-          Lists.concat(List.of(Expressions.createBigint(random.nextLong())), unreadKeys);
-      keys.add(
-          registry.assignColumn(new Call("keyed_hash", arguments, DataType.BIGINT, null), hashes));
+    for (int first = 0; first < hashCount; first += HASHES_PER_CALL) {
+      Expression key = new Literal(new BigInteger(128, random).toString(16), DataType.STRING);
+      Call digest =
+          new Call("keyed_hash", Lists.concat(List.of(key), unreadKeys), DIGEST_TYPE, null);
+      for (int field = 0; field < Math.min(HASHES_PER_CALL, hashCount - first); field++) {
+        List<Expression> arguments = List.of(digest, Expressions.createInt(field));
+        keys.add(
+            registry.assignColumn(new Call("get_field", arguments, DataType.BIGINT, null), hashes));
+      }
     }
     return new Aggregate(
         Plans.addColumns(aggregate.input(), hashes), keys, aggregate.aggregations());

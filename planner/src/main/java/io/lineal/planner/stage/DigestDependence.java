@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.planner.logical.Expressions;
@@ -35,7 +36,12 @@ public final class DigestDependence {
 
   private static boolean computesDigest(PlanNode node) {
     return DeterminismAnalysis.getExpressions(node).stream()
-        .anyMatch(expression -> Expressions.isCall(expression, "keyed_hash"));
+        .anyMatch(DigestDependence::containsDigest);
+  }
+
+  private static boolean containsDigest(Expression expression) {
+    return Expressions.isCall(expression, "keyed_hash")
+        || Expressions.getArguments(expression).stream().anyMatch(DigestDependence::containsDigest);
   }
 
   private static boolean hasNode(PlanNode plan, Predicate<PlanNode> condition) {
