@@ -32,6 +32,15 @@ public record Settings(Map<String, String> values) {
     NEVER
   }
 
+  public enum PrefetchMode {
+    AUTO,
+    ALWAYS,
+    NEVER;
+
+    /** The share of a worker's heap that prefetched slices may take while nothing else needs it. */
+    public static final double MEMORY_SHARE = 0.25;
+  }
+
   public enum CheckpointTarget {
     AUTO,
     STORE,
@@ -58,6 +67,13 @@ public record Settings(Map<String, String> values) {
           "auto",
           Settings::parseTaskCount,
           "Exact partition count of hash and range shuffles; auto derives it from the input size.");
+  // NEVER spares the workers' heaps, and ALWAYS is for tests. See journal/owner-prefetch.md.
+  public static final Key<PrefetchMode> SHUFFLE_PREFETCH =
+      defineKey(
+          "shuffle.prefetch",
+          "auto",
+          value -> PrefetchMode.valueOf(value.toUpperCase(Locale.ROOT)),
+          "Whether each worker owns a range of partitions and fetches it while the producer stage runs: always, never, or auto, for shuffles above 8 MiB that fit in a quarter of the heaps.");
   public static final Key<Integer> SCAN_TASKS =
       defineKey(
           "scan.tasks",

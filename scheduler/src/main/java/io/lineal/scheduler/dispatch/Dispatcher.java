@@ -7,16 +7,21 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.IdAllocator;
+import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.jobs.TaskOwners;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
@@ -27,41 +32,74 @@ public final class Dispatcher {
   /** Up to this weight per slot, a stage counts as part of a small, latency-bound job. */
   private static final long SMALL_STAGE_BYTES_PER_SLOT = 4L << 20;
 
+  /** A review of a stage's owners visits every worker, so larger clusters have fewer. */
+  private static final int REVIEWED_WORKERS_PER_MILLI = 20;
+
   private final IdAllocator ids;
+  private final Timers timers;
   private final WorkerPool workers;
   private final FailureDetector detector;
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final CrashIsolation isolation;
+  private final BatchSelector selector;
+  private final WorkStealer stealer;
+  private final Map<JobRun, Ownership> ownerships = new LinkedHashMap<>();
   private final PriorityQueue<JobRun> candidates =
       new PriorityQueue<>(Comparator.comparingInt(JobRun::getExecutionCount));
 
   public Dispatcher(
       IdAllocator ids,
+      Timers timers,
       WorkerPool workers,
       FailureDetector detector,
       RunningJobs jobs,
       ReplicaMap replicas,
       CrashIsolation isolation) {
     this.ids = ids;
+    this.timers = timers;
     this.workers = workers;
     this.detector = detector;
     this.jobs = jobs;
     this.replicas = replicas;
     this.isolation = isolation;
+    selector = new BatchSelector(workers);
+    stealer = new WorkStealer(timers, workers, jobs, selector);
   }
 
   public void dispatchBatches() {
+    ownerships.keySet().removeIf(job -> !jobs.isRunning(job));
+    List<Worker> changedWorkers = workers.takeChangedWorkers();
+    long reviewMillis = 1L + workers.getConnectedWorkerCount() / REVIEWED_WORKERS_PER_MILLI;
+    List<StageRun> reviewedRuns = new ArrayList<>();
+    for (JobRun job : jobs.getJobs()) {
+      ownerships.computeIfAbsent(job, _ -> new Ownership(workers, job)).updateOwners();
+      for (StageRun run : job.runnableStages) {
+        changedWorkers.forEach(run.claims.pending.owners::addCandidate);
+        if (run.claims.pending.owners.tryStartReview(timers.getNowMillis(), reviewMillis)) {
+          reviewedRuns.add(run);
+        }
+      }
+    }
     do {
       assignPendingTasks();
     } while (workers.getFreeSlotCount() > 0 && tryRevokeQueuedBatch());
+    for (StageRun run : reviewedRuns) {
+      if (!run.claims.pending.hasUnownedTasks()) {
+        stealer.stealTasks(
+            run, createOwnerFilter(run), (tasks, thief) -> assignBatch(run, tasks, thief, false));
+      }
+    }
   }
 
   /** Makes the tasks of a batch that waits behind a slow one pending again, for the idle slots. */
   private boolean tryRevokeQueuedBatch() {
     Execution queued = workers.findQueuedExecution();
     StageRun run = queued == null ? null : jobs.findCurrentRun(queued.getBatch().stage());
-    if (queued == null || run == null || !run.job.runnableStages.contains(run)) {
+    if (queued == null
+        || run == null
+        || !run.job.runnableStages.contains(run)
+        || run.claims.pending.owners.wereAssigned()) {
       return false;
     }
     List<Execution> executions = run.claims.getExecutions(queued.getBatch().tasks());
@@ -88,11 +126,50 @@ public final class Dispatcher {
     }
     while (!candidates.isEmpty()) {
       JobRun job = candidates.remove();
-      StageRun run = job.findPendingRun();
-      if (run != null && tryAssignNextBatch(run)) {
+      if (tryAssignNextBatch(job)) {
         candidates.add(job);
       }
     }
+  }
+
+  /**
+   * A stage whose remaining tasks are left to their owners lets the next one use the idle slots.
+   */
+  private boolean tryAssignNextBatch(JobRun job) {
+    boolean first = true;
+    for (StageRun run : job.runnableStages) {
+      if (run.claims.pending.hasUnownedTasks()) {
+        return tryAssignUnownedTasks(run, first && mayQueue(run));
+      }
+      if (run.claims.pending.getCount() > 0) {
+        if (tryAssignOwnTasks(run, first && mayQueue(run))) {
+          return true;
+        }
+        first = false;
+      }
+    }
+    return false;
+  }
+
+  private boolean tryAssignOwnTasks(StageRun run, boolean queueable) {
+    TaskOwners owners = run.claims.pending.owners;
+    for (Worker owner = owners.takeCandidate(); owner != null; owner = owners.takeCandidate()) {
+      boolean immediate = !owner.hasFreeSlot() && owner.hasImmediateCapacity() && isUrgent(run);
+      if ((immediate || owner.hasFreeSlot() || (queueable && owner.hasQueueCapacity()))
+          && owners.isOwner(owner)
+          && owner.isEligible()
+          && createOwnerFilter(run).test(owner)) {
+        assignBatch(run, selector.selectOwnTasks(run, owner), owner, immediate);
+        owners.addCandidate(owner);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Owned tasks have never run, so the same workers may run all of them. */
+  private Predicate<Worker> createOwnerFilter(StageRun run) {
+    return createWorkerFilter(run, Math.max(0, run.claims.pending.getFirstTask()), _ -> true);
   }
 
   /**
@@ -116,7 +193,7 @@ public final class Dispatcher {
         .finishesInTime(workers.getSlowdown(worker), batchMillis, remainingMillis);
   }
 
-  private boolean tryAssignNextBatch(StageRun run) {
+  private boolean tryAssignUnownedTasks(StageRun run, boolean queueable) {
     Predicate<Worker> filter = createWorkerFilter(run, run.getNextTaskIndex(), _ -> true);
     Worker worker = workers.findLeastLoadedWorker(filter);
     if (worker == null) {
@@ -125,9 +202,9 @@ public final class Dispatcher {
     Worker immediateWorker =
         !worker.hasFreeSlot() && isUrgent(run) ? workers.findImmediateWorker(filter) : null;
     if (immediateWorker != null) {
-      assignBatch(run, run.selectBatch(immediateWorker), immediateWorker, true);
-    } else if (worker.hasFreeSlot() || (worker.hasQueueCapacity() && mayQueue(run))) {
-      assignBatch(run, run.selectBatch(worker), worker, false);
+      assignBatch(run, selector.selectUnownedTasks(run, immediateWorker), immediateWorker, true);
+    } else if (worker.hasFreeSlot() || (worker.hasQueueCapacity() && queueable)) {
+      assignBatch(run, selector.selectUnownedTasks(run, worker), worker, false);
     } else {
       return false;
     }

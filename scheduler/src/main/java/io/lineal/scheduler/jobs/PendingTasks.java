@@ -2,16 +2,19 @@ package io.lineal.scheduler.jobs;
 
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.policy.TaskWeights;
+import io.lineal.scheduler.workers.Worker;
 import java.util.BitSet;
 
 /** The tasks of a stage attempt that have neither readable output nor a running batch. */
 public final class PendingTasks {
+  public final TaskOwners owners;
+
   private final TaskWeights weights;
   private final BitSet tasks = new BitSet();
   private final int[] heavyTasks;
   private int nextHeavyIndex;
 
-  /** No task below this index is pending. */
+  /** No task below this index is pending without an owner. */
   private int lowerBound;
 
   private int count;
@@ -19,6 +22,7 @@ public final class PendingTasks {
 
   public PendingTasks(TaskWeights weights) {
     this.weights = weights;
+    this.owners = new TaskOwners(weights);
     this.heavyTasks = weights.findHeavyTasks();
   }
 
@@ -39,6 +43,16 @@ public final class PendingTasks {
       }
     }
     tasks.clear(range.start(), range.end());
+    owners.removeTasks(range);
+  }
+
+  /** Gives an owner to pending tasks that have none. */
+  public void assignOwner(TaskRange range, Worker owner) {
+    owners.addRange(range, owner);
+  }
+
+  public boolean hasUnownedTasks() {
+    return count > owners.getTaskCount();
   }
 
   public boolean containsAll(TaskRange range) {
@@ -46,11 +60,13 @@ public final class PendingTasks {
   }
 
   /**
-   * Returns the heaviest pending task if it weighs at least {@code minWeight}, or else -1. Such a
-   * task starts first, so that it does not end last.
+   * Returns the heaviest pending task without an owner if it weighs at least {@code minWeight}, or
+   * else -1. Such a task starts first, so that it does not end last.
    */
   public int findHeavyTask(long minWeight) {
-    while (nextHeavyIndex < heavyTasks.length && !tasks.get(heavyTasks[nextHeavyIndex])) {
+    while (nextHeavyIndex < heavyTasks.length
+        && (!tasks.get(heavyTasks[nextHeavyIndex])
+            || owners.findRange(heavyTasks[nextHeavyIndex]) != null)) {
       nextHeavyIndex++;
     }
     return nextHeavyIndex < heavyTasks.length
@@ -59,17 +75,39 @@ public final class PendingTasks {
         : -1;
   }
 
-  /** Returns the lowest pending task; there must be one. */
+  /** Returns the heaviest task of {@code owner} that weighs at least {@code minWeight}, or -1. */
+  public int findHeavyTask(long minWeight, Worker owner) {
+    for (int index = 0;
+        index < heavyTasks.length && weights.getWeight(heavyTasks[index]) >= minWeight;
+        index++) {
+      TaskOwners.OwnedRange range = owners.findRange(heavyTasks[index]);
+      if (range != null && range.owner().equals(owner)) {
+        return heavyTasks[index];
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the lowest pending task, of those without an owner if there are any. */
   public int getFirstTask() {
+    if (!hasUnownedTasks()) {
+      return tasks.nextSetBit(0);
+    }
     lowerBound = tasks.nextSetBit(lowerBound);
+    for (TaskOwners.OwnedRange range = owners.findRange(lowerBound);
+        range != null;
+        range = owners.findRange(lowerBound)) {
+      lowerBound = tasks.nextSetBit(range.tasks().end());
+    }
     return lowerBound;
   }
 
   /** Returns the pending run from {@code start}, below {@code limit}, nearest to a weight. */
   public TaskRange selectRange(int start, int limit, long targetWeight) {
     long remainingWeight = targetWeight - weights.getWeight(start);
+    int maxEnd = Math.min(limit, owners.getNextOwnedTask(start));
     int end = start + 1;
-    while (end < limit && tasks.get(end) && 2 * remainingWeight >= weights.getWeight(end)) {
+    while (end < maxEnd && tasks.get(end) && 2 * remainingWeight >= weights.getWeight(end)) {
       remainingWeight -= weights.getWeight(end++);
     }
     return new TaskRange(start, end);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the whole object, so nothing of an old attempt can count for the new one (F6, F7).
  */
 public final class StageRun {
-  private static final long SMALL_STAGE_BYTES = 8L << 20;
+  public static final long SMALL_STAGE_BYTES = 8L << 20;
   private static final double WARM_SLOWDOWN = 1.5;
 
   public final JobRun job;
@@ -35,6 +35,7 @@ public final class StageRun {
   public final AttemptState attempt;
   public final TaskWeights weights;
   public final BatchSizer sizer;
+  public final SpeedSamples speedSamples;
   public final TaskClaims claims;
   public final RetryCounts failureCounts;
   public final RetryCounts crashCounts;
@@ -81,6 +82,7 @@ public final class StageRun {
             weights.getTotalWeight(),
             config.minSliceBytes(),
             stage.getPlan().inputs().stream().anyMatch(input -> !input.broadcast()));
+    this.speedSamples = new SpeedSamples(sizer);
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());
@@ -163,6 +165,10 @@ public final class StageRun {
       warmWorkers.add(worker);
     }
     sizer.addMeasurement(weight, metrics);
+    speedSamples.addBatch(worker, weight, metrics.wallNanos());
+    if (attempt.isSealed()) {
+      speedSamples.updateSpeeds();
+    }
   }
 
   /** Returns the time that the finished batches predict for these tasks, or 0 if there are none. */
@@ -178,30 +184,6 @@ public final class StageRun {
     return isWarmingUp(execution.getWorker()) && expectedMillis > 0
         ? Math.min(millis, expectedMillis)
         : millis;
-  }
-
-  /** Chooses the tasks of the next batch; some task must be pending. */
-  public TaskRange selectBatch(Worker worker) {
-    PendingTasks pending = claims.pending;
-    int slotCount = workers.getPlanningSlotCount();
-    int heavyTask = pending.findHeavyTask(sizer.getMinWeight(slotCount));
-    if (heavyTask >= 0) {
-      return new TaskRange(heavyTask, heavyTask + 1);
-    }
-    long targetWeight =
-        sizer.getTargetWeight(
-            pending.getWeight(),
-            new BatchSizer.Slots(
-                slotCount, workers.getFreeSlotCount(), workers.getSlotMemoryBytes()),
-            attempt.isSealed(),
-            isWarmingUp(worker));
-    targetWeight /= (long) workers.getSlowdown(worker);
-    int start = pending.getFirstTask();
-    // Halving after repeated failures narrows down the task that causes them.
-    int halvingCount = failureCounts.getCount(start) + Math.max(0, crashCounts.getCount(start) - 1);
-    TaskRange tasks =
-        pending.selectRange(start, attempt.getBatchLimit(start), targetWeight >> halvingCount);
-    return sizer.alignBatch(tasks, targetWeight, pending.getWeight(), slotCount);
   }
 
   public boolean isNeeded() {

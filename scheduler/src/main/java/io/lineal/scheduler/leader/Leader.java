@@ -98,7 +98,7 @@ public final class Leader {
     jobReconciler =
         new JobReconciler(config, timers, workers, jobs, replicas, lifecycle, rollbacks, commits);
     isolation = new CrashIsolation(workers, jobs, replicas);
-    dispatcher = new Dispatcher(ids, workers, detector, jobs, replicas, isolation);
+    dispatcher = new Dispatcher(ids, timers, workers, detector, jobs, replicas, isolation);
     speculator = new Speculator(timers, workers, detector, replicas, copySpeeds, dispatcher);
     membership =
         new Membership(

@@ -47,7 +47,8 @@ public final class BatchSizer {
     measuredCpuNanos += (double) metrics.cpuNanos();
   }
 
-  private double getNanosPerWeight() {
+  /** Returns 0 until a batch has finished. */
+  public double getNanosPerWeight() {
     return measuredNanos / Math.max(1, measuredWeight);
   }
 
@@ -93,17 +94,15 @@ public final class BatchSizer {
    * Returns the weight of the next batch. A small remainder is spread over the idle slots.
    *
    * @param repair whether consumers wait for this work, so that it is spread over all slots
-   * @param warmingUp whether the worker may be several times slower than the others
+   * @param speed the relative speed of the slot, which gets proportionally more or less
    */
-  public long getTargetWeight(long pendingWeight, Slots slots, boolean repair, boolean warmingUp) {
+  public long getTargetWeight(long pendingWeight, Slots slots, boolean repair, double speed) {
     int slotCount = slots.count();
     long minWeight = getMinWeight(slotCount);
     long shareWeight = pendingWeight / (2L * slotCount);
-    long guidedWeight =
-        warmingUp
-            ? Math.max(minWeight / 2, Math.min(shareWeight / 4, getMaxWeight(slots)))
-            : Math.max(minWeight, Math.min(shareWeight, getMaxWeight(slots)));
+    double maxWeight = (double) getMaxWeight(slots) / Math.max(1, speed);
+    double guidedWeight = Math.max((double) minWeight, Math.min((double) shareWeight, maxWeight));
     long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, slots.freeCount()));
-    return Math.min(guidedWeight, Math.max(spreadWeight, minWeight / 4));
+    return (long) (speed * Math.min(guidedWeight, (double) Math.max(spreadWeight, minWeight / 4)));
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -38,6 +39,7 @@ public final class Worker {
   private final long pid;
   private final int slotCount;
   public final long memoryBytes;
+  public final WorkerSpeed speed = new WorkerSpeed();
   final long registrationMillis;
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
@@ -108,13 +110,18 @@ public final class Worker {
   /**
    * Immediate batches use memory beyond the slots' budgets, so they are limited to half as many.
    */
-  boolean hasImmediateCapacity() {
+  public boolean hasImmediateCapacity() {
     return immediateBatchCount < Math.ceilDiv(slotCount, 2);
   }
 
   /** Returns the executions that are running, queued or waiting for their checkpoint. */
   public Map<ExecutionId, Execution> getExecutions() {
     return executions;
+  }
+
+  /** Returns the executions that wait for a slot, in the order in which they will start. */
+  public List<Execution> getQueuedExecutions() {
+    return List.copyOf(queue);
   }
 
   /** Records that some job excludes it. */

@@ -44,6 +44,7 @@ public final class WorkerPool {
   private final Map<Worker, Rank> ranks = new HashMap<>();
   private final NavigableMap<Rank, Worker> eligibleWorkers = new TreeMap<>();
   private final Set<Worker> immediateWorkers = new LinkedHashSet<>();
+  private final Set<Worker> changedWorkers = new LinkedHashSet<>();
   private long nextSequence;
   private long memoryBytes;
   private int slotCount;
@@ -135,12 +136,20 @@ public final class WorkerPool {
               nextSequence++,
               Math.max(0, worker.getSlotCount() - worker.slotBatchCount));
       ranks.put(worker, rank);
+      changedWorkers.add(worker);
       eligibleWorkers.put(rank, worker);
       freeSlotCount += rank.freeSlotCount();
       if (worker.hasImmediateCapacity()) {
         immediateWorkers.add(worker);
       }
     }
+  }
+
+  /** Returns the workers whose load or eligibility has changed since the last call. */
+  public List<Worker> takeChangedWorkers() {
+    List<Worker> changed = List.copyOf(changedWorkers);
+    changedWorkers.clear();
+    return changed;
   }
 
   /** Returns the least loaded worker that may get batches and passes the filter, or null. */
@@ -243,6 +252,12 @@ public final class WorkerPool {
   /** Returns how many times slower than the median worker it is, at least 1. */
   public double getSlowdown(Worker worker) {
     return Math.max(1, worker.slowdown / medianSlowdown);
+  }
+
+  /** Returns the throughput of one of its slots, relative to the mean. */
+  public double getSpeed(Worker worker) {
+    double speed = worker.speed.getRatio();
+    return isSlow(worker) ? Math.min(speed, 1 / getSlowdown(worker)) : speed;
   }
 
   /** Returns whether the worker is slow enough to get smaller batches. */

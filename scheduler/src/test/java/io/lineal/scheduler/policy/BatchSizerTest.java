@@ -14,7 +14,7 @@ class BatchSizerTest {
     BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, false);
     assertThat(
             sizer.getTargetWeight(
-                1_000_000, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30), false, false))
+                1_000_000, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30), false, 1))
         .isEqualTo(25_000);
 
     sizer.addMeasurement(
@@ -23,10 +23,7 @@ class BatchSizerTest {
     assertThat(
             sizer.estimateMillis(
                 sizer.getTargetWeight(
-                    1_000_000,
-                    new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30),
-                    false,
-                    false)))
+                    1_000_000, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30), false, 1)))
         .isEqualTo(20_000);
     assertThat(sizer.estimateMillis(sizer.getMinWeight(SLOT_COUNT))).isEqualTo(5_000);
   }
@@ -53,11 +50,11 @@ class BatchSizerTest {
 
     assertThat(
             sizer.getTargetWeight(
-                40L << 30, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30), false, false))
+                40L << 30, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30), false, 1))
         .isEqualTo(128L << 20);
     assertThat(
             sizer.getTargetWeight(
-                40L << 30, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 128L << 20), false, false))
+                40L << 30, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 128L << 20), false, 1))
         .isEqualTo(sizer.getMinWeight(SLOT_COUNT));
   }
 }

@@ -18,6 +18,7 @@ public final class RandomPlans {
     PlanBuilder builder =
         new PlanBuilder(PARTITION_COUNTS[random.nextInt(PARTITION_COUNTS.length)]);
     builder.setSetting("checkpoint", CHECKPOINT_MODES[random.nextInt(CHECKPOINT_MODES.length)]);
+    builder.setSetting("shuffle.prefetch", random.nextBoolean() ? "always" : "auto");
     builder.setSetting("rollback.limit", ROLLBACK_LIMITS[random.nextInt(ROLLBACK_LIMITS.length)]);
     builder.setSetting(
         "checkpoint.target", List.of("peer", "store", "auto").get(random.nextInt(3)));

@@ -1,0 +1,70 @@
+package io.lineal.scheduler.dispatch;
+
+import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.jobs.PendingTasks;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.policy.BatchSizer;
+import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
+
+/** Chooses the tasks of a worker's next batch: its own, or those without an owner. */
+final class BatchSelector {
+  private final WorkerPool workers;
+
+  BatchSelector(WorkerPool workers) {
+    this.workers = workers;
+  }
+
+  /** Some pending task must have no owner. */
+  TaskRange selectUnownedTasks(StageRun run, Worker worker) {
+    PendingTasks pending = run.claims.pending;
+    int heavyTask = pending.findHeavyTask(getMinWeight(run));
+    if (heavyTask >= 0) {
+      return new TaskRange(heavyTask, heavyTask + 1);
+    }
+    long targetWeight = getTargetWeight(run, worker, pending.getWeight());
+    int start = pending.getFirstTask();
+    // Halving after repeated failures narrows down the task that causes them.
+    int halvingCount =
+        run.failureCounts.getCount(start) + Math.max(0, run.crashCounts.getCount(start) - 1);
+    TaskRange tasks =
+        pending.selectRange(start, run.attempt.getBatchLimit(start), targetWeight >> halvingCount);
+    return run.sizer.alignBatch(
+        tasks, targetWeight, pending.getWeight(), workers.getPlanningSlotCount());
+  }
+
+  /** Takes tasks from the start of the owner's ranges, as if all workers had as much left. */
+  TaskRange selectOwnTasks(StageRun run, Worker owner) {
+    PendingTasks pending = run.claims.pending;
+    int heavyTask = pending.findHeavyTask(getMinWeight(run), owner);
+    if (heavyTask >= 0) {
+      return new TaskRange(heavyTask, heavyTask + 1);
+    }
+    double share = owner.getSlotCount() * workers.getSpeed(owner) / workers.getPlanningSlotCount();
+    long targetWeight =
+        getTargetWeight(run, owner, (long) ((double) pending.owners.getWeight(owner) / share));
+    TaskRange range = pending.owners.getFirstRange(owner);
+    int limit = Math.min(range.end(), run.attempt.getBatchLimit(range.start()));
+    TaskRange tasks = pending.selectRange(range.start(), limit, targetWeight);
+    // A small remainder would be a segment of its own, which every reader must visit.
+    return 2 * run.weights.getWeight(new TaskRange(tasks.end(), limit)) < targetWeight
+        ? new TaskRange(range.start(), limit)
+        : tasks;
+  }
+
+  /** A batch takes the same time on every worker, within the limits of memory. */
+  long getTargetWeight(StageRun run, Worker worker, long pendingWeight) {
+    return run.sizer.getTargetWeight(
+        pendingWeight,
+        new BatchSizer.Slots(
+            workers.getPlanningSlotCount(),
+            workers.getFreeSlotCount(),
+            workers.getSlotMemoryBytes()),
+        run.attempt.isSealed(),
+        workers.getSpeed(worker) / (run.isWarmingUp(worker) ? 4 : 1));
+  }
+
+  long getMinWeight(StageRun run) {
+    return run.sizer.getMinWeight(workers.getPlanningSlotCount());
+  }
+}

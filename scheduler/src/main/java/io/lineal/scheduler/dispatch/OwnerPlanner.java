@@ -1,0 +1,237 @@
+package io.lineal.scheduler.dispatch;
+
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.jobs.JobRun;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.jobs.TaskOwners.OwnedRange;
+import io.lineal.scheduler.state.AttemptState;
+import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.state.StageState;
+import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the partitions of one job's stages among the workers, so that a task runs where its input
+ * already is or can be prefetched. See journal/owner-prefetch.md.
+ */
+final class OwnerPlanner {
+  /** A producer's partition sizes are extrapolated once this share of its tasks is accepted. */
+  private static final double SAMPLE_SHARE = 0.25;
+
+  private final WorkerPool workers;
+  private final JobRun job;
+  private final Settings.PrefetchMode mode;
+
+  /** By stage id. A stage with an empty list runs in rising order on any worker. */
+  private final Map<Integer, List<OwnedRange>> plans = new HashMap<>();
+
+  OwnerPlanner(WorkerPool workers, JobRun job) {
+    this.workers = workers;
+    this.job = job;
+    mode = job.state.getSetting(Settings.SHUFFLE_PREFETCH);
+  }
+
+  /** Returns the owners of a stage's partitions, or null while its input is too little known. */
+  @Nullable List<OwnedRange> findPlan(StagePlan stage) {
+    List<OwnedRange> plan = plans.get(stage.id());
+    if (plan == null) {
+      plan = createPlan(stage);
+      if (plan != null) {
+        plans.put(stage.id(), plan);
+      }
+    }
+    return plan;
+  }
+
+  /** Makes a later attempt of the stage plan again, for the workers that exist then. */
+  void forgetPlan(int stageId) {
+    plans.remove(stageId);
+  }
+
+  /** Returns whether the owners have the memory to prefetch this much input. */
+  boolean isPrefetched(long inputBytes) {
+    long cacheBytes =
+        (long)
+            (workers.getSlotMemoryBytes()
+                * workers.getSlotCount()
+                * Settings.PrefetchMode.MEMORY_SHARE);
+    return switch (mode) {
+      case ALWAYS -> true;
+      case NEVER -> false;
+      case AUTO -> inputBytes > StageRun.SMALL_STAGE_BYTES && inputBytes <= cacheBytes;
+    };
+  }
+
+  private @Nullable List<OwnedRange> createPlan(StagePlan stage) {
+    List<StageState> producers = listProducers(stage).toList();
+    if (producers.isEmpty() || workers.getConnectedWorkerCount() == 1) {
+      return List.of();
+    }
+    StageState largest =
+        producers.stream()
+            .max(Comparator.comparingLong(producer -> producer.getPlan().estimatedBytes()))
+            .orElseThrow();
+    if (!isSampled(largest) || workers.getConnectedWorkerCount() == 0) {
+      return null;
+    }
+    StageState scan = findPairedScan(stage);
+    if (scan != null) {
+      return scan.isSealed() ? listWriters(scan, stage) : null;
+    }
+    for (StageState other : job.state.getStages()) {
+      List<OwnedRange> plan = plans.getOrDefault(other.getId(), List.of());
+      if (!plan.isEmpty() && listProducers(other.getPlan()).anyMatch(largest::equals)) {
+        return plan;
+      }
+    }
+    if (isCoPartitioned(largest, stage)) {
+      List<OwnedRange> plan = plans.getOrDefault(largest.getId(), List.of());
+      if (largest.isSealed()) {
+        return listWriters(largest, stage);
+      }
+      return plan.isEmpty() ? null : plan;
+    }
+    long[] bytes = new long[stage.taskCount()];
+    for (StageState producer : producers) {
+      if (isSampled(producer)) {
+        long[] producerBytes = estimatePartitionBytes(producer);
+        Arrays.setAll(bytes, partition -> bytes[partition] + producerBytes[partition]);
+      }
+    }
+    return isPrefetched(Arrays.stream(bytes).sum()) ? dividePartitions(bytes) : List.of();
+  }
+
+  Stream<StageState> listProducers(StagePlan stage) {
+    return stage.inputs().stream()
+        .filter(input -> !input.broadcast())
+        .map(StageInput::stageId)
+        .map(job.state::getStage);
+  }
+
+  static boolean isSampled(StageState producer) {
+    AttemptState attempt = producer.findAttempt();
+    return attempt != null
+        && attempt.getAcceptedTaskCount() >= SAMPLE_SHARE * attempt.getTaskCount();
+  }
+
+  /** Only a hash sends the rows of the remaining tasks where it sent those of the first ones. */
+  static long[] estimatePartitionBytes(StageState producer) {
+    AttemptState attempt = producer.getAttempt();
+    long[] bytes = attempt.getPartitionStatistics().estimatePartitionBytes();
+    double remainder =
+        (double) attempt.getTaskCount() / Math.max(1, attempt.getAcceptedTaskCount()) - 1;
+    long meanBytes = Arrays.stream(bytes).sum() / bytes.length;
+    boolean hashed =
+        producer.getPlan().output() instanceof StageOutput.Shuffle shuffle
+            && shuffle.partitioning() instanceof Partitioning.Hash
+            && !isCoPartitioned(attempt, bytes.length);
+    Arrays.setAll(
+        bytes,
+        index -> bytes[index] + (long) (remainder * (double) (hashed ? bytes[index] : meanBytes)));
+    return bytes;
+  }
+
+  /** Returns the stage whose scan tasks a stage's row lookup repeats, or null. */
+  private @Nullable StageState findPairedScan(StagePlan stage) {
+    List<String> locations = listRowIdScans(stage.root()).toList();
+    return job.state.getGraph().getAncestors(stage.id()).stream()
+        .mapToObj(job.state::getStage)
+        .filter(ancestor -> ancestor.getPlan().taskCount() == stage.taskCount())
+        .filter(ancestor -> listRowIdScans(ancestor.getPlan().root()).anyMatch(locations::contains))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Stream<String> listRowIdScans(PlanNode node) {
+    return node instanceof PlanNode.Scan scan && scan.scan().pairedColumns() != null
+        ? Stream.of(scan.scan().location())
+        : node.getInputs().stream().flatMap(OwnerPlanner::listRowIdScans);
+  }
+
+  private static boolean isCoPartitioned(StageState producer, StagePlan consumer) {
+    return producer.getPlan().taskCount() == consumer.taskCount()
+        && isCoPartitioned(producer.getAttempt(), consumer.taskCount());
+  }
+
+  /** Returns whether most bytes stay in the partitions that have the indexes of their tasks. */
+  private static boolean isCoPartitioned(AttemptState producer, int partitionCount) {
+    double excessBytes = 0;
+    double totalBytes = 0;
+    for (Segment segment : producer.getSegments()) {
+      long[] bucketBytes = segment.sizes().bucketBytes();
+      if (bucketBytes.length > 0 && segment.getTasks().end() <= partitionCount) {
+        int start = PartitionSizes.getBucket(segment.getTasks().start(), partitionCount);
+        int end = PartitionSizes.getBucket(segment.getTasks().end() - 1, partitionCount) + 1;
+        double segmentBytes = (double) segment.sizes().sumBytes();
+        excessBytes +=
+            (double) Arrays.stream(bucketBytes, start, end).sum()
+                - segmentBytes * (end - start) / bucketBytes.length;
+        totalBytes += segmentBytes;
+      }
+    }
+    return excessBytes > totalBytes / 3;
+  }
+
+  /** Gives each task of {@code stage} to the worker that ran the same task of {@code earlier}. */
+  private List<OwnedRange> listWriters(StageState earlier, StagePlan stage) {
+    List<OwnedRange> ranges = new ArrayList<>();
+    for (Segment segment : earlier.getAttempt().getSegments()) {
+      Worker writer = workers.findWorker(segment.workerId());
+      TaskRange tasks = segment.getTasks();
+      if (writer != null && tasks.end() <= stage.taskCount()) {
+        if (!ranges.isEmpty()
+            && ranges.getLast().owner().equals(writer)
+            && ranges.getLast().tasks().end() == tasks.start()) {
+          tasks = new TaskRange(ranges.removeLast().tasks().start(), tasks.end());
+        }
+        ranges.add(new OwnedRange(tasks, writer));
+      }
+    }
+    return ranges;
+  }
+
+  /** Gives each worker one range, whose bytes are in proportion to the worker's throughput. */
+  private List<OwnedRange> dividePartitions(long[] bytes) {
+    job.getRuns().forEach(run -> run.speedSamples.updateSpeeds());
+    List<Worker> owners =
+        workers.getWorkers().stream()
+            .filter(worker -> worker.isEligible() && !job.exclusions.isExcluded(worker))
+            .toList();
+    double remainingSpeed = owners.stream().mapToDouble(this::getThroughput).sum();
+    long remainingBytes = Arrays.stream(bytes).sum() + bytes.length;
+    List<OwnedRange> ranges = new ArrayList<>();
+    int end = 0;
+    for (Worker owner : owners) {
+      double targetBytes = (double) remainingBytes * getThroughput(owner) / remainingSpeed;
+      int start = end;
+      while (end < bytes.length && 2 * targetBytes >= (double) (bytes[end] + 1)) {
+        targetBytes -= (double) (bytes[end] + 1);
+        remainingBytes -= bytes[end++] + 1;
+      }
+      remainingSpeed -= getThroughput(owner);
+      if (start < end) {
+        ranges.add(new OwnedRange(new TaskRange(start, end), owner));
+      }
+    }
+    return ranges;
+  }
+
+  private double getThroughput(Worker worker) {
+    return worker.getSlotCount() * workers.getSpeed(worker);
+  }
+}

@@ -1,0 +1,184 @@
+package io.lineal.scheduler.dispatch;
+
+import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.RunningJobs;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.jobs.TaskOwners;
+import io.lineal.scheduler.policy.StealRule;
+import io.lineal.scheduler.workers.Execution;
+import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the last tasks of the owners that would finish last to workers that have none left, if
+ * those would finish them sooner.
+ */
+final class WorkStealer {
+  private record Victim(Worker worker, double finishMillis) {}
+
+  private final Timers timers;
+  private final WorkerPool workers;
+  private final RunningJobs jobs;
+  private final BatchSelector selector;
+
+  WorkStealer(Timers timers, WorkerPool workers, RunningJobs jobs, BatchSelector selector) {
+    this.timers = timers;
+    this.workers = workers;
+    this.jobs = jobs;
+    this.selector = selector;
+  }
+
+  /**
+   * @param permitted the workers that may run the stage. Any other owner never finishes.
+   * @param assignment starts a batch of pending tasks
+   */
+  void stealTasks(
+      StageRun run, Predicate<Worker> permitted, BiConsumer<TaskRange, Worker> assignment) {
+    TaskOwners owners = run.claims.pending.owners;
+    List<Worker> thieves =
+        workers.getWorkers().stream()
+            .filter(worker -> worker.isEligible() && worker.hasQueueCapacity())
+            .filter(worker -> !owners.isOwner(worker) && permitted.test(worker))
+            .sorted(
+                Comparator.<Worker, Boolean>comparing(worker -> !worker.hasFreeSlot())
+                    .thenComparingDouble(worker -> -workers.getSpeed(worker)))
+            .toList();
+    if (thieves.isEmpty()) {
+      return;
+    }
+    PriorityQueue<Victim> victims =
+        new PriorityQueue<>(Comparator.comparingDouble(victim -> -victim.finishMillis()));
+    owners.getOwners().forEach(owner -> addVictim(run, owner, permitted, victims));
+    run.executingWorkers.stream()
+        .filter(worker -> !owners.isOwner(worker))
+        .forEach(worker -> addVictim(run, worker, permitted, victims));
+    for (Worker thief : thieves) {
+      while (!victims.isEmpty() && thief.hasQueueCapacity()) {
+        Victim victim = victims.element();
+        TaskRange tasks =
+            owners.isOwner(victim.worker())
+                ? selectTasks(run, thief, victim)
+                : revokeQueuedBatch(run, thief, victim);
+        if (tasks == null) {
+          break;
+        }
+        assignment.accept(tasks, thief);
+        addVictim(run, victims.remove().worker(), permitted, victims);
+      }
+    }
+  }
+
+  private void addVictim(
+      StageRun run, Worker worker, Predicate<Worker> permitted, PriorityQueue<Victim> victims) {
+    if (run.claims.pending.owners.isOwner(worker) || findQueuedExecution(run, worker) != null) {
+      victims.add(
+          new Victim(
+              worker,
+              worker.isEligible() && permitted.test(worker)
+                  ? estimateFinishMillis(run, worker)
+                  : Double.POSITIVE_INFINITY));
+    }
+  }
+
+  private @Nullable TaskRange selectTasks(StageRun run, Worker thief, Victim victim) {
+    TaskOwners owners = run.claims.pending.owners;
+    Worker owner = victim.worker();
+    TaskRange range = owners.getLastRange(owner);
+    long targetWeight = selector.getTargetWeight(run, thief, run.claims.pending.getWeight());
+    long minWeight = selector.getMinWeight(run);
+    if (run.sizer.getNanosPerWeight() == 0) {
+      long halfWeight = Math.max(minWeight / 4, owners.getWeight(owner) / 2);
+      return thief.hasFreeSlot()
+          ? selectLastTasks(run, range, Math.min(targetWeight, halfWeight))
+          : null;
+    }
+    StealRule rule = createRule(run, thief);
+    long balancedWeight =
+        rule.getBalancedWeight(
+            victim.finishMillis(), owner.getSlotCount() * workers.getSpeed(owner));
+    // A busy worker's estimate is less certain, and it can steal again when it is free.
+    if (!thief.hasFreeSlot() && balancedWeight < minWeight) {
+      return null;
+    }
+    TaskRange tasks =
+        selectLastTasks(
+            run, range, Math.min(targetWeight, Math.max(balancedWeight, minWeight / 4)));
+    return rule.estimateFinishMillis(run.weights.getWeight(tasks)) < victim.finishMillis()
+        ? tasks
+        : null;
+  }
+
+  private @Nullable TaskRange revokeQueuedBatch(StageRun run, Worker thief, Victim victim) {
+    Execution queued = findQueuedExecution(run, victim.worker());
+    if (queued == null || !thief.hasFreeSlot()) {
+      return null;
+    }
+    TaskRange tasks = queued.getBatch().tasks();
+    if (createRule(run, thief).estimateFinishMillis(run.weights.getWeight(tasks))
+            >= victim.finishMillis()
+        || run.isSuspectedOfCrashes(tasks.start())
+        || !run.createWorkerFilter(tasks.start()).test(thief)) {
+      return null;
+    }
+    run.claims.revokeExecution(queued);
+    return tasks;
+  }
+
+  /** A duplicate is left alone, because its tasks would not be pending without it. */
+  private static @Nullable Execution findQueuedExecution(StageRun run, Worker worker) {
+    for (Execution execution : worker.getQueuedExecutions().reversed()) {
+      if (run.claims.getExecutions(execution.getBatch().tasks()).equals(List.of(execution))) {
+        return execution;
+      }
+    }
+    return null;
+  }
+
+  private StealRule createRule(StageRun run, Worker thief) {
+    return new StealRule(
+        run.sizer.getNanosPerWeight() / 1e6,
+        thief.hasFreeSlot() ? 0 : estimateFinishMillis(run, thief),
+        workers.getSpeed(thief),
+        workers.getConnectedWorkerCount());
+  }
+
+  private static TaskRange selectLastTasks(StageRun run, TaskRange range, long targetWeight) {
+    int start = range.end() - 1;
+    long remainingWeight = targetWeight - run.weights.getWeight(start);
+    while (start > range.start() && 2 * remainingWeight >= run.weights.getWeight(start - 1)) {
+      remainingWeight -= run.weights.getWeight(--start);
+    }
+    return new TaskRange(start, range.end());
+  }
+
+  /**
+   * Returns the time until a worker has finished its batches and its own tasks. An overdue batch is
+   * expected to take as long again, so a stalled owner loses its tasks in the end.
+   */
+  private double estimateFinishMillis(StageRun run, Worker worker) {
+    double speed = workers.getSpeed(worker);
+    double ownMillis =
+        run.sizer.getNanosPerWeight() / 1e6 * (double) run.claims.pending.owners.getWeight(worker);
+    double totalMillis = ownMillis / speed;
+    for (Execution execution : worker.getExecutions().values()) {
+      if (execution.findReport() == null) {
+        StageRun executionRun = jobs.findCurrentRun(execution.getBatch().stage());
+        double expectedMillis =
+            executionRun == null || execution.isCancelled()
+                ? 0
+                : executionRun.estimateMillis(execution.getBatch().tasks());
+        totalMillis +=
+            Math.abs(
+                expectedMillis / speed - (double) execution.getAgeMillis(timers.getNowMillis()));
+      }
+    }
+    return totalMillis / worker.getSlotCount();
+  }
+}

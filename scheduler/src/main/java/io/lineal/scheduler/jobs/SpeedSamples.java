@@ -1,0 +1,39 @@
+package io.lineal.scheduler.jobs;
+
+import io.lineal.scheduler.policy.BatchSizer;
+import io.lineal.scheduler.workers.Worker;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The work of each worker in one stage attempt. It is compared with the stage's mean as late as
+ * possible, because the first batches to finish are those of the fastest workers.
+ */
+public final class SpeedSamples {
+  private record Sample(long weight, long wallNanos) {
+    Sample add(Sample other) {
+      return new Sample(weight + other.weight, wallNanos + other.wallNanos);
+    }
+  }
+
+  private final BatchSizer sizer;
+  private final Map<Worker, Sample> samples = new LinkedHashMap<>();
+
+  SpeedSamples(BatchSizer sizer) {
+    this.sizer = sizer;
+  }
+
+  void addBatch(Worker worker, long weight, long wallNanos) {
+    samples.merge(worker, new Sample(weight, wallNanos), Sample::add);
+  }
+
+  /** Moves the samples into the speeds of their workers. */
+  public void updateSpeeds() {
+    samples.forEach(
+        (worker, sample) ->
+            worker.speed.addMeasurement(
+                sizer.getNanosPerWeight() * (double) sample.weight() / worker.getSlotCount(),
+                (double) sample.wallNanos() / worker.getSlotCount()));
+    samples.clear();
+  }
+}
