@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 /** A store that a test can crash or block at a chosen write. */
 final class FaultyStore {
   private static final Set<String> WRITE_METHODS =
-      Set.of("putObject", "putIfAbsent", "deleteObjects");
+      Set.of("putObject", "putEquivalentObject", "putIfAbsent", "deleteObjects");
 
   private final Store delegate;
   private final AtomicInteger writesUntilCrash = new AtomicInteger(Integer.MAX_VALUE);

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private final Map<List<Expression.Literal>, ParquetWriter> openFiles = new LinkedHashMap<>();
   private final Set<List<Expression.Literal>> slicePartitions = new HashSet<>();
   private Set<List<Expression.Literal>> previousSlicePartitions = Set.of();
-  private final List<DataFile> storedFiles = new ArrayList<>();
+  private final List<CompletableFuture<DataFile>> storedFiles = new ArrayList<>();
   private long openFileBytes;
 
   private DataFileWriter(
@@ -128,7 +129,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     startUploads();
     uploads.awaitUploads(0);
     close();
-    return List.copyOf(storedFiles);
+    return storedFiles.stream().map(CompletableFuture::join).toList();
   }
 
   /** Releases memory. Stored files are left to the job's cleanup. */
@@ -186,21 +187,20 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     adjustReservation(-writer.getRetainedBytes());
     FileContent content = writer.finishFile();
     // Concurrent batches have consecutive sequences, so their files load all servers evenly.
-    String uri =
-        ObjectPlacement.selectUri(
+    List<String> candidateUris =
+        ObjectPlacement.listCandidateUris(
             store,
             executionSequence + storedFiles.size(),
             uriPrefix + "-" + storedFiles.size(),
             ".parquet");
-    uploads.startUpload(uri, content);
+    long size = content.getSize();
+    long rowCount = writer.getRowCount();
+    int checksum = content.getChecksum();
+    List<DataFile.ColumnMetrics> metrics = writer.getMetrics();
     storedFiles.add(
-        new DataFile(
-            uri,
-            content.getSize(),
-            writer.getRowCount(),
-            content.getChecksum(),
-            partition,
-            writer.getMetrics()));
+        uploads
+            .startUpload(candidateUris, content)
+            .thenApply(uri -> new DataFile(uri, size, rowCount, checksum, partition, metrics)));
   }
 
   private void adjustReservation(long byteCount) {

@@ -1,9 +1,14 @@
 package io.lineal.storage;
 
+import java.util.List;
+import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Chooses among equivalent names of a new object, to control which server stores it. */
 public final class ObjectPlacement {
+  private static final int MAX_CANDIDATE_COUNT = 4;
+
   private ObjectPlacement() {}
 
   /**
@@ -18,6 +23,21 @@ public final class ObjectPlacement {
       index++;
     }
     return index;
+  }
+
+  /**
+   * Returns the result of {@link #selectUri}, followed by such URIs on some other servers, for
+   * {@link Store#putEquivalentObject}.
+   */
+  public static List<String> listCandidateUris(
+      Store store, long serverNumber, String prefix, String extension) {
+    int serverCount = store.getServerCount(prefix);
+    IntStream otherOffsets = new Random(prefix.hashCode()).ints(0, serverCount);
+    return IntStream.concat(IntStream.of(0), otherOffsets)
+        .distinct()
+        .limit(Math.min(serverCount, MAX_CANDIDATE_COUNT))
+        .mapToObj(offset -> selectUri(store, serverNumber + offset, prefix, extension))
+        .toList();
   }
 
   /** Selects among {@code prefix + extension} and the same with a number between the two. */

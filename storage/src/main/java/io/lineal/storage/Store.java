@@ -27,6 +27,15 @@ public interface Store extends RangeReader {
    */
   void putObject(String uri, List<ByteBuffer> content);
 
+  /**
+   * Like {@link #putObject}, for an object that may have any of several new URIs, and returns the
+   * one that it got. A store prefers the first, and takes another if that server is busy.
+   */
+  default String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
+    putObject(candidateUris.getFirst(), content);
+    return candidateUris.getFirst();
+  }
+
   /** Atomically and durably creates an object. Returns false if it exists, maybe from our retry. */
   boolean putIfAbsent(String uri, byte[] content);
 

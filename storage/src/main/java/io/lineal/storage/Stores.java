@@ -53,6 +53,11 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
+  public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
+    return selectStore(candidateUris.getFirst()).putEquivalentObject(candidateUris, content);
+  }
+
+  @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return selectStore(uri).putIfAbsent(uri, content);
   }

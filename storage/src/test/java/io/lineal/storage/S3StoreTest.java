@@ -23,23 +23,33 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class S3StoreTest extends StoreContract {
+  /** Longer than any test, so that only the detection of a lag can end a stall. */
+  private static final S3Store.Timeouts NO_TIMEOUT =
+      new S3Store.Timeouts(Duration.ofHours(1), Duration.ofHours(1));
+
+  /** More than the sockets buffer, so that a stalled upload has an incomplete body. */
+  private static final int LARGE_OBJECT_BYTES = 16 << 20;
+
   private static MinioServer server;
   private static MinioServer secondServer;
 
   private final StoreMetrics metrics = new StoreMetrics();
   private FaultyProxy proxy;
+  private FaultyProxy secondProxy;
   private S3Store directStore;
   private S3Store proxiedStore;
 
   @BeforeAll
   static void startServers(@TempDir Path directory) throws Exception {
-    server = MinioServer.startServer(directory.resolve("1"), "test", "sharded");
-    secondServer = MinioServer.startServer(directory.resolve("2"), "sharded");
+    server = MinioServer.startServer(directory.resolve("1"), "test", "sharded", "moved");
+    secondServer = MinioServer.startServer(directory.resolve("2"), "sharded", "moved");
   }
 
   @AfterAll
@@ -51,6 +61,7 @@ class S3StoreTest extends StoreContract {
   @BeforeEach
   void createStores() throws IOException {
     proxy = new FaultyProxy(server.getEndpoint());
+    secondProxy = new FaultyProxy(secondServer.getEndpoint());
     directStore =
         createStore(
             "LINEAL_S3_ENDPOINTS",
@@ -70,6 +81,7 @@ class S3StoreTest extends StoreContract {
     directStore.close();
     proxiedStore.close();
     proxy.close();
+    secondProxy.close();
   }
 
   @Test
@@ -131,6 +143,79 @@ class S3StoreTest extends StoreContract {
 
     assertThat(store.findObject(root + "/key").size()).isEqualTo(8 << 20);
     assertThat(metrics.getRetryCount()).isPositive();
+  }
+
+  @Test
+  void laggingReadIsRepeatedBeforeItsTimeout() {
+    store.putObject(root + "/key", wrapText("abcdef"));
+    try (S3Store untimedStore = createStore("AWS_ENDPOINT_URL", proxy.getUrl(), NO_TIMEOUT)) {
+      for (int i = 0; i < 8; i++) {
+        untimedStore.readRange(root + "/key", null, 0, ByteBuffer.allocate(1));
+      }
+      proxy.addFaults("GET", Fault.STALL);
+      ByteBuffer target = ByteBuffer.allocate(4);
+
+      untimedStore.readRange(root + "/key", null, 1, target);
+
+      assertThat(target.array()).asString().isEqualTo("bcde");
+      assertThat(proxy.countPendingFaults()).isZero();
+    }
+  }
+
+  @Test
+  void laggingUploadMovesToAnotherServerAndLeavesOneObject() {
+    try (S3Store shardedStore = createProxiedShardedStore()) {
+      // The first requests are slow, and have to leave the detector's samples again.
+      for (int i = 0; i < 20; i++) {
+        shardedStore.putEquivalentObject(
+            ObjectPlacement.listCandidateUris(shardedStore, i, "s3://moved/sample", ""),
+            List.of(ByteBuffer.allocate(512 << 10)));
+      }
+      List<String> candidates =
+          ObjectPlacement.listCandidateUris(shardedStore, 0, "s3://moved/a/f", "");
+      proxy.addFaults("PUT", Fault.STALL);
+      secondProxy.addFaults("HEAD", Fault.REPLY_503);
+
+      String uri =
+          shardedStore.putEquivalentObject(
+              candidates, List.of(ByteBuffer.allocate(LARGE_OBJECT_BYTES)));
+
+      assertThat(uri).isEqualTo(candidates.get(1));
+      assertThat(proxy.countPendingFaults()).isZero();
+      assertThat(listUris(shardedStore, "s3://moved/a")).containsExactly(uri);
+    }
+  }
+
+  @Test
+  void uploadAvoidsAServerThatDoesNotAnswer() {
+    try (S3Store shardedStore = createProxiedShardedStore()) {
+      List<String> candidates =
+          ObjectPlacement.listCandidateUris(shardedStore, 0, "s3://moved/b/f", "");
+      assertThat(listUris(shardedStore, "s3://moved/b")).isEmpty();
+      proxy.addFaults("HEAD", Fault.STALL);
+
+      String uri = shardedStore.putEquivalentObject(candidates, wrapText("abc"));
+
+      assertThat(uri).isEqualTo(candidates.get(1));
+      assertThat(shardedStore.readObject(uri)).asString().isEqualTo("abc");
+    }
+  }
+
+  @Test
+  void uploadKeepsItsNameOnceAServerMayHaveCreatedTheObject() {
+    try (S3Store shardedStore = createProxiedShardedStore()) {
+      List<String> candidates =
+          ObjectPlacement.listCandidateUris(shardedStore, 0, "s3://moved/c/f", "");
+      // A second selection would take the other server.
+      proxy.addFaults("HEAD", Fault.NONE, Fault.REPLY_503);
+      secondProxy.addFaults("HEAD", Fault.REPLY_503);
+      proxy.addFaults("PUT", Fault.LOSE_REPLY);
+
+      String uri = shardedStore.putEquivalentObject(candidates, wrapText("abc"));
+
+      assertThat(uri).isEqualTo(candidates.getFirst());
+      assertThat(listUris(shardedStore, "s3://moved/c")).containsExactly(uri);
+    }
   }
 
   @Test
@@ -208,6 +293,15 @@ class S3StoreTest extends StoreContract {
     store.putObject(uri, wrapText("x"));
 
     assertThat(store.listObjects(root)).extracting(Store.ObjectInfo::uri).containsExactly(uri);
+  }
+
+  private S3Store createProxiedShardedStore() {
+    return createStore(
+        "LINEAL_S3_ENDPOINTS", "moved=" + proxy.getUrl() + "," + secondProxy.getUrl(), NO_TIMEOUT);
+  }
+
+  private static List<String> listUris(Store store, String directoryUri) {
+    return store.listObjects(directoryUri).stream().map(Store.ObjectInfo::uri).toList();
   }
 
   private S3Store createStore(String variable, String value, S3Store.Timeouts timeouts) {

@@ -90,7 +90,7 @@ class WorkerTest {
     Store store = Stores.create();
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("putObject")) {
+          if (method.getName().matches("put(Equivalent)?Object")) {
             uploadPermit.acquire();
             uploadPermit.release();
           }

@@ -6,6 +6,7 @@ import io.lineal.format.scan.BackgroundTasks;
 import io.lineal.storage.Store;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,20 +28,22 @@ public final class UploadQueue implements AutoCloseable {
     this.budget = budget;
   }
 
-  public void startUpload(String uri, FileContent content) {
+  /** The result is the one of {@code candidateUris} under which the file was stored. */
+  public CompletableFuture<String> startUpload(List<String> candidateUris, FileContent content) {
     if (uploads.size() == MAX_PENDING_COUNT) {
       awaitOldest();
     }
     CompletableFuture<String> task =
         BackgroundTasks.startTask(
             () -> {
-              store.putObject(uri, content.getBuffers());
+              String uri = store.putEquivalentObject(candidateUris, content.getBuffers());
               content.releaseBuffers();
               return uri;
             });
     uploads.add(new Upload(task, content.getSize()));
     pendingBytes += content.getSize();
     budget.forceReserve(content.getSize());
+    return task;
   }
 
   /**

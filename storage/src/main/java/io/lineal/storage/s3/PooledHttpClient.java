@@ -82,6 +82,9 @@ final class PooledHttpClient implements SdkHttpClient {
                 request.setEntity(
                     new EntityTemplate(
                         length, null, null, output -> writeContent(request, content, output))));
+    if (Transfer.CURRENT.isBound()) {
+      Transfer.CURRENT.get().setAbortAction(request::abort);
+    }
     return new ExecutableHttpRequest() {
       @Override
       public HttpExecuteResponse call() throws IOException {
@@ -127,6 +130,7 @@ final class PooledHttpClient implements SdkHttpClient {
     byte[] buffer = new byte[WRITE_BYTES];
     try (InputStream input = content.newStream()) {
       for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+        Transfer.addCurrentBytes(length);
         output.write(buffer, 0, length);
         madeProgress.set(true);
       }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -19,6 +20,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Retrier {
   interface Request<T> {
     T sendRequest() throws IOException;
+  }
+
+  /** The client ended the attempt itself, which must not use up the time for retries. */
+  static final class LagException extends IOException {
+    LagException(Exception cause) {
+      super(cause);
+    }
   }
 
   private static final Set<String> TRANSIENT_ERROR_CODES =
@@ -51,8 +59,10 @@ final class S3Retrier {
       metrics.recordRequest(operation);
       try {
         return request.sendRequest();
-      } catch (IllegalStateException e) {
-        // The connection pool is closed, which says nothing about the object.
+      } catch (LagException e) {
+        deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+      } catch (IllegalStateException | RejectedExecutionException e) {
+        // The connection pool or a timer is closed, which says nothing about the object.
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
             "S3 %s of %s failed: %s".formatted(operation, location, e.getMessage()),

@@ -1,28 +1,21 @@
 package io.lineal.storage.s3;
 
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import io.lineal.storage.Uris;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -34,7 +27,6 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -60,13 +52,13 @@ public final class S3Store implements Store, AutoCloseable {
   private final S3Endpoints endpoints;
   private final S3Clients clients;
   private final S3Retrier retrier;
-  private final StoreMetrics metrics;
+  private final S3Transfers transfers;
 
   public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
     this.endpoints = new S3Endpoints(environment);
     this.clients = new S3Clients(environment, timeouts.socketTimeout());
     this.retrier = new S3Retrier(metrics, timeouts.retryTimeout());
-    this.metrics = metrics;
+    this.transfers = new S3Transfers(endpoints, clients, retrier, metrics);
   }
 
   @Override
@@ -83,7 +75,7 @@ public final class S3Store implements Store, AutoCloseable {
                   getClient(location).getObject(request)) {
                 ByteBuffer content =
                     ByteBuffer.allocate(Math.toIntExact(body.response().contentLength()));
-                readBody(body, content);
+                transfers.readBody(body, content);
                 return Optional.of(content.array());
               } catch (NoSuchKeyException e) {
                 return Optional.<byte[]>empty();
@@ -95,51 +87,26 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public void readRange(
       String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
-    S3Location location = S3Location.parseUri(uri);
-    int startPosition = target.position();
-    long endOffset = offset + target.remaining();
-    if (endOffset == offset) {
-      return;
+    if (target.hasRemaining()) {
+      transfers.readRange(S3Location.parseUri(uri), expectedVersion, offset, target);
     }
-    GetObjectRequest request =
-        GetObjectRequest.builder()
-            .bucket(location.bucket())
-            .key(location.key())
-            .ifMatch(expectedVersion)
-            .range("bytes=" + offset + "-" + (endOffset - 1))
-            .build();
-    retrier.runRequest(
-        Operation.READ,
-        location,
-        () -> {
-          try (ResponseInputStream<GetObjectResponse> body =
-              getClient(location).getObject(request)) {
-            if (body.response().contentLength() != endOffset - offset) {
-              body.abort();
-              throw ObjectChangedException.createForShortObject(uri, endOffset);
-            }
-            readBody(body, target.position(startPosition));
-            return target;
-          } catch (S3Exception e) {
-            throw switch (e.statusCode()) {
-              case 404 -> ObjectChangedException.createForMissingObject(uri);
-              case 412 ->
-                  ObjectChangedException.createForVersion(uri, String.valueOf(expectedVersion));
-              case 416 -> ObjectChangedException.createForShortObject(uri, endOffset);
-              default -> e;
-            };
-          }
-        });
   }
 
   @Override
   public void putObject(String uri, List<ByteBuffer> content) {
-    uploadObject(S3Location.parseUri(uri), content, false);
+    putEquivalentObject(List.of(uri), content);
+  }
+
+  @Override
+  public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
+    return transfers
+        .putObject(candidateUris.stream().map(S3Location::parseUri).toList(), content)
+        .toString();
   }
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    return uploadObject(S3Location.parseUri(uri), List.of(ByteBuffer.wrap(content)), true);
+    return transfers.putIfAbsent(S3Location.parseUri(uri), content);
   }
 
   @Override
@@ -207,54 +174,8 @@ public final class S3Store implements Store, AutoCloseable {
 
   @Override
   public void close() {
+    transfers.close();
     clients.close();
-  }
-
-  private boolean uploadObject(
-      S3Location location, List<ByteBuffer> content, boolean onlyIfAbsent) {
-    long size = content.stream().mapToLong(ByteBuffer::remaining).sum();
-
-    PutObjectRequest request =
-        PutObjectRequest.builder()
-            .bucket(location.bucket())
-            .key(location.key())
-            .ifNoneMatch(onlyIfAbsent ? "*" : null)
-            .checksumCRC32C(computeChecksum(content))
-            .build();
-    RequestBody body =
-        RequestBody.fromContentProvider(
-            () -> new BufferInputStream(content), size, "application/octet-stream");
-    return retrier.runRequest(
-        Operation.WRITE,
-        location,
-        () -> {
-          try {
-            getClient(location).putObject(request, body);
-            metrics.recordWrittenBytes(size);
-            return true;
-          } catch (S3Exception e) {
-            if (onlyIfAbsent && e.statusCode() == 412) {
-              return false;
-            }
-            throw e;
-          }
-        });
-  }
-
-  private void readBody(InputStream body, ByteBuffer target) throws IOException {
-    int expectedBytes = target.remaining();
-    if (target.hasArray()) {
-      target.position(
-          target.position()
-              + body.readNBytes(
-                  target.array(), target.arrayOffset() + target.position(), expectedBytes));
-    } else {
-      target.put(body.readNBytes(expectedBytes));
-    }
-    if (target.hasRemaining()) {
-      throw new EOFException("the response ended %d bytes early".formatted(target.remaining()));
-    }
-    metrics.recordReadBytes(expectedBytes);
   }
 
   private DirectoryListing listPrefix(String directoryUri, @Nullable String delimiter) {
@@ -339,13 +260,5 @@ public final class S3Store implements Store, AutoCloseable {
 
   private S3Client getClient(S3Location location) {
     return clients.getClient(endpoints.selectEndpoint(location));
-  }
-
-  private static String computeChecksum(List<ByteBuffer> content) {
-    CRC32C checksum = new CRC32C();
-    content.forEach(buffer -> checksum.update(buffer.duplicate()));
-    return Base64.getEncoder()
-        .encodeToString(
-            ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
   }
 }

@@ -1,0 +1,245 @@
+package io.lineal.storage.s3;
+
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.StoreMetrics.Operation;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** The requests that move data. One that lags is aborted and sent once more. */
+final class S3Transfers implements AutoCloseable {
+  private static final long CHECK_INTERVAL_NANOS = 100_000_000;
+
+  private final S3Endpoints endpoints;
+  private final S3Clients clients;
+  private final S3Retrier retrier;
+  private final StoreMetrics metrics;
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("s3-lag").daemon().factory());
+
+  /** By the operation and the servers that a second request could use. */
+  private final Map<List<Object>, LagDetector> detectors = new ConcurrentHashMap<>();
+
+  S3Transfers(S3Endpoints endpoints, S3Clients clients, S3Retrier retrier, StoreMetrics metrics) {
+    this.endpoints = endpoints;
+    this.clients = clients;
+    this.retrier = retrier;
+    this.metrics = metrics;
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  void readRange(
+      S3Location location, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+    String uri = location.toString();
+    int startPosition = target.position();
+    long endOffset = offset + target.remaining();
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .ifMatch(expectedVersion)
+            .range("bytes=" + offset + "-" + (endOffset - 1))
+            .build();
+    S3Retrier.Request<ByteBuffer> attempt =
+        () -> {
+          try (ResponseInputStream<GetObjectResponse> body =
+              getClient(location).getObject(request)) {
+            if (body.response().contentLength() != endOffset - offset) {
+              body.abort();
+              throw ObjectChangedException.createForShortObject(uri, endOffset);
+            }
+            readBody(body, target.position(startPosition));
+            return target;
+          } catch (S3Exception e) {
+            throw switch (e.statusCode()) {
+              case 404 -> ObjectChangedException.createForMissingObject(uri);
+              case 412 ->
+                  ObjectChangedException.createForVersion(uri, String.valueOf(expectedVersion));
+              case 416 -> ObjectChangedException.createForShortObject(uri, endOffset);
+              default -> e;
+            };
+          }
+        };
+    LagDetector detector = getDetector(Operation.READ, endpoints.selectEndpoint(location));
+    boolean[] isFirstAttempt = {true};
+    retrier.runRequest(
+        Operation.READ,
+        location,
+        () -> {
+          Transfer transfer = new Transfer(endOffset - offset, System.nanoTime());
+          boolean mayAbort = isFirstAttempt[0];
+          isFirstAttempt[0] = false;
+          return runTransfer(transfer, detector, mayAbort, attempt);
+        });
+  }
+
+  /** Stores {@code content} at one of {@code candidates}, which are on different servers. */
+  S3Location putObject(List<S3Location> candidates, List<ByteBuffer> content) {
+    S3Location first = candidates.getFirst();
+    LagDetector detector =
+        getDetector(
+            Operation.WRITE,
+            candidates.size() == 1 ? endpoints.selectEndpoint(first) : first.bucket());
+    Function<S3Location, Boolean> upload = prepareUpload(content, false);
+    List<S3Location> remaining = new ArrayList<>(candidates);
+    boolean[] isFirstAttempt = {true};
+    return retrier.runRequest(
+        Operation.WRITE,
+        first,
+        () -> {
+          S3Location location = ServerSelector.selectCandidate(remaining, this::probeServer);
+          Transfer transfer = new Transfer(sumSizes(content), System.nanoTime());
+          boolean mayAbort = isFirstAttempt[0];
+          isFirstAttempt[0] = false;
+          try {
+            runTransfer(transfer, detector, mayAbort, () -> upload.apply(location));
+            return location;
+          } finally {
+            if (transfer.isBodyComplete()) {
+              // The object can still appear, and only a file that a commit names may do so late.
+              remaining.retainAll(List.of(location));
+            } else if (transfer.isAborted() && remaining.size() > 1) {
+              remaining.remove(location);
+            }
+          }
+        });
+  }
+
+  boolean putIfAbsent(S3Location location, byte[] content) {
+    Function<S3Location, Boolean> upload = prepareUpload(List.of(ByteBuffer.wrap(content)), true);
+    return retrier.runRequest(Operation.WRITE, location, () -> upload.apply(location));
+  }
+
+  void readBody(InputStream body, ByteBuffer target) throws IOException {
+    int expectedBytes = target.remaining();
+    ByteBuffer buffer = target.hasArray() ? target : ByteBuffer.allocate(expectedBytes);
+    while (buffer.hasRemaining()) {
+      int byteCount =
+          body.read(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+      if (byteCount < 0) {
+        throw new EOFException("the response ended %d bytes early".formatted(buffer.remaining()));
+      }
+      buffer.position(buffer.position() + byteCount);
+      Transfer.addCurrentBytes(byteCount);
+    }
+    if (!target.hasArray()) {
+      target.put(buffer.flip());
+    }
+    metrics.recordReadBytes(expectedBytes);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  private <T> T runTransfer(
+      Transfer transfer, LagDetector detector, boolean mayAbort, S3Retrier.Request<T> request)
+      throws IOException {
+    Future<?> check =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              if (mayAbort && detector.isLagging(transfer, System.nanoTime())) {
+                transfer.abortTransfer();
+              }
+            },
+            LagDetector.REACTION_NANOS,
+            CHECK_INTERVAL_NANOS,
+            TimeUnit.NANOSECONDS);
+    detector.startTransfer(transfer);
+    try {
+      return ScopedValue.where(Transfer.CURRENT, transfer).call(request::sendRequest);
+    } catch (IOException | RuntimeException e) {
+      if (transfer.isAborted()) {
+        throw new S3Retrier.LagException(e);
+      }
+      throw e;
+    } finally {
+      check.cancel(false);
+      detector.finishTransfer(transfer, System.nanoTime());
+    }
+  }
+
+  /** The function returns false if {@code onlyIfAbsent} is set and the object exists. */
+  private Function<S3Location, Boolean> prepareUpload(
+      List<ByteBuffer> content, boolean onlyIfAbsent) {
+    long size = sumSizes(content);
+    String checksum = computeChecksum(content);
+    return location -> {
+      try {
+        getClient(location)
+            .putObject(
+                PutObjectRequest.builder()
+                    .bucket(location.bucket())
+                    .key(location.key())
+                    .ifNoneMatch(onlyIfAbsent ? "*" : null)
+                    .checksumCRC32C(checksum)
+                    .build(),
+                RequestBody.fromContentProvider(
+                    () -> new BufferInputStream(content), size, "application/octet-stream"));
+        metrics.recordWrittenBytes(size);
+        return true;
+      } catch (S3Exception e) {
+        if (onlyIfAbsent && e.statusCode() == 412) {
+          return false;
+        }
+        throw e;
+      }
+    };
+  }
+
+  /** The object is usually missing, and a client that may not list gets 403 for that. */
+  private boolean probeServer(S3Location location) {
+    metrics.recordRequest(Operation.STAT);
+    try {
+      getClient(location)
+          .headObject(request -> request.bucket(location.bucket()).key(location.key()));
+      return true;
+    } catch (S3Exception e) {
+      return e.statusCode() == 404 || e.statusCode() == 403;
+    } catch (SdkException | IllegalStateException e) {
+      return false;
+    }
+  }
+
+  private LagDetector getDetector(Operation operation, Object servers) {
+    return detectors.computeIfAbsent(List.of(operation, servers), _ -> new LagDetector());
+  }
+
+  private S3Client getClient(S3Location location) {
+    return clients.getClient(endpoints.selectEndpoint(location));
+  }
+
+  private static long sumSizes(List<ByteBuffer> content) {
+    return content.stream().mapToLong(ByteBuffer::remaining).sum();
+  }
+
+  private static String computeChecksum(List<ByteBuffer> content) {
+    CRC32C checksum = new CRC32C();
+    content.forEach(buffer -> checksum.update(buffer.duplicate()));
+    return Base64.getEncoder()
+        .encodeToString(
+            ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
+  }
+}
