@@ -166,6 +166,7 @@ class GrayFailureTest {
     cluster.advanceTime(250);
 
     assertThat(cluster.getMessages(CoordinatorMessage.UpdateSegments.class).getLast().sources())
+        .filteredOn(source -> source.worker() == null || source.worker().workerId().equals("w1"))
         .singleElement()
         .matches(
             source ->
@@ -173,6 +174,30 @@ class GrayFailureTest {
                     && source.segments().stream().allMatch(segment -> segment.checkpointed()));
     cluster.completeBatches(_ -> true);
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,true"})
+  void readersLeaveASlowLinkToTheUploadIfTheyWouldReadItsSegmentsTwice(
+      int consumerCount, boolean expectedWithheld) {
+    PlanBuilder plan = new PlanBuilder(320);
+    plan.addStage(RANDOM);
+    for (int index = 0; index < consumerCount; index++) {
+      plan.addStage(DETERMINISTIC, 1).writeTable("output" + index, 0);
+    }
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+
+    waitForSources(3000, false, _ -> LongStream.of(1));
+
+    assertThat(
+            cluster.getMessages(CoordinatorMessage.UpdateSegments.class).getLast().sources().stream()
+                .anyMatch(source -> source.worker() == null))
+        .isEqualTo(expectedWithheld);
+    cluster.completeCheckpoints();
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getStage(1 + consumerCount).completedTaskCount()).isEqualTo(320);
     assertThat(cluster.getStatus().rollbackCount()).isZero();
   }
 

@@ -16,6 +16,7 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +125,8 @@ public final class Speculator {
             run.estimateMillis(execution.getBatch().tasks()),
             run.estimateComputationMillis(execution, execution.getCpuNanos()));
     if (execution.findReport() != null) {
-      return millis * (1 + copySpeeds.getRelativeTime(copySpeeds.store));
+      long byteCount = Objects.requireNonNull(execution.findReport()).partitionSizes().sumBytes();
+      return millis + copySpeeds.estimateUploadMillis(run.getId(), (double) byteCount).orElse(0);
     }
     // A second reader must show whether the reader or the source is cut off before the lease ends.
     return execution.isWaitingForSilentSource()

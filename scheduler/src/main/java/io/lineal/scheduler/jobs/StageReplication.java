@@ -4,6 +4,12 @@ package io.lineal.scheduler.jobs;
 public final class StageReplication {
   public boolean copied;
 
+  /** Whether one segment is uploaded to measure the cost of a copy. */
+  public boolean probed;
+
+  /** Whether the last batches of a nondeterministic stage are accepted before their copies. */
+  public boolean acceptsEarly;
+
   /** The share of the segments that go to peers. */
   public double peerShare;
 

@@ -88,7 +88,7 @@ public final class Leader {
     replicaReconciler =
         new ReplicaReconciler(
             config, timers, workers, jobs, replicas, copySpeeds, peerCopies, scopes);
-    slowSources = new SlowSources(config, timers, workers, detector, jobs, replicas, scopes);
+    slowSources = new SlowSources(config, timers, workers, detector, jobs, replicas, scopes, copySpeeds);
     cleanup = new Cleanup(config, jobTable, outbox, timers, ids);
     lifecycle =
         new JobLifecycle(
@@ -196,7 +196,10 @@ public final class Leader {
     membership.checkTimeouts();
     drains.finishDrains();
     reconcileState();
-    isolation.updateReservations();
+    List.copyOf(jobs.getJobs()).forEach(acceptance::acceptLastHeldBatches);
+    reconcileState();
+    replicaReconciler.hedgeLateUploads(detector.getRule());
+ isolation.updateReservations();
     replicas.publishDueChanges();
     long intervalMillis = timers.getNowMillis() - reviewTimeMillis;
     jobs.getJobs()

@@ -4,17 +4,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Forecasts a cluster's outages. Preemptions come in waves, so the forecast follows the recent
- * period with the highest rate, and a long quiet past does not dilute a new wave.
+ * Forecasts a cluster's outages: losses of workers, and workers whose segments had to be bypassed.
+ * Preemptions come in waves, so the forecast follows the recent period with the highest rate, and a
+ * long quiet past does not dilute a new wave.
  */
 public final class LossRate {
-  /** The rate of a cluster that has lost nothing: 3% of its workers per hour. */
-  private static final double PRIOR_LOSSES_PER_WORKER_SECOND = 0.03 / 3600;
+  /** The rate that promise P5 names: 5% of the workers per 10 minutes. */
+  private static final double PRIOR_OUTAGES_PER_WORKER_SECOND = 0.05 / 600;
 
-  /** Losses within this time of the first are one outage, which stalls readers once. */
-  private static final long OUTAGE_MILLIS = 500;
-
-  private static final int MAX_OUTAGE_COUNT = 64;
+  /** The prior weighs as much as this much observed time, and a wave is remembered as long. */
+  private static final double HORIZON_SECONDS = 3600;
 
   /**
    * What an interval must expect.
@@ -25,18 +24,30 @@ public final class LossRate {
 
   private record Outage(long startMillis, int lossCount) {}
 
+  private final long startMillis;
+  private final long reactionMillis;
+
   /** The most recent outage is first. */
   private final Deque<Outage> outages = new ArrayDeque<>();
 
+  private long totalOutageCount;
+
+  /** Losses within {@code reactionMillis} of the first are one outage, which stalls readers once. */
+  public LossRate(long startMillis, long reactionMillis) {
+    this.startMillis = startMillis;
+    this.reactionMillis = reactionMillis;
+  }
+
   public void addLoss(long timeMillis) {
     Outage latest = outages.peekFirst();
-    if (latest != null && timeMillis - latest.startMillis() < OUTAGE_MILLIS) {
+    if (latest != null && timeMillis - latest.startMillis() < reactionMillis) {
       outages.removeFirst();
       outages.addFirst(new Outage(latest.startMillis(), latest.lossCount() + 1));
     } else {
       outages.addFirst(new Outage(timeMillis, 1));
+      totalOutageCount++;
     }
-    if (outages.size() > MAX_OUTAGE_COUNT) {
+    while (timeMillis - outages.getLast().startMillis() > 1000 * HORIZON_SECONDS) {
       outages.removeLast();
     }
   }
@@ -54,8 +65,12 @@ public final class LossRate {
   public Forecast forecastOutages(
       double seconds, long nowMillis, int workerCount, int silentWorkerCount) {
     double clusterSize = Math.max(1, workerCount);
-    Forecast highest =
-        new Forecast(PRIOR_LOSSES_PER_WORKER_SECOND * clusterSize * seconds, 1 / clusterSize);
+    // A lone worker is usually the process of a standalone run, which no copy would outlive.
+    double priorOutageCount = PRIOR_OUTAGES_PER_WORKER_SECOND * (clusterSize - 1) * HORIZON_SECONDS;
+    double meanRate =
+        (priorOutageCount + (double) totalOutageCount)
+            / (HORIZON_SECONDS + (nowMillis - startMillis) / 1000.0);
+    Forecast highest = new Forecast(meanRate * seconds, 1 / clusterSize);
     int outageCount = Math.min(1, silentWorkerCount);
     int lossCount = silentWorkerCount;
     if (outageCount > highest.outageCount()) {

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.policy;
 
+import java.util.OptionalDouble;
 import io.lineal.scheduler.state.StageGraph;
 import java.util.BitSet;
 import java.util.List;
@@ -31,17 +32,24 @@ public record ReplicationPolicy(
     public boolean isCopyCheaper() {
       return outageCount * redoSeconds > copySeconds;
     }
+
+    /** Returns whether the copy would be cheaper if an upload showed it to cost only its latency. */
+    public boolean isWorthMeasuring() {
+      return outageCount * redoSeconds > COPY_LATENCY_SECONDS;
+    }
   }
 
   /**
-   * Compares a copy of the stage with its losses until its last consumer ends. Later losses count
-   * for the consumers, whose copies protect against them too.
+   * Compares a copy of the stage with its losses. Those of a deterministic stage count until its
+   * last consumer ends. A copy of any other stage protects all its descendants from a rollback.
    *
    * @param peerCopyCount the copies on peers that replace one in the store, or 0 if none may
+   * @param uploadSeconds the measured time of the stage's uploads, if all slots shared it
    */
-  public Comparison compareCopy(int stageId, int peerCopyCount) {
+  public Comparison compareCopy(int stageId, int peerCopyCount, OptionalDouble uploadSeconds) {
     StageEstimate stage = getEstimate(stageId);
-    int lastConsumerId = graph.getConsumers(stageId).length() - 1;
+    int lastConsumerId =
+        isDeterministic.test(stageId) ? graph.getConsumers(stageId).length() - 1 : estimates.size();
     double readSeconds =
         listDescendants(stageId, lastConsumerId).stream()
             .mapToDouble(StageEstimate::remainingSeconds)
@@ -53,7 +61,14 @@ public record ReplicationPolicy(
     // One copy on peers moves about as many bytes between workers as the stage itself.
     double peerSeconds =
         peerCopyCount == 0 ? Double.POSITIVE_INFINITY : peerCopyCount * stage.seconds();
-    double copySeconds = COPY_LATENCY_SECONDS + Math.min(getStoreSeconds(stageId), peerSeconds);
+    double storeSeconds = getStoreSeconds(stageId);
+    if (uploadSeconds.isPresent()) {
+      // A fast upload shows spare capacity, although not that it suffices for the whole stage.
+      storeSeconds =
+          Math.clamp(
+              uploadSeconds.getAsDouble(), Math.max(0, storeSeconds - exposedSeconds), storeSeconds);
+    }
+    double copySeconds = COPY_LATENCY_SECONDS + Math.min(storeSeconds, peerSeconds);
     double redoSeconds =
         estimateRedoSeconds(
             stageId,
@@ -74,6 +89,17 @@ public record ReplicationPolicy(
                 stageId, lastConsumerId, forecast.lostShare(), StageEstimate::taskSeconds);
     return new Comparison(
         forecast.outageCount() / Math.max(0, 1 - repairShare), redoSeconds, copySeconds);
+  }
+
+  /**
+   * Returns whether the consumers of a nondeterministic stage should wait for its last copies: if
+   * the rollbacks that are expected during that wait would take longer than it.
+   */
+  public boolean shouldAwaitCopies(int stageId, double pendingBytes) {
+    double waitSeconds = COPY_LATENCY_SECONDS + pendingBytes / storeBytesPerSecond;
+    // After a rollback the stage waits for its copy in the store.
+ double rollbackSeconds = leaseSeconds + getEstimate(stageId).seconds() + getStoreSeconds(stageId);
+    return forecasts.apply(waitSeconds).outageCount() * rollbackSeconds > waitSeconds;
   }
 
   /**

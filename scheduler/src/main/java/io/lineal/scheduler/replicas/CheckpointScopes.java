@@ -15,8 +15,11 @@ import io.lineal.scheduler.policy.LossRate;
 import io.lineal.scheduler.policy.ReplicationPolicy;
 import io.lineal.scheduler.policy.StageEstimate;
 import io.lineal.scheduler.state.DurableJob;
+import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Locale;
 
 /**
@@ -31,7 +34,7 @@ public final class CheckpointScopes {
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final CopySpeeds copySpeeds;
-  private final LossRate lossRate = new LossRate();
+  private final LossRate lossRate;
 
   public CheckpointScopes(
       SchedulerConfig config,
@@ -46,15 +49,21 @@ public final class CheckpointScopes {
     this.jobs = jobs;
     this.replicas = replicas;
     this.copySpeeds = copySpeeds;
+    this.lossRate = new LossRate(timers.getNowMillis(), config.reactionMillis());
   }
 
   public static boolean isCheckpointed(StageRun run) {
     return run.replication.copied || isMandatory(run);
   }
 
-  /** Returns whether a batch is accepted only once its first copy is complete. */
+  /** Returns whether a batch waits for its first copy, so that its loss causes no rollback. */
   public static boolean isRequiredBeforeAcceptance(StageRun run) {
     return !run.stage.isDeterministic() && isCheckpointed(run);
+  }
+
+  /** Returns whether that wait is limited once the stage has no batch left to compute. */
+  public static boolean mayAcceptEarly(StageRun run) {
+    return run.replication.acceptsEarly && !isMandatory(run);
   }
 
   private static boolean isMandatory(StageRun run) {
@@ -139,7 +148,7 @@ public final class CheckpointScopes {
   private void evaluateStage(ReplicationPolicy policy, StageRun run) {
     int stageId = run.stage.getId();
     if (run.replication.peerShare > 0
-        || policy.isStoreLagging(stageId, copySpeeds.store.getPendingBytes())) {
+        || policy.isStoreLagging(stageId, copySpeeds.getPendingBytes())) {
       run.replication.peerShare = policy.computePeerShare(stageId);
     }
     // Either the suspected holder returns and was no outage, or the rollback follows anyway.
@@ -147,14 +156,43 @@ public final class CheckpointScopes {
       return;
     }
     if (!isCheckpointed(run)) {
-      ReplicationPolicy.Comparison comparison =
-          policy.compareCopy(stageId, CheckpointTargets.getPeerCopyCount(run));
-      if (!comparison.isCopyCheaper()) {
-        return;
-      }
+      compareCopy(policy, run);
+    }
+    run.replication.acceptsEarly =
+        isRequiredBeforeAcceptance(run)
+            && !policy.shouldAwaitCopies(stageId, (double) copySpeeds.getPendingBytes());
+  }
+
+  private void compareCopy(ReplicationPolicy policy, StageRun run) {
+    int stageId = run.stage.getId();
+    double bytesPerSlot =
+        policy.estimates().get(stageId - 1).outputBytes() / workers.getPlanningSlotCount();
+    ReplicationPolicy.Comparison comparison =
+        policy.compareCopy(
+            stageId,
+            CheckpointTargets.getPeerCopyCount(run),
+            copySpeeds.estimateUploadMillis(run.getId(), bytesPerSlot).stream()
+                .map(millis -> millis / 1000)
+                .findFirst());
+    if (comparison.isCopyCheaper()) {
       run.replication.copied = true;
       run.job.addTimelineEvent(TimelineKind.CHECKPOINT, stageId, describeDecision(comparison));
       markSegmentsChanged(run);
+    } else if (comparison.isWorthMeasuring() && !run.replication.probed) {
+      startProbe(run);
+    }
+  }
+
+  /** Throughput alone does not show whether the store or the workers' links limit a stage. */
+  private void startProbe(StageRun run) {
+    Segment segment =
+        Collections.max(
+            run.attempt.getSegments(), Comparator.comparingLong(next -> next.sizes().sumBytes()));
+    Worker holder = replicas.getStage(run).findHolder(segment);
+    if (holder != null && holder.isServing()) {
+      run.replication.probed = true;
+      replicas.requireUpload(run, segment, holder);
+      copySpeeds.startUpload(segment.id(), segment.sizes().sumBytes(), timers.getNowMillis());
     }
   }
 

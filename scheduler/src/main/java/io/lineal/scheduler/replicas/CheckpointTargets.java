@@ -15,8 +15,6 @@ import java.util.Locale;
  * it cannot take in time. See journal/checkpoint-policy.md.
  */
 final class CheckpointTargets {
-  /** Peers may cost one rollback on top of the one that typically turns checkpoints on. */
-  private static final int MAX_ROLLBACK_COUNT = 2;
 
   private CheckpointTargets() {}
 
@@ -26,18 +24,16 @@ final class CheckpointTargets {
   }
 
   private static boolean mayUsePeers(JobRun job) {
-    if (hasRecomputedWholeStage(job)) {
+    if (hasRecomputedWholeStage(job) || job.state.getRollbackCount() > 0) {
       return false;
     }
-    int rollbackCount = job.state.getRollbackCount();
-    long limit = Integer.toUnsignedLong(job.state.getSetting(Settings.ROLLBACK_LIMIT));
     return switch (job.checkpointTarget) {
       case STORE -> false;
-      case PEER -> rollbackCount == 0;
+      case PEER -> true;
       // checkpoint=always promises that no loss of workers causes a rollback.
       case AUTO ->
           job.checkpointMode == Settings.CheckpointMode.AUTO
-              && rollbackCount < Math.min(MAX_ROLLBACK_COUNT, limit - 1);
+              && job.state.getSetting(Settings.ROLLBACK_LIMIT) != 0;
     };
   }
 

@@ -8,6 +8,7 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.scheduler.state.Segment;
@@ -16,7 +17,6 @@ import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +36,7 @@ public final class ReplicaReconciler {
   private final PeerCopies peerCopies;
   private final CheckpointScopes scopes;
   private final UploadRelays relays;
-
-  /** The source of each copy to the store that is being timed. */
-  private final Map<BatchId, Worker> uploaders = new HashMap<>();
+  private final UploadHedges hedges;
 
   public ReplicaReconciler(
       SchedulerConfig config,
@@ -57,6 +55,7 @@ public final class ReplicaReconciler {
     this.copySpeeds = copySpeeds;
     this.peerCopies = peerCopies;
     this.scopes = scopes;
+    this.hedges = new UploadHedges(timers, workers, jobs, peerCopies);
     this.relays = new UploadRelays(config, timers, workers, jobs, replicas, peerCopies);
   }
 
@@ -146,7 +145,7 @@ public final class ReplicaReconciler {
   private void copyHeldBatch(Execution execution, boolean peerAllowed) {
     BatchId id = execution.getBatch();
     Worker writer = execution.getWorker();
-    if (!writer.getExecutions().containsKey(id.executionId())) {
+    if (!writer.getExecutions().containsKey(id.executionId()) || hedges.findSource(id) != null) {
       return;
     }
     StageRun run = jobs.getHeldRun(id);
@@ -154,7 +153,8 @@ public final class ReplicaReconciler {
         || !CheckpointTargets.choosePeers(run)
         || !peerCopies.tryStartCopy(run, id, writer, List.of(writer))) {
       sendUpload(run, id, writer);
-      startMeasurement(id, Objects.requireNonNull(execution.findReport()).partitionSizes(), writer);
+      hedges.addUpload(id, writer);
+      startMeasurement(id, Objects.requireNonNull(execution.findReport()).partitionSizes());
     }
   }
 
@@ -166,6 +166,11 @@ public final class ReplicaReconciler {
       return;
     }
     BatchId id = segment.id();
+    // The upload of a held batch began before its acceptance.
+if (justAccepted && holder.equals(hedges.findSource(id))) {
+      replicas.requireUpload(run, segment, holder);
+      Objects.requireNonNull(replicas.getWorker(holder).uploads.get(id)).inFlight = true;
+    }
     boolean alreadyUploading = replicas.getPendingUploads(holder).contains(id);
     if (!alreadyUploading
         && (holder.hasCondition(Worker.Condition.DRAINING)
@@ -177,11 +182,14 @@ public final class ReplicaReconciler {
       if (upload != null && !upload.inFlight) {
         upload.inFlight = true;
         sendUpload(run, id, source);
+        if (CheckpointScopes.isRequiredBeforeAcceptance(run) && stage.getHolders(segment).size() == 1) {
+          hedges.addUpload(id, source);
+        }
       }
     }
     // Old segments wait for each other, which would make the store look slow.
     if (justAccepted && replicas.getPendingUploads(holder).contains(id)) {
-      startMeasurement(id, segment.sizes(), holder);
+      startMeasurement(id, segment.sizes());
     }
   }
 
@@ -221,9 +229,8 @@ public final class ReplicaReconciler {
         new CoordinatorMessage.CheckpointSegments(List.of(segment), !run.stage.isDeterministic()));
   }
 
-  private void startMeasurement(BatchId segment, PartitionSizes sizes, Worker writer) {
-    uploaders.put(segment, writer);
-    copySpeeds.store.startTransfer(segment, sizes.sumBytes(), timers.getNowMillis());
+  private void startMeasurement(BatchId segment, PartitionSizes sizes) {
+    copySpeeds.startUpload(segment, sizes.sumBytes(), timers.getNowMillis());
   }
 
   /**
@@ -231,14 +238,33 @@ public final class ReplicaReconciler {
    */
   public void reviewCopies() {
     copySpeeds.measureThroughput(jobs.getCount() == 0, timers.getNowMillis());
-    uploaders.entrySet().removeIf(entry -> !isUploading(entry.getValue(), entry.getKey()));
-    copySpeeds.store.reviewTransfers(uploaders::containsKey, timers.getNowMillis());
+    
+    copySpeeds.reviewUploads(this::hasServingUploader, stage -> jobs.findCurrentRun(stage) != null);
     relays.relayUploads();
   }
 
-  private boolean isUploading(Worker worker, BatchId segment) {
-    return worker.isServing()
-        && (replicas.getPendingUploads(worker).contains(segment)
-            || worker.getExecutions().containsKey(segment.executionId()));
+
+
+  public void hedgeLateUploads(BreakEvenRule rule) {
+    hedges.hedgeLateUploads(this::isUploading, rule);
+  }
+
+  private boolean isUploading(Worker worker, BatchId id) {
+    return replicas.getPendingUploads(worker).contains(id)
+        || worker.getExecutions().containsKey(id.executionId());
+  }
+
+  private boolean hasServingUploader(BatchId id) {
+    Worker source = hedges.findSource(id);
+    if (source != null) {
+      return source.isServing();
+    }
+    StageRun run = jobs.findCurrentRun(id.stage());
+    Segment segment = run == null ? null : run.findAcceptedSegment(id);
+    return run != null
+        && segment != null
+        && replicas.getStage(run).getHolders(segment).stream()
+            .anyMatch(
+                holder -> holder.isServing() && replicas.getPendingUploads(holder).contains(id));
   }
 }

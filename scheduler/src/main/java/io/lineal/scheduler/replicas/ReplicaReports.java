@@ -53,7 +53,7 @@ public final class ReplicaReports {
   public void recordCheckpoint(Worker worker, BatchId id) {
     replicas.getWorker(worker).uploads.remove(id);
     replicas.getWorker(worker).lastUploadMillis = timers.getNowMillis();
-    copySpeeds.store.finishTransfer(id, timers.getNowMillis());
+    copySpeeds.finishUpload(id, timers.getNowMillis());
     StageRun run = jobs.findCurrentRun(id.stage());
     Segment segment = run == null ? null : run.findAcceptedSegment(id);
     if (run == null || segment == null || segment.checkpointed()) {

@@ -9,6 +9,8 @@ import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TaskClaims;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.policy.BreakEvenRule;
+import io.lineal.scheduler.policy.CopySpeeds;
+import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
@@ -48,6 +50,7 @@ public final class SlowSources {
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final CheckpointScopes scopes;
+  private final CopySpeeds copySpeeds;
   private final Map<JobRun, Map<Worker, SourceDelay>> delaysByJob = new LinkedHashMap<>();
 
   /** When all batches of a consumer began to wait for silent sources. */
@@ -60,7 +63,7 @@ public final class SlowSources {
       FailureDetector detector,
       RunningJobs jobs,
       ReplicaMap replicas,
-      CheckpointScopes scopes) {
+      CheckpointScopes scopes, CopySpeeds copySpeeds) {
     this.config = config;
     this.timers = timers;
     this.workers = workers;
@@ -68,6 +71,7 @@ public final class SlowSources {
     this.jobs = jobs;
     this.replicas = replicas;
     this.scopes = scopes;
+ this.copySpeeds = copySpeeds;
   }
 
   /**
@@ -158,9 +162,55 @@ public final class SlowSources {
         }
         if (replicas.getStage(run).hasBypassedHolders()) {
           replicas.getStage(run).setRepairPossible(canRecompute(run));
+          withholdSegments(run);
         }
       }
     }
+  }
+
+  /**
+   * Rows without another source cross the slow link only once: if the consumers have more than one
+   * full read left, the upload gets the link to itself. That stalls them, so the holder must first
+   * have delayed them for longer than a normal upload takes.
+   */
+  private void withholdSegments(StageRun producer) {
+    boolean readRepeatedly = !producer.isRecomputable() && sumRemainingReads(producer) > 1;
+    Map<Worker, Boolean> verdicts = new HashMap<>();
+    replicas
+        .getStage(producer)
+        .withholdUploadingSegments(
+            holder ->
+                readRepeatedly
+                    && verdicts.computeIfAbsent(holder, _ -> isUploadFaster(producer, holder)));
+  }
+
+  private static double sumRemainingReads(StageRun producer) {
+    return producer.job.state.getGraph().getConsumers(producer.stage.getId()).stream()
+        .mapToDouble(
+            consumerId -> {
+              AttemptState attempt = producer.job.state.getStage(consumerId).findAttempt();
+              return attempt == null
+                  ? 1
+                  : 1 - (double) attempt.getAcceptedTaskCount() / attempt.getTaskCount();
+            })
+        .sum();
+  }
+
+  private boolean isUploadFaster(StageRun producer, Worker holder) {
+    SourceDelay delay = delaysByJob.getOrDefault(producer.job, Map.of()).get(holder);
+    double byteCount =
+        listSegments(producer, holder).stream()
+            .filter(segment -> !segment.checkpointed())
+            .mapToDouble(segment -> (double) segment.sizes().sumBytes())
+            .sum();
+    return delay != null
+        && replicas.getWorker(holder).isUploading()
+        && detector
+            .getRule()
+            .shouldStartAlternative(
+                delay.millis,
+                0,
+                copySpeeds.estimateUploadMillis(producer.getId(), byteCount).orElse(0));
   }
 
   private void reviewDelays(JobRun job, Map<Worker, SourceDelay> delays) {
@@ -183,6 +233,9 @@ public final class SlowSources {
                       delay.millis,
                       Math.max(typicalMillis, settledMillis),
                       estimateAlternativeMillis(producer, segments))) {
+                if (delay.bypassedAtMillis.isEmpty()) {
+                  scopes.recordLoss();
+                }
                 delay.bypassedAtMillis.put(producer.stage.getId(), delay.millis);
                 // Each of its segments delays all workers, which outweighs whatever work it could
                 // do.

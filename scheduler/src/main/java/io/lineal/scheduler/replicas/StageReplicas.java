@@ -13,18 +13,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks which workers hold each accepted segment of a shuffle attempt. A segment without a
  * checkpoint is <em>unreadable</em> while its holder is suspected, or is <em>bypassed</em> in
- * favour of a recomputation, and <em>lost</em> once it has no holder. Unreadable is enough to
+ * favour of a recomputation or an upload, and <em>lost</em> once it has no holder. Unreadable is enough to
  * recompute; only lost is enough to roll back.
  */
 public final class StageReplicas {
@@ -48,6 +50,9 @@ public final class StageReplicas {
    * preferred.
    */
   private final Map<BatchId, Set<Worker>> bypassedHolders = new LinkedHashMap<>();
+
+  /** The segments that readers must not fetch until their slow holder has uploaded them. */
+  private final Set<BatchId> withheldSegments = new LinkedHashSet<>();
 
   private boolean repairPossible;
   private int restoreCount;
@@ -96,13 +101,14 @@ public final class StageReplicas {
   }
 
   boolean hasBypassedHolders() {
-    return !bypassedHolders.isEmpty();
+    return !bypassedHolders.isEmpty() || !withheldSegments.isEmpty();
   }
 
-  /** Returns the holder to which readers are sent. A slow one stays while it is the only source. */
+  /** Returns the holder to which readers are sent. A slow one stays if nothing else is planned. */
   private @Nullable Worker findListedHolder(Segment segment) {
     Worker holder = findHolder(segment);
-    return holder != null && segment.checkpointed() && !isPrompt(segment, holder) ? null : holder;
+    boolean replaceable = segment.checkpointed() || withheldSegments.contains(segment.id());
+    return holder != null && replaceable && !isPrompt(segment, holder) ? null : holder;
   }
 
   void bypassHolder(Segment segment, Worker holder) {
@@ -115,6 +121,22 @@ public final class StageReplicas {
     if (repairPossible != possible) {
       repairPossible = possible;
       for (BatchId id : bypassedHolders.keySet()) {
+        updateAvailability(Objects.requireNonNull(attempt.findSegment(id.tasks().start())));
+      }
+    }
+  }
+
+  /** Withholds the segments that a bypassed holder in {@code holderFilter} is uploading. */
+  void withholdUploadingSegments(Predicate<Worker> holderFilter) {
+    Set<BatchId> ids = new LinkedHashSet<>(bypassedHolders.keySet());
+    ids.addAll(withheldSegments);
+    for (BatchId id : ids) {
+      boolean withheld =
+          bypassedHolders.getOrDefault(id, Set.of()).stream()
+              .anyMatch(
+                  holder ->
+                      map.getPendingUploads(holder).contains(id) && holderFilter.test(holder));
+      if (withheld ? withheldSegments.add(id) : withheldSegments.remove(id)) {
         updateAvailability(Objects.requireNonNull(attempt.findSegment(id.tasks().start())));
       }
     }
@@ -170,7 +192,8 @@ public final class StageReplicas {
   public void updateAvailability(Segment segment) {
     Worker holder = findHolder(segment);
     boolean prompt = holder != null && isPrompt(segment, holder);
-    boolean served = prompt || (holder != null && holder.isServing() && !repairPossible);
+    boolean replaceable = repairPossible || withheldSegments.contains(segment.id());
+    boolean served = prompt || (holder != null && holder.isServing() && !replaceable);
     boolean unreadable = !segment.checkpointed() && !served;
     boolean lost = !segment.checkpointed() && holder == null;
     TaskRange tasks = segment.getTasks();

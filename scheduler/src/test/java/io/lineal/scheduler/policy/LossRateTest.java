@@ -8,16 +8,18 @@ import org.junit.jupiter.api.Test;
 class LossRateTest {
   private static final long DAY_MILLIS = 86_400_000;
 
-  private final LossRate rate = new LossRate();
+  private final LossRate rate = new LossRate(0, 750);
 
   @Test
-  void expectsThreePercentPerHourWithoutRecentLosses() {
-    assertThat(rate.forecastOutages(3600, 0, 400, 0).outageCount()).isCloseTo(12, within(1e-9));
+  void startsAtTheRateOfPromiseP5AndLowersItWhileNothingFails() {
+    assertThat(rate.forecastOutages(600, 0, 401, 0).outageCount()).isCloseTo(20, within(1e-9));
+    assertThat(rate.forecastOutages(600, DAY_MILLIS, 401, 0).outageCount())
+        .isCloseTo(20 / 25.0, within(1e-9));
+  }
 
-    rate.addLoss(0);
-
-    assertThat(rate.forecastOutages(3600, DAY_MILLIS, 400, 0).outageCount())
-        .isCloseTo(12, within(1e-9));
+  @Test
+  void expectsNoOutageOfALoneWorker() {
+    assertThat(rate.forecastOutages(3600, 0, 1, 0).outageCount()).isZero();
   }
 
   @Test
@@ -35,7 +37,7 @@ class LossRateTest {
       rate.addLoss(timeMillis);
     }
 
-    assertThat(rate.forecastOutages(300, DAY_MILLIS, 400, 0).outageCount()).isBetween(8.0, 10.0);
+    assertThat(rate.forecastOutages(300, DAY_MILLIS, 400, 0).outageCount()).isCloseTo(10, within(1.0));
   }
 
   @Test
@@ -44,13 +46,13 @@ class LossRateTest {
       rate.addLoss(index);
     }
 
-    assertThat(rate.forecastOutages(60, 60_000, 400, 0))
+    assertThat(rate.forecastOutages(10, 10_000, 400, 0))
         .isEqualTo(new LossRate.Forecast(0.5, 0.05));
   }
 
   @Test
   void countsSilentWorkersOnlyWhileTheyAreSilent() {
     assertThat(rate.forecastOutages(20, 0, 60, 3)).isEqualTo(new LossRate.Forecast(1, 0.05));
-    assertThat(rate.forecastOutages(20, 0, 60, 0).outageCount()).isCloseTo(0.01, within(1e-9));
+    assertThat(rate.forecastOutages(20, 0, 61, 0).outageCount()).isCloseTo(0.1, within(1e-9));
   }
 }

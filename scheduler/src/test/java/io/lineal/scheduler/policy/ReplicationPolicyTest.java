@@ -3,6 +3,7 @@ package io.lineal.scheduler.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.OptionalDouble;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
@@ -25,6 +26,7 @@ class ReplicationPolicyTest {
   private static final int RANDOM_ID = 2;
   private static final int SMALL_ID = 3;
   private static final double STORE_BYTES_PER_SECOND = 1e9;
+  private static final OptionalDouble UNMEASURED = OptionalDouble.empty();
   private static final List<StageEstimate> ESTIMATES =
       List.of(
           new StageEstimate(80, 80, 10, 1, 30e9),
@@ -65,13 +67,13 @@ class ReplicationPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100000, '[]'", "1000, '[3]'", "100, '[2, 3]'", "10, '[1, 2, 3]'"})
+  @CsvSource({"100000, '[]'", "2500, '[3]'", "100, '[2, 3]'", "10, '[1, 2, 3]'"})
   void copiesMoreStagesAsOutagesGetMoreFrequent(double secondsPerOutage, String expectedIds) {
     ReplicationPolicy policy = createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of());
 
     assertThat(
             IntStream.of(SCAN_ID, RANDOM_ID, SMALL_ID)
-                .filter(stageId -> policy.compareCopy(stageId, 0).isCopyCheaper())
+                .filter(stageId -> policy.compareCopy(stageId, 0, UNMEASURED).isCopyCheaper())
                 .boxed()
                 .toList())
         .hasToString(expectedIds);
@@ -84,12 +86,12 @@ class ReplicationPolicyTest {
 
     assertThat(
             createPolicy(1, STORE_BYTES_PER_SECOND, Set.of(RANDOM_ID))
-                .compareCopy(SMALL_ID, 0)
+                .compareCopy(SMALL_ID, 0, UNMEASURED)
                 .redoSeconds())
         .isCloseTo(repairSeconds, within(1e-9));
     assertThat(
             createPolicy(1, STORE_BYTES_PER_SECOND, Set.of())
-                .compareCopy(SMALL_ID, 0)
+                .compareCopy(SMALL_ID, 0, UNMEASURED)
                 .redoSeconds())
         .isCloseTo(repairSeconds + rollbackSeconds, within(1e-9));
   }
@@ -101,22 +103,22 @@ class ReplicationPolicyTest {
     // One repair takes at least a task and 5% of the scan, which is 5 s.
     assertThat(
             createPolicy(1 / 6.0, slowStoreBytesPerSecond, Set.of())
-                .compareCopy(SCAN_ID, 0)
+                .compareCopy(SCAN_ID, 0, UNMEASURED)
                 .isCopyCheaper())
         .isFalse();
     assertThat(
             createPolicy(1 / 4.0, slowStoreBytesPerSecond, Set.of())
-                .compareCopy(SCAN_ID, 0)
+                .compareCopy(SCAN_ID, 0, UNMEASURED)
                 .isCopyCheaper())
         .isTrue();
   }
 
   @Test
   void peersBoundTheCostOfASlowStore() {
-    ReplicationPolicy policy = createPolicy(1 / 100.0, STORE_BYTES_PER_SECOND / 100, Set.of());
+    ReplicationPolicy policy = createPolicy(1 / 300.0, STORE_BYTES_PER_SECOND / 100, Set.of());
 
-    assertThat(policy.compareCopy(RANDOM_ID, 0).isCopyCheaper()).isFalse();
-    assertThat(policy.compareCopy(RANDOM_ID, 2).isCopyCheaper()).isTrue();
+    assertThat(policy.compareCopy(RANDOM_ID, 0, UNMEASURED).isCopyCheaper()).isFalse();
+    assertThat(policy.compareCopy(RANDOM_ID, 2, UNMEASURED).isCopyCheaper()).isTrue();
   }
 
   @ParameterizedTest
@@ -125,5 +127,26 @@ class ReplicationPolicyTest {
       double storeBytesPerSecond, double expectedShare) {
     assertThat(createPolicy(1, storeBytesPerSecond, Set.of()).computePeerShare(RANDOM_ID))
         .isCloseTo(expectedShare, within(0.001));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1e9, 2, 2", "1e9, 100, 30", "1e8, 2, 180"})
+  void aMeasuredUploadLowersThePriceUnlessTheStoreCannotTakeTheStageInTime(
+      double storeBytesPerSecond, double uploadSeconds, double expectedSeconds) {
+    assertThat(
+            createPolicy(1, storeBytesPerSecond, Set.of())
+                .compareCopy(SCAN_ID, 0, OptionalDouble.of(uploadSeconds))
+                .copySeconds())
+        .isCloseTo(expectedSeconds + 0.1, within(1e-9));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"71, false", "69, true"})
+  void awaitsTheLastCopiesOnlyIfOutagesAreMoreFrequentThanARollbackIsLong(
+      double secondsPerOutage, boolean expected) {
+    assertThat(
+            createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of())
+                .shouldAwaitCopies(RANDOM_ID, 5e9))
+        .isEqualTo(expected);
   }
 }

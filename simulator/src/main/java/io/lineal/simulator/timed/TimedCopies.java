@@ -1,5 +1,6 @@
 package io.lineal.simulator.timed;
 
+import java.util.List;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
@@ -18,6 +19,7 @@ final class TimedCopies {
   private final TimedCluster cluster;
   private final Machine machine;
   private final Consumer<WorkerMessage> leader;
+  private final Deque<BatchId> urgentUploads = new ArrayDeque<>();
   private final Deque<BatchId> waitingUploads = new ArrayDeque<>();
   private final Deque<CoordinatorMessage.CopySegment> waitingDownloads = new ArrayDeque<>();
   private int uploadCount;
@@ -72,11 +74,7 @@ final class TimedCopies {
   }
 
   void uploadSegments(CoordinatorMessage.CheckpointSegments request) {
-    if (request.urgent()) {
-      request.segments().reversed().forEach(waitingUploads::addFirst);
-    } else {
-      waitingUploads.addAll(request.segments());
-    }
+    (request.urgent() ? urgentUploads : waitingUploads).addAll(request.segments());
     startCopies();
   }
 
@@ -87,9 +85,10 @@ final class TimedCopies {
 
   private void startCopies() {
     int uploadLimit = Math.max(MIN_UPLOAD_LIMIT, cluster.hardware.slotCount() / 2);
-    for (; uploadCount < uploadLimit && !waitingUploads.isEmpty(); uploadCount++) {
-      startUpload(waitingUploads.removeFirst());
-    }
+    for (Deque<BatchId> queue : List.of(urgentUploads, waitingUploads)) {
+ for (; uploadCount < uploadLimit && !queue.isEmpty(); uploadCount++) {
+      startUpload(queue.removeFirst());
+    }}
     for (; downloadCount < MAX_DOWNLOAD_COUNT && !waitingDownloads.isEmpty(); downloadCount++) {
       Download _ = new Download(waitingDownloads.removeFirst());
     }

@@ -2,6 +2,9 @@ package io.lineal.simulator.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.params.provider.EnumSource;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
@@ -17,6 +20,21 @@ class FirstJobTest {
   private static final KillSchedule NO_KILLS = KillPattern.NONE.createSchedule(1);
   private static final double ONE_MINUTE_CPU_FACTOR = 4;
 
+  private static TimedCluster createCluster() {
+    Workload workload = new Workload(JobShape.REALISTIC_ROWS, 1, 2000, ONE_MINUTE_CPU_FACTOR);
+    return new TimedCluster(workload, HARDWARE, SchedulerConfig.DEFAULT, 0);
+  }
+
+  private static double getBaseSeconds() {
+    return runJob(createCluster(), Map.of("checkpoint", "never")).wallSeconds();
+  }
+
+  private static JobStatus runJob(TimedCluster cluster, Map<String, String> settings) {
+    JobStatus status = cluster.runJob(settings, NO_KILLS, 7_200_000).status();
+    assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
+    return status;
+  }
+
   private static JobStatus runJob(
       double cpuFactor, String checkpointMode, KillSchedule kills, long seed) {
     Workload workload = new Workload(JobShape.REALISTIC_ROWS, 1, 2000, cpuFactor);
@@ -28,12 +46,38 @@ class FirstJobTest {
     return status;
   }
 
-  @Test
-  void aShortJobPaysAlmostNothingForCopies() {
-    double baseSeconds = runJob(ONE_MINUTE_CPU_FACTOR, "never", NO_KILLS, 0).wallSeconds();
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "store"})
+  void aJobOfAMinuteCopiesItsRandomStageBesideItsWork(String target) {
+    JobStatus status = runJob(createCluster(), Map.of("checkpoint.target", target));
 
-    assertThat(runJob(ONE_MINUTE_CPU_FACTOR, "auto", NO_KILLS, 0).wallSeconds())
-        .isLessThan(1.03 * baseSeconds);
+    assertThat(status.timeline())
+        .anyMatch(event -> event.kind().equals("CHECKPOINT") && Objects.equals(event.stageId(), 2));
+    assertThat(status.wallSeconds()).isLessThan(1.08 * getBaseSeconds());
+  }
+
+  @Test
+  void fourWorkersCopyNothingInAJobOfSeconds() {
+    TimedCluster cluster =
+        new TimedCluster(
+            new Workload(JobShape.REALISTIC_ROWS, 0.5, 500, 1),
+            new Hardware(4, 4, 1e9, 4e9, 9000),
+            SchedulerConfig.DEFAULT,
+            0);
+
+    JobStatus status = runJob(cluster, Map.of());
+
+    assertThat(status.wallSeconds()).isBetween(5.0, 15.0);
+    assertThat(status.timeline()).noneMatch(event -> event.kind().equals("CHECKPOINT"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aGrayFailureCostsLittleAndNoRollback(GrayFailure failure) {
+    JobStatus status = runJob(createCluster().addGrayFailures(List.of(failure)), Map.of());
+
+    assertThat(status.rollbackCount()).isZero();
+    assertThat(status.wallSeconds()).isLessThan(1.15 * getBaseSeconds());
   }
 
   @Test
