@@ -192,7 +192,11 @@ class GrayFailureTest {
     waitForSources(3000, false, _ -> LongStream.of(1));
 
     assertThat(
-            cluster.getMessages(CoordinatorMessage.UpdateSegments.class).getLast().sources().stream()
+            cluster
+                .getMessages(CoordinatorMessage.UpdateSegments.class)
+                .getLast()
+                .sources()
+                .stream()
                 .anyMatch(source -> source.worker() == null))
         .isEqualTo(expectedWithheld);
     cluster.completeCheckpoints();

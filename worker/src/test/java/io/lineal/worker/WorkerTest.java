@@ -407,6 +407,26 @@ class WorkerTest {
     return id;
   }
 
+  @Test
+  void keepsAJobsSegmentsInMemoryOnceItsDiskHasDamagedOne() throws Exception {
+    assertThat(isDamagedWithoutItsFile(runProducer())).isTrue();
+    BatchId repair = runProducer();
+
+    assertThat(isDamagedWithoutItsFile(repair)).isFalse();
+    listSegment(repair, address, false);
+    startBatch(CONSUMER, false);
+    assertThat(leader.receiveMessage(BatchSucceeded.class).metrics().inputRowCount())
+        .isEqualTo(ROW_COUNT);
+  }
+
+  private boolean isDamagedWithoutItsFile(BatchId segment) throws Exception {
+    for (Path file : listFiles()) {
+      Files.delete(file);
+    }
+    leader.sendMessage(new CoordinatorMessage.VerifySegment(segment));
+    return leader.receiveMessage(WorkerMessage.SegmentVerified.class).damaged();
+  }
+
   private BatchId runProducer() throws InterruptedException {
     startBatch(PRODUCER, false);
     return leader.receiveMessage(BatchSucceeded.class).batch();

@@ -108,7 +108,8 @@ final class BatchAcceptance {
     for (StageRun run : List.copyOf(job.runnableStages)) {
       if (CheckpointScopes.mayAcceptEarly(run)
           && run.claims.pending.getCount() == 0
-          && run.claims.getClaims().stream().allMatch(claim -> findHeldExecution(claim) != null) && hasWaitedForBacklog(run)) {
+          && run.claims.getClaims().stream().allMatch(claim -> findHeldExecution(claim) != null)
+          && hasWaitedForBacklog(run)) {
         for (TaskClaims.Claim claim : List.copyOf(run.claims.getClaims())) {
           Execution execution = Objects.requireNonNull(findHeldExecution(claim));
           acceptBatch(run, execution, Objects.requireNonNull(execution.findReport()));

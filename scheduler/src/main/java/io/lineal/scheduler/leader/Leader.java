@@ -88,7 +88,8 @@ public final class Leader {
     replicaReconciler =
         new ReplicaReconciler(
             config, timers, workers, jobs, replicas, copySpeeds, peerCopies, scopes);
-    slowSources = new SlowSources(config, timers, workers, detector, jobs, replicas, scopes, copySpeeds);
+    slowSources =
+        new SlowSources(config, timers, workers, detector, jobs, replicas, scopes, copySpeeds);
     cleanup = new Cleanup(config, jobTable, outbox, timers, ids);
     lifecycle =
         new JobLifecycle(
@@ -199,7 +200,7 @@ public final class Leader {
     List.copyOf(jobs.getJobs()).forEach(acceptance::acceptLastHeldBatches);
     reconcileState();
     replicaReconciler.hedgeLateUploads(detector.getRule());
- isolation.updateReservations();
+    isolation.updateReservations();
     replicas.publishDueChanges();
     long intervalMillis = timers.getNowMillis() - reviewTimeMillis;
     jobs.getJobs()

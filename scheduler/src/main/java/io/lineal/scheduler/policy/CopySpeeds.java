@@ -1,11 +1,11 @@
 package io.lineal.scheduler.policy;
 
-import java.util.OptionalDouble;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.Predicate;
 
 /**
@@ -42,8 +42,6 @@ public final class CopySpeeds {
   public void startUpload(BatchId segment, long byteCount, long nowMillis) {
     uploads.putIfAbsent(segment, new Upload(byteCount, nowMillis));
   }
-
-
 
   public void finishUpload(BatchId segment, long nowMillis) {
     Upload upload = uploads.remove(segment);
@@ -86,7 +84,8 @@ public final class CopySpeeds {
     } else {
       storeBytesPerMilli =
           Math.max(
-              storeBytesPerMilli, (double) bytesSinceIdle / Math.max(1, nowMillis - idleTimeMillis));
+              storeBytesPerMilli,
+              (double) bytesSinceIdle / Math.max(1, nowMillis - idleTimeMillis));
     }
   }
 

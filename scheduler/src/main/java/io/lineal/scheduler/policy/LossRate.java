@@ -32,7 +32,9 @@ public final class LossRate {
 
   private long totalOutageCount;
 
-  /** Losses within {@code reactionMillis} of the first are one outage, which stalls readers once. */
+  /**
+   * Losses within {@code reactionMillis} of the first are one outage, which stalls readers once.
+   */
   public LossRate(long startMillis, long reactionMillis) {
     this.startMillis = startMillis;
     this.reactionMillis = reactionMillis;

@@ -1,9 +1,9 @@
 package io.lineal.scheduler.policy;
 
-import java.util.OptionalDouble;
 import io.lineal.scheduler.state.StageGraph;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.function.DoubleFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
@@ -33,7 +33,9 @@ public record ReplicationPolicy(
       return outageCount * redoSeconds > copySeconds;
     }
 
-    /** Returns whether the copy would be cheaper if an upload showed it to cost only its latency. */
+    /**
+     * Returns whether the copy would be cheaper if an upload showed it to cost only its latency.
+     */
     public boolean isWorthMeasuring() {
       return outageCount * redoSeconds > COPY_LATENCY_SECONDS;
     }
@@ -66,7 +68,9 @@ public record ReplicationPolicy(
       // A fast upload shows spare capacity, although not that it suffices for the whole stage.
       storeSeconds =
           Math.clamp(
-              uploadSeconds.getAsDouble(), Math.max(0, storeSeconds - exposedSeconds), storeSeconds);
+              uploadSeconds.getAsDouble(),
+              Math.max(0, storeSeconds - exposedSeconds),
+              storeSeconds);
     }
     double copySeconds = COPY_LATENCY_SECONDS + Math.min(storeSeconds, peerSeconds);
     double redoSeconds =
@@ -98,7 +102,8 @@ public record ReplicationPolicy(
   public boolean shouldAwaitCopies(int stageId, double pendingBytes) {
     double waitSeconds = COPY_LATENCY_SECONDS + pendingBytes / storeBytesPerSecond;
     // After a rollback the stage waits for its copy in the store.
- double rollbackSeconds = leaseSeconds + getEstimate(stageId).seconds() + getStoreSeconds(stageId);
+    double rollbackSeconds =
+        leaseSeconds + getEstimate(stageId).seconds() + getStoreSeconds(stageId);
     return forecasts.apply(waitSeconds).outageCount() * rollbackSeconds > waitSeconds;
   }
 

@@ -167,7 +167,7 @@ public final class ReplicaReconciler {
     }
     BatchId id = segment.id();
     // The upload of a held batch began before its acceptance.
-if (justAccepted && holder.equals(hedges.findSource(id))) {
+    if (justAccepted && holder.equals(hedges.findSource(id))) {
       replicas.requireUpload(run, segment, holder);
       Objects.requireNonNull(replicas.getWorker(holder).uploads.get(id)).inFlight = true;
     }
@@ -182,7 +182,8 @@ if (justAccepted && holder.equals(hedges.findSource(id))) {
       if (upload != null && !upload.inFlight) {
         upload.inFlight = true;
         sendUpload(run, id, source);
-        if (CheckpointScopes.isRequiredBeforeAcceptance(run) && stage.getHolders(segment).size() == 1) {
+        if (CheckpointScopes.isRequiredBeforeAcceptance(run)
+            && stage.getHolders(segment).size() == 1) {
           hedges.addUpload(id, source);
         }
       }
@@ -238,12 +239,10 @@ if (justAccepted && holder.equals(hedges.findSource(id))) {
    */
   public void reviewCopies() {
     copySpeeds.measureThroughput(jobs.getCount() == 0, timers.getNowMillis());
-    
+
     copySpeeds.reviewUploads(this::hasServingUploader, stage -> jobs.findCurrentRun(stage) != null);
     relays.relayUploads();
   }
-
-
 
   public void hedgeLateUploads(BreakEvenRule rule) {
     hedges.hedgeLateUploads(this::isUploading, rule);

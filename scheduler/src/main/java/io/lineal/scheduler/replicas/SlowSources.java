@@ -63,7 +63,8 @@ public final class SlowSources {
       FailureDetector detector,
       RunningJobs jobs,
       ReplicaMap replicas,
-      CheckpointScopes scopes, CopySpeeds copySpeeds) {
+      CheckpointScopes scopes,
+      CopySpeeds copySpeeds) {
     this.config = config;
     this.timers = timers;
     this.workers = workers;
@@ -71,7 +72,7 @@ public final class SlowSources {
     this.jobs = jobs;
     this.replicas = replicas;
     this.scopes = scopes;
- this.copySpeeds = copySpeeds;
+    this.copySpeeds = copySpeeds;
   }
 
   /**

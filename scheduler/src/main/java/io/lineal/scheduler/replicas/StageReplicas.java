@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tracks which workers hold each accepted segment of a shuffle attempt. A segment without a
  * checkpoint is <em>unreadable</em> while its holder is suspected, or is <em>bypassed</em> in
- * favour of a recomputation or an upload, and <em>lost</em> once it has no holder. Unreadable is enough to
- * recompute; only lost is enough to roll back.
+ * favour of a recomputation or an upload, and <em>lost</em> once it has no holder. Unreadable is
+ * enough to recompute; only lost is enough to roll back.
  */
 public final class StageReplicas {
   private final ReplicaMap map;

@@ -2,11 +2,10 @@ package io.lineal.scheduler.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.StageAttempt;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.TaskRange;
-import io.lineal.core.message.BatchMetrics;
 import org.junit.jupiter.api.Test;
 
 class CopySpeedsTest {

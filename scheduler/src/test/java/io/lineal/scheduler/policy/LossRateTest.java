@@ -37,7 +37,8 @@ class LossRateTest {
       rate.addLoss(timeMillis);
     }
 
-    assertThat(rate.forecastOutages(300, DAY_MILLIS, 400, 0).outageCount()).isCloseTo(10, within(1.0));
+    assertThat(rate.forecastOutages(300, DAY_MILLIS, 400, 0).outageCount())
+        .isCloseTo(10, within(1.0));
   }
 
   @Test

@@ -20,6 +20,7 @@ import io.lineal.shuffle.transport.store.CheckpointQueue;
 import io.lineal.shuffle.transport.store.Checkpoints;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.shuffle.transport.store.LocalSegments;
+import io.lineal.shuffle.transport.store.MemoryCopies;
 import io.lineal.storage.Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -49,6 +50,7 @@ public final class Exchange implements AutoCloseable {
   final BlockPool pool = new BlockPool();
   final TransferCost transferCost;
   final CheckpointQueue uploads;
+  final MemoryCopies memoryCopies;
   final PeerCopies downloads;
   private final Config config;
   private final Store store;
@@ -65,6 +67,7 @@ public final class Exchange implements AutoCloseable {
         new TransferCost(
             !Addresses.resolveAddress(config.bindAddress()).getAddress().isLoopbackAddress());
     client = new ShuffleClient(config.security());
+    memoryCopies = new MemoryCopies(config.fetchBudget());
     uploads = new CheckpointQueue(Math.max(MIN_UPLOAD_COUNT, config.slotCount() / 2), segments);
     downloads = new PeerCopies(client, segments);
   }
@@ -100,7 +103,11 @@ public final class Exchange implements AutoCloseable {
   /** Reads a whole segment, and returns true only if that shows it to be missing or corrupt. */
   public boolean detectDamage(BatchId id) {
     LocalSegment segment = segments.findSegment(id);
-    return segment == null || segment.detectDamage();
+    if (segment != null && segment.detectDamage()) {
+      memoryCopies.recordDamage(id.stage());
+      return true;
+    }
+    return segment == null;
   }
 
   public void deleteSegment(BatchId id) {
@@ -144,6 +151,7 @@ public final class Exchange implements AutoCloseable {
 
   void discardStages(Predicate<StageAttempt> filter) {
     uploads.cancelRequests(filter);
+    memoryCopies.forgetStages(filter);
     segments.deleteSegments(filter);
     server.removeStages(filter);
   }

@@ -7,6 +7,7 @@ import io.lineal.core.task.PageSink;
 import io.lineal.shuffle.format.write.SegmentWriter;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.shuffle.transport.store.LocalSegments;
+import io.lineal.shuffle.transport.store.MemoryCopies;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the rows of one batch with their partitions, and stores them as one segment. */
@@ -22,11 +23,14 @@ public final class ExchangeSink implements PageSink, AutoCloseable {
   private final BatchId id;
   private final SegmentWriter writer;
   private final LocalSegments segments;
+  private final MemoryCopies memoryCopies;
 
-  ExchangeSink(BatchId id, SegmentWriter writer, LocalSegments segments) {
+  ExchangeSink(
+      BatchId id, SegmentWriter writer, LocalSegments segments, MemoryCopies memoryCopies) {
     this.id = id;
     this.writer = writer;
     this.segments = segments;
+    this.memoryCopies = memoryCopies;
   }
 
   @Override
@@ -42,6 +46,7 @@ public final class ExchangeSink implements PageSink, AutoCloseable {
   public FinishedSegment finishSegment() {
     SegmentWriter.Result result = writer.finishSegment();
     LocalSegment segment = new LocalSegment(id, result.file(), result.byteCount(), result.index());
+    memoryCopies.copyIfNeeded(segment);
     return new FinishedSegment(
         result.byteCount(), result.partitionSizes(), () -> segments.addOriginal(segment));
   }

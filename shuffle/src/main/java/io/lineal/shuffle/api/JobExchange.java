@@ -60,7 +60,8 @@ public final class JobExchange implements AutoCloseable {
       return new ExchangeSink(
           batch,
           new SegmentWriter(batch, output, path, exchange.pool, memoryBytes),
-          exchange.segments);
+          exchange.segments,
+          exchange.memoryCopies);
     } catch (IOException e) {
       throw exchange.createWriteFailure(e);
     }

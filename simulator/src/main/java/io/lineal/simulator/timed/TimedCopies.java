@@ -1,11 +1,11 @@
 package io.lineal.simulator.timed;
 
-import java.util.List;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One worker's uploads and downloads of whole segments, as many at once as a real worker has. */
@@ -86,9 +86,10 @@ final class TimedCopies {
   private void startCopies() {
     int uploadLimit = Math.max(MIN_UPLOAD_LIMIT, cluster.hardware.slotCount() / 2);
     for (Deque<BatchId> queue : List.of(urgentUploads, waitingUploads)) {
- for (; uploadCount < uploadLimit && !queue.isEmpty(); uploadCount++) {
-      startUpload(queue.removeFirst());
-    }}
+      for (; uploadCount < uploadLimit && !queue.isEmpty(); uploadCount++) {
+        startUpload(queue.removeFirst());
+      }
+    }
     for (; downloadCount < MAX_DOWNLOAD_COUNT && !waitingDownloads.isEmpty(); downloadCount++) {
       Download _ = new Download(waitingDownloads.removeFirst());
     }

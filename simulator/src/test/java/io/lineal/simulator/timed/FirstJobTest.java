@@ -2,16 +2,16 @@ package io.lineal.simulator.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Objects;
-import org.junit.jupiter.params.provider.EnumSource;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.scheduler.api.SchedulerConfig;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code checkpoint=auto} on 60 workers that have run no job and seen no loss, in virtual time. */

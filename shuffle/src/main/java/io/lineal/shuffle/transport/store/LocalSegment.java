@@ -2,6 +2,8 @@ package io.lineal.shuffle.transport.store;
 
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.message.BatchId;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.shuffle.format.SegmentBytes;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.SliceReader;
@@ -9,15 +11,36 @@ import io.lineal.shuffle.format.SliceSink;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** A complete segment file on this worker. Thread-safe. */
 public final class LocalSegment {
+  private record MemoryCopy(byte[] bytes, MemoryBudget budget) implements SegmentBytes {
+    @Override
+    public void readBytes(long offset, ByteBuffer target) throws EOFException {
+      if (offset < 0 || offset + target.remaining() > bytes.length) {
+        throw new EOFException("Offset " + offset + " is outside the segment's memory copy");
+      }
+      target.put(bytes, (int) offset, target.remaining());
+    }
+
+    @Override
+    public int getPreferredReadBytes() {
+      return SegmentFile.EXTENT_BYTES;
+    }
+  }
+
+  private static final System.Logger LOG = System.getLogger(LocalSegment.class.getName());
+
   private final BatchId id;
   private final Path file;
   private final long byteCount;
   private final ReadAhead readAhead;
+  private final AtomicReference<@Nullable MemoryCopy> memoryCopy = new AtomicReference<>();
 
   /** Indexes grow with the data on disk, so they yield to other uses of the heap. */
   private volatile SoftReference<SegmentIndex> cachedIndex;
@@ -55,14 +78,49 @@ public final class LocalSegment {
   }
 
   public void readSlices(SliceReader reader, SliceSink sink) throws IOException {
+    MemoryCopy copy = memoryCopy.get();
+    if (copy != null) {
+      reader.readSlices(getIndex(copy), copy, sink);
+      return;
+    }
     try (SegmentFile source = openFile()) {
-      SegmentIndex index = cachedIndex.get();
-      if (index == null) {
-        index = SegmentIndex.readIndex(source, id);
-        cachedIndex = new SoftReference<>(index);
-      }
       reader.readSlices(
-          index, source, sink, (start, end) -> readAhead.loadBlocks(source, start, end));
+          getIndex(source), source, sink, (start, end) -> readAhead.loadBlocks(source, start, end));
+    }
+  }
+
+  private SegmentIndex getIndex(SegmentBytes source) throws IOException {
+    SegmentIndex index = cachedIndex.get();
+    if (index == null) {
+      index = SegmentIndex.readIndex(source, id);
+      cachedIndex = new SoftReference<>(index);
+    }
+    return index;
+  }
+
+  /** Serves slices from memory from now on, unless the file is already damaged or too large. */
+  void loadIntoMemory(MemoryBudget budget) {
+    if (byteCount >= Integer.MAX_VALUE || !budget.tryReserve(byteCount)) {
+      return;
+    }
+    try (SegmentFile source = openFile()) {
+      MemoryCopy copy = new MemoryCopy(new byte[(int) byteCount], budget);
+      source.readBytes(0, ByteBuffer.wrap(copy.bytes()));
+      SliceReader.verifySegment(copy, id);
+      memoryCopy.set(copy);
+    } catch (IOException | CorruptFrameException e) {
+      LOG.log(System.Logger.Level.INFO, "Cannot load " + file + " into memory: " + e);
+    } finally {
+      if (memoryCopy.get() == null) {
+        budget.release(byteCount);
+      }
+    }
+  }
+
+  void releaseMemory() {
+    MemoryCopy copy = memoryCopy.getAndSet(null);
+    if (copy != null) {
+      copy.budget().release(byteCount);
     }
   }
 
@@ -76,8 +134,11 @@ public final class LocalSegment {
         || failure instanceof CorruptFrameException;
   }
 
-  /** Reads the whole file, and returns true only if that shows it to be missing or corrupt. */
+  /** Returns true only if a whole read shows the segment to be missing or corrupt. */
   public boolean detectDamage() {
+    if (memoryCopy.get() != null) {
+      return false;
+    }
     try (SegmentFile source = openFile()) {
       SliceReader.verifySegment(source, id);
       return false;

@@ -142,6 +142,7 @@ public final class LocalSegments {
    */
   private static void deleteInBackground(@Nullable LocalSegment segment) {
     if (segment != null) {
+      segment.releaseMemory();
       DELETER.execute(() -> SegmentFile.deleteFile(segment.getFile()));
     }
   }
