@@ -148,7 +148,7 @@ public final class CheckpointScopes {
   private void evaluateStage(ReplicationPolicy policy, StageRun run) {
     int stageId = run.stage.getId();
     if (run.replication.peerShare > 0
-        || policy.isStoreLagging(stageId, copySpeeds.getPendingBytes())) {
+        || policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())) {
       run.replication.peerShare = policy.computePeerShare(stageId);
     }
     // Either the suspected holder returns and was no outage, or the rollback follows anyway.
