@@ -15,6 +15,7 @@ import io.lineal.shuffle.format.write.SegmentWriter;
 import io.lineal.shuffle.format.write.ShuffleOutput;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.TransferCost;
+import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
 import io.lineal.shuffle.transport.store.Checkpoints;
@@ -130,6 +131,15 @@ final class ShuffleFixture implements AutoCloseable {
   /** A null {@code partitions} opens a broadcast. */
   ShuffleInput openInput(
       ShuffleNode node, TaskRange producerTasks, TaskRange partitions, List<Integer> columns) {
+    return openInput(node, producerTasks, partitions, columns, null);
+  }
+
+  ShuffleInput openInput(
+      ShuffleNode node,
+      TaskRange producerTasks,
+      TaskRange partitions,
+      List<Integer> columns,
+      PartitionPrefetch prefetch) {
     return new ShuffleInput(
         node.environment,
         new ReadRequest(
@@ -141,6 +151,7 @@ final class ShuffleFixture implements AutoCloseable {
             partitions,
             columns,
             selectValues(types, columns)),
+        prefetch,
         () -> {});
   }
 

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
 import io.lineal.core.table.JobLayout;
 import io.lineal.execution.StageExecutor;
 import io.lineal.functions.FunctionRegistry;
@@ -18,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +62,21 @@ final class JobState {
 
   JobExchange getExchange() {
     return exchange;
+  }
+
+  /** Prefetches the columns of all consumers at once. */
+  void startPrefetching(CoordinatorMessage.PrefetchPartitions command, Runnable listener) {
+    Set<Integer> columns = new TreeSet<>();
+    plan.stages()
+        .forEach(stage -> collectColumns(stage.root(), command.stage().stageId(), columns));
+    exchange.getStage(command.stage()).startPrefetching(command, List.copyOf(columns), listener);
+  }
+
+  private static void collectColumns(PlanNode node, int producerId, Set<Integer> columns) {
+    if (node instanceof PlanNode.ShuffleRead read && read.stageId() == producerId) {
+      columns.addAll(read.columns());
+    }
+    node.getInputs().forEach(input -> collectColumns(input, producerId, columns));
   }
 
   /** Returns the stage's cached state, which the caller must release. */

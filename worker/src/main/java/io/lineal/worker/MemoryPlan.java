@@ -1,5 +1,6 @@
 package io.lineal.worker;
 
+import io.lineal.core.plan.Settings;
 import io.lineal.core.task.MemoryBudget;
 
 /**
@@ -19,12 +20,15 @@ final class MemoryPlan {
   private final int slotCount;
   private final MemoryBudget broadcastBudget;
   private final MemoryBudget fetchBudget;
+  private final MemoryBudget prefetchBudget;
 
   MemoryPlan(long memoryBytes, int slotCount) {
     this.memoryBytes = memoryBytes;
     this.slotCount = slotCount;
     broadcastBudget = new MemoryBudget(getShare(BROADCAST_PERCENT));
     fetchBudget = new MemoryBudget(getShare(FETCH_PERCENT));
+    prefetchBudget =
+        new MemoryBudget((long) ((double) memoryBytes * Settings.PrefetchMode.MEMORY_SHARE));
   }
 
   MemoryBudget getBroadcastBudget() {
@@ -33,6 +37,11 @@ final class MemoryPlan {
 
   MemoryBudget getFetchBudget() {
     return fetchBudget;
+  }
+
+  /** This is in addition to the shares, because the garbage collector can take it back. */
+  MemoryBudget getPrefetchBudget() {
+    return prefetchBudget;
   }
 
   long getOperatorBytes(boolean immediate) {

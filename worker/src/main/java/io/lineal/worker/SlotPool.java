@@ -52,6 +52,14 @@ final class SlotPool {
     return List.copyOf(batches.keySet());
   }
 
+  boolean hasFreeSlot() {
+    return slotHolders.size() < slotCount;
+  }
+
+  boolean hasImmediateBatch() {
+    return batches.values().stream().anyMatch(BatchExecution::isImmediate);
+  }
+
   boolean hasBatch(BatchId id) {
     return batches.containsKey(id);
   }

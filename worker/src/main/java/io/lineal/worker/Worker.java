@@ -50,7 +50,8 @@ public final class Worker implements AutoCloseable {
                 config.security(),
                 directory,
                 config.getSlotCount(),
-                memory.getFetchBudget()),
+                memory.getFetchBudget(),
+                memory.getPrefetchBudget()),
             store);
     resources = new WorkerResources(store, exchange, memory, new CpuClock());
     state = new WorkerState(config, resources, shutdownSignal::countDown);

@@ -10,6 +10,7 @@ import io.lineal.core.message.CoordinatorMessage.CopySegment;
 import io.lineal.core.message.CoordinatorMessage.DropStageAttempt;
 import io.lineal.core.message.CoordinatorMessage.EndJob;
 import io.lineal.core.message.CoordinatorMessage.FreeSegments;
+import io.lineal.core.message.CoordinatorMessage.PrefetchPartitions;
 import io.lineal.core.message.CoordinatorMessage.Registered;
 import io.lineal.core.message.CoordinatorMessage.ReleaseStageAttempt;
 import io.lineal.core.message.CoordinatorMessage.RunBatch;
@@ -67,6 +68,8 @@ final class WorkerState {
       WorkerAddress address, long highestEpoch, Consumer<WorkerMessage> newChannel) {
     channel = newChannel;
     ownAddress = address;
+    // The new leader does not know these caches, and so would never drop them.
+    jobs.values().forEach(job -> job.getExchange().stopPrefetching());
     sendMessage(
         new WorkerMessage.Register(
             address,
@@ -110,6 +113,11 @@ final class WorkerState {
       case Registered _ -> {}
       case StartJob start -> startJob(start);
       case UpdateSegments update -> getStageExchange(update.stage()).updateSegments(update);
+      case PrefetchPartitions prefetch ->
+          getJob(prefetch.stage())
+              .startPrefetching(
+                  prefetch,
+                  () -> sendMessage(new WorkerMessage.PartitionsPrefetched(prefetch.stage())));
       case RunBatch run -> addBatch(run);
       case CancelBatch cancel -> {
         slots.cancelBatches(cancel.batch()::equals);
@@ -166,15 +174,22 @@ final class WorkerState {
   private void addBatch(RunBatch run) {
     if (!slots.hasBatch(run.batch())) {
       slots.addBatch(new BatchExecution(run, getJob(run.batch().stage()), resources));
+      updateLoad();
     }
+  }
+
+  private void updateLoad() {
+    resources.exchange().setLoad(slots.hasFreeSlot(), slots.hasImmediateBatch());
   }
 
   private synchronized void releaseSlot(BatchExecution batch) {
     slots.releaseSlot(batch);
+    updateLoad();
   }
 
   private synchronized void finishBatch(BatchExecution batch, BatchOutcome outcome) {
     slots.finishBatch(batch);
+    updateLoad();
     if (outcome.segment() != null) {
       outcome.segment().publisher().run();
     }

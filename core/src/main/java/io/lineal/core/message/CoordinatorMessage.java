@@ -28,20 +28,30 @@ public sealed interface CoordinatorMessage {
       implements CoordinatorMessage {}
 
   /**
-   * Says where the accepted segments of a sealed stage attempt are. The complete list precedes the
-   * first batch that reads it.
+   * Says where the accepted segments of a stage attempt are. Owners get the list while it still
+   * grows, and it covers every task before the first batch that reads it.
    *
    * <p>In a change, each entry replaces the entries whose tasks it overlaps. Recomputation may
    * split a range but never merges ranges, and all parts of a split range arrive together, so the
-   * list always covers each task once. Running readers follow changes: they abandon a fetch from a
-   * source that is no longer listed, and skip ranges that they have consumed. An entry with neither
-   * worker nor checkpoint is lost.
+   * list covers no task twice and never loses one. Running readers follow changes: they abandon a
+   * fetch from a source that is no longer listed, and skip ranges that they have consumed. An entry
+   * with neither worker nor checkpoint is lost.
    *
    * @param taskCount the producer's task count, which skew splits may raise above the plan's
    * @param complete whether this replaces the whole list
    */
   record UpdateSegments(
       StageAttempt stage, int taskCount, boolean complete, List<SegmentSource> sources)
+      implements CoordinatorMessage {}
+
+  /**
+   * Makes the worker fetch some partitions of each listed segment into a cache, in the background.
+   * It follows the attempt's first {@link UpdateSegments}. An empty range drops the cache, and so
+   * does the end of the connection.
+   *
+   * @param estimatedBytes the size of those partitions when the attempt is sealed
+   */
+  record PrefetchPartitions(StageAttempt stage, TaskRange partitions, long estimatedBytes)
       implements CoordinatorMessage {}
 
   /**

@@ -98,6 +98,12 @@ public sealed interface WorkerMessage {
    */
   record SegmentVerified(BatchId segment, boolean damaged) implements WorkerMessage {}
 
+  /**
+   * The worker has the partitions of {@link CoordinatorMessage.PrefetchPartitions} from every
+   * producer task. This is only a hint, because the cache can vanish.
+   */
+  record PartitionsPrefetched(StageAttempt stage) implements WorkerMessage {}
+
   /** The segment's copy in the store is complete and durable. */
   record CheckpointSucceeded(BatchId segment) implements WorkerMessage {}
 

@@ -6,6 +6,10 @@ public record TaskRange(int start, int end) {
     return end - start;
   }
 
+  public boolean contains(TaskRange other) {
+    return start <= other.start && other.end <= end;
+  }
+
   public boolean overlaps(TaskRange other) {
     return start < other.end && other.start < end;
   }

@@ -73,7 +73,13 @@ public final class Dispatcher {
     long reviewMillis = 1L + workers.getConnectedWorkerCount() / REVIEWED_WORKERS_PER_MILLI;
     List<StageRun> reviewedRuns = new ArrayList<>();
     for (JobRun job : jobs.getJobs()) {
-      ownerships.computeIfAbsent(job, _ -> new Ownership(workers, job)).updateOwners();
+      ownerships
+          .computeIfAbsent(job, _ -> new Ownership(workers, replicas, job))
+          .updateOwners(timers.getNowMillis());
+      for (StageRun run : job.blockedStages) {
+        changedWorkers.forEach(run.claims.pending.owners::addCandidate);
+        var _ = run.claims.pending.owners.tryStartReview(timers.getNowMillis(), reviewMillis);
+      }
       for (StageRun run : job.runnableStages) {
         changedWorkers.forEach(run.claims.pending.owners::addCandidate);
         if (run.claims.pending.owners.tryStartReview(timers.getNowMillis(), reviewMillis)) {
@@ -120,7 +126,7 @@ public final class Dispatcher {
 
   private void assignPendingTasks() {
     for (JobRun job : jobs.getJobs()) {
-      if (job.findPendingRun() != null) {
+      if (job.findPendingRun() != null || !job.blockedStages.isEmpty()) {
         candidates.add(job);
       }
     }
@@ -148,7 +154,38 @@ public final class Dispatcher {
         first = false;
       }
     }
+    return job.blockedStages.stream().anyMatch(this::tryAssignPrefetchedTasks);
+  }
+
+  /** An owner that has its slices does not wait for the repair of their segments. */
+  private boolean tryAssignPrefetchedTasks(StageRun run) {
+    TaskOwners owners = run.claims.pending.owners;
+    Ownership ownership = Objects.requireNonNull(ownerships.get(run.job));
+    for (Worker owner = owners.takeCandidate(); owner != null; owner = owners.takeCandidate()) {
+      if (owner.hasFreeSlot() && mayRunOwnTasks(run, owner)) {
+        TaskRange tasks = selector.selectOwnTasks(run, owner);
+        if (ownership.hasInput(run, owner, tasks)) {
+          assignBatch(run, tasks, owner, false);
+          owners.addCandidate(owner);
+          return true;
+        }
+      }
+    }
     return false;
+  }
+
+  public void recordPrefetch(Worker worker, StageAttempt attempt) {
+    StageRun producer = jobs.findCurrentRun(attempt);
+    Ownership ownership = producer == null ? null : ownerships.get(producer.job);
+    if (producer != null && ownership != null) {
+      ownership.recordPrefetch(producer, worker);
+    }
+  }
+
+  private boolean mayRunOwnTasks(StageRun run, Worker worker) {
+    return run.claims.pending.owners.isOwner(worker)
+        && worker.isEligible()
+        && createOwnerFilter(run).test(worker);
   }
 
   private boolean tryAssignOwnTasks(StageRun run, boolean queueable) {
@@ -156,9 +193,7 @@ public final class Dispatcher {
     for (Worker owner = owners.takeCandidate(); owner != null; owner = owners.takeCandidate()) {
       boolean immediate = !owner.hasFreeSlot() && owner.hasImmediateCapacity() && isUrgent(run);
       if ((immediate || owner.hasFreeSlot() || (queueable && owner.hasQueueCapacity()))
-          && owners.isOwner(owner)
-          && owner.isEligible()
-          && createOwnerFilter(run).test(owner)) {
+          && mayRunOwnTasks(run, owner)) {
         assignBatch(run, selector.selectOwnTasks(run, owner), owner, immediate);
         owners.addCandidate(owner);
         return true;

@@ -33,6 +33,8 @@ final class OwnerPlanner {
   /** A producer's partition sizes are extrapolated once this share of its tasks is accepted. */
   private static final double SAMPLE_SHARE = 0.25;
 
+  private static final int SAMPLE_SEGMENT_COUNT = 64;
+
   private final WorkerPool workers;
   private final JobRun job;
   private final Settings.PrefetchMode mode;
@@ -63,17 +65,13 @@ final class OwnerPlanner {
     plans.remove(stageId);
   }
 
-  /** Returns whether the owners have the memory to prefetch this much input. */
-  boolean isPrefetched(long inputBytes) {
-    long cacheBytes =
-        (long)
-            (workers.getSlotMemoryBytes()
-                * workers.getSlotCount()
-                * Settings.PrefetchMode.MEMORY_SHARE);
+  /** Returns whether the workers may prefetch this much input, which must fit in memory. */
+  boolean mayPrefetch(long inputBytes) {
+    double memoryBytes = (double) workers.getSlotMemoryBytes() * workers.getSlotCount();
     return switch (mode) {
       case ALWAYS -> true;
       case NEVER -> false;
-      case AUTO -> inputBytes > StageRun.SMALL_STAGE_BYTES && inputBytes <= cacheBytes;
+      case AUTO -> (double) inputBytes <= memoryBytes * Settings.PrefetchMode.MEMORY_SHARE;
     };
   }
 
@@ -113,7 +111,9 @@ final class OwnerPlanner {
         Arrays.setAll(bytes, partition -> bytes[partition] + producerBytes[partition]);
       }
     }
-    return isPrefetched(Arrays.stream(bytes).sum()) ? dividePartitions(bytes) : List.of();
+    long totalBytes = Arrays.stream(bytes).sum();
+    boolean small = mode == Settings.PrefetchMode.AUTO && totalBytes <= StageRun.SMALL_STAGE_BYTES;
+    return !small && mayPrefetch(totalBytes) ? dividePartitions(bytes) : List.of();
   }
 
   Stream<StageState> listProducers(StagePlan stage) {
@@ -172,7 +172,7 @@ final class OwnerPlanner {
   private static boolean isCoPartitioned(AttemptState producer, int partitionCount) {
     double excessBytes = 0;
     double totalBytes = 0;
-    for (Segment segment : producer.getSegments()) {
+    for (Segment segment : producer.getSegments().stream().limit(SAMPLE_SEGMENT_COUNT).toList()) {
       long[] bucketBytes = segment.sizes().bucketBytes();
       if (bucketBytes.length > 0 && segment.getTasks().end() <= partitionCount) {
         int start = PartitionSizes.getBucket(segment.getTasks().start(), partitionCount);

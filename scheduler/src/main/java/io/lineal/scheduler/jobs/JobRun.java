@@ -42,6 +42,9 @@ public final class JobRun {
   /** The attempts whose inputs are readable and whose tasks are needed, most urgent first. */
   public final List<StageRun> runnableStages = new ArrayList<>();
 
+  /** The attempts that would be runnable if all their input segments were readable. */
+  public final List<StageRun> blockedStages = new ArrayList<>();
+
   /** Whether a new leader still waits for the workers that hold the job's segments. */
   private boolean awaitingRegistrations;
 

@@ -266,6 +266,8 @@ public final class Leader {
                   finished.succeeded()
                       ? acceptance::handlePeerCopy
                       : reports::recordPeerCopyFailure);
+      case WorkerMessage.PartitionsPrefetched prefetched ->
+          dispatcher.recordPrefetch(worker, prefetched.stage());
       case WorkerMessage.Draining _ -> drains.startDrain(worker);
     }
   }

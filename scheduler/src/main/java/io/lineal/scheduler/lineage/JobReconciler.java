@@ -86,6 +86,7 @@ public final class JobReconciler {
 
   private void reconcileJob(JobRun job) {
     job.runnableStages.clear();
+    job.blockedStages.clear();
     StageNeeds needs = new StageNeeds(job, replicas);
     if (!needs.rollbackRoots.isEmpty()) {
       rollbacks.rollBackLostStages(job, needs.rollbackRoots);
@@ -161,10 +162,9 @@ public final class JobReconciler {
             || (job.isAwaitingRegistrations() && replicas.getStage(run).hasUnreadableSegments());
     if (active
         && !awaitingWorkers
-        && (run.stage.findTarget() == null || job.areMountProbesWritten())
-        && replicas.areInputsReadable(run)
-        && !replicas.isWaitingForRestores(run)) {
-      job.runnableStages.add(run);
+        && (run.stage.findTarget() == null || job.areMountProbesWritten())) {
+      boolean runnable = replicas.areInputsReadable(run) && !replicas.isWaitingForRestores(run);
+      (runnable ? job.runnableStages : job.blockedStages).add(run);
     }
   }
 }

@@ -20,6 +20,11 @@ public final class SkewPlanner {
 
   private SkewPlanner() {}
 
+  /** Returns the input above which one task would outlast its stage. */
+  public static long getMaxTaskBytes(long totalBytes, int taskCount, int slotCount) {
+    return Math.max(totalBytes / (2L * slotCount), MIN_SKEW_FACTOR * totalBytes / taskCount);
+  }
+
   /** Plans the splits of a stage whose inputs are all sealed. */
   public static List<SplitPartition> planSplits(
       DurableJob job, StagePlan plan, int slotCount, long minSplitBytes) {
@@ -35,10 +40,7 @@ public final class SkewPlanner {
     }
     long totalBytes = Arrays.stream(taskBytes).sum();
     long maxTaskBytes =
-        Math.max(
-            minSplitBytes,
-            Math.max(
-                totalBytes / (2L * slotCount), MIN_SKEW_FACTOR * totalBytes / plan.taskCount()));
+        Math.max(minSplitBytes, getMaxTaskBytes(totalBytes, plan.taskCount(), slotCount));
     List<SplitPartition> splits = new ArrayList<>();
     for (int partition = 0; partition < plan.taskCount(); partition++) {
       if (taskBytes[partition] <= maxTaskBytes) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentPublisher {
   private static final long LAZY_INTERVAL_MILLIS = 1000;
 
+  /** Bounds the leader's messages while every accepted batch changes the owners' lists. */
+  private static final int MESSAGES_PER_MILLI = 2;
+
   private final Timers timers;
   private final JobRun job;
   private final AttemptState attempt;
@@ -57,7 +60,7 @@ public final class SegmentPublisher {
     }
   }
 
-  /** Brings a worker's list up to date, before it gets a batch that reads the attempt. */
+  /** Brings a worker's list up to date, before it prefetches or reads the attempt. */
   public void subscribeWorker(Worker worker) {
     publishUrgentChanges();
     if (subscribers.add(worker)) {
@@ -84,7 +87,9 @@ public final class SegmentPublisher {
   }
 
   void publishDueChanges() {
-    if (urgent || timers.getNowMillis() - publishTimeMillis >= LAZY_INTERVAL_MILLIS) {
+    long urgentIntervalMillis = attempt.isSealed() ? 0 : subscribers.size() / MESSAGES_PER_MILLI;
+    if (timers.getNowMillis() - publishTimeMillis
+        >= (urgent ? urgentIntervalMillis : LAZY_INTERVAL_MILLIS)) {
       publishChanges();
     }
   }

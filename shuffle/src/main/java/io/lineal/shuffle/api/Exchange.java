@@ -13,6 +13,7 @@ import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.routing.TransferCost;
 import io.lineal.shuffle.transport.fetch.PeerCopies;
+import io.lineal.shuffle.transport.fetch.PrefetchThrottle;
 import io.lineal.shuffle.transport.fetch.ReadEnvironment;
 import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.network.ShuffleServer;
@@ -34,6 +35,7 @@ public final class Exchange implements AutoCloseable {
   /**
    * @param directory holds the segments and the worker's temporary files
    * @param fetchBudget bounds the fetched pages in memory; the rest go to disk
+   * @param prefetchBudget bounds the pages that are fetched before their batches start
    */
   public record Config(
       String workerId,
@@ -41,7 +43,8 @@ public final class Exchange implements AutoCloseable {
       TransportSecurity security,
       Path directory,
       int slotCount,
-      MemoryBudget fetchBudget) {}
+      MemoryBudget fetchBudget,
+      MemoryBudget prefetchBudget) {}
 
   private static final int MIN_UPLOAD_COUNT = 3;
 
@@ -49,6 +52,7 @@ public final class Exchange implements AutoCloseable {
   final ShuffleClient client;
   final BlockPool pool = new BlockPool();
   final TransferCost transferCost;
+  final PrefetchThrottle prefetchThrottle;
   final CheckpointQueue uploads;
   final MemoryCopies memoryCopies;
   final PeerCopies downloads;
@@ -66,6 +70,7 @@ public final class Exchange implements AutoCloseable {
     transferCost =
         new TransferCost(
             !Addresses.resolveAddress(config.bindAddress()).getAddress().isLoopbackAddress());
+    prefetchThrottle = new PrefetchThrottle(config.prefetchBudget(), transferCost);
     client = new ShuffleClient(config.security());
     memoryCopies = new MemoryCopies(config.fetchBudget());
     uploads = new CheckpointQueue(Math.max(MIN_UPLOAD_COUNT, config.slotCount() / 2), segments);
@@ -89,6 +94,13 @@ public final class Exchange implements AutoCloseable {
             self, segments, client, pool, config.fetchBudget(), transferCost, reporter::accept),
         new Checkpoints(store, job.checkpointDirectories()),
         reporter);
+  }
+
+  /** Tells the prefetch what else the worker is doing, so that it yields to that. */
+  public void setLoad(boolean hasFreeSlot, boolean hasImmediateBatch) {
+    PrefetchThrottle.Load load =
+        hasFreeSlot ? PrefetchThrottle.Load.IDLE : PrefetchThrottle.Load.BUSY;
+    prefetchThrottle.setLoad(hasImmediateBatch ? PrefetchThrottle.Load.URGENT : load);
   }
 
   /** Returns the segments that this worker wrote or has adopted. */

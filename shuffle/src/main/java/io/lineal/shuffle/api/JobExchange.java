@@ -85,6 +85,11 @@ public final class JobExchange implements AutoCloseable {
     exchange.discardStages(stage::equals);
   }
 
+  /** Drops the prefetched slices of all stages. */
+  public void stopPrefetching() {
+    stages.values().forEach(StageExchange::stopPrefetching);
+  }
+
   /** Drops all stages of the job. */
   @Override
   public void close() {

@@ -5,7 +5,9 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.SegmentIndex;
+import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.routing.SegmentList;
+import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
 import java.util.List;
@@ -18,6 +20,7 @@ public final class StageExchange {
   private final JobExchange job;
   private final SegmentList segmentList = new SegmentList();
   private final Map<BatchId, SegmentIndex> checkpointIndexes = new ConcurrentHashMap<>();
+  private volatile @Nullable PartitionPrefetch prefetch;
 
   StageExchange(JobExchange job) {
     this.job = job;
@@ -26,6 +29,36 @@ public final class StageExchange {
   /** Records where the accepted segments are. Open sources follow the change. */
   public void updateSegments(CoordinatorMessage.UpdateSegments update) {
     segmentList.applyUpdate(update);
+  }
+
+  /**
+   * Starts to fetch the commanded partitions of each listed segment, for later sources.
+   *
+   * @param columns all that any consumer reads, in rising order
+   * @param completionListener runs once the worker has the partitions from every producer task
+   */
+  public synchronized void startPrefetching(
+      CoordinatorMessage.PrefetchPartitions command,
+      List<Integer> columns,
+      Runnable completionListener) {
+    stopPrefetching();
+    if (command.partitions().getTaskCount() > 0) {
+      prefetch =
+          new PartitionPrefetch(
+              job.environment,
+              job.exchange.prefetchThrottle,
+              segmentList,
+              new Selection(command.partitions(), columns),
+              command.estimatedBytes(),
+              completionListener);
+    }
+  }
+
+  synchronized void stopPrefetching() {
+    if (prefetch != null) {
+      prefetch.close();
+      prefetch = null;
+    }
   }
 
   /** Returns the producer's tasks, which are none until the first update. */
@@ -57,7 +90,8 @@ public final class StageExchange {
             partitions,
             columns,
             types);
-    return new ExchangeSource(new ShuffleInput(job.environment, request, cancellationCheck));
+    return new ExchangeSource(
+        new ShuffleInput(job.environment, request, prefetch, cancellationCheck));
   }
 
   /**
@@ -81,5 +115,6 @@ public final class StageExchange {
 
   void markDropped() {
     segmentList.markDropped();
+    stopPrefetching();
   }
 }

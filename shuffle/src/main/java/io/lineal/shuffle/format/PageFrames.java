@@ -4,6 +4,7 @@ import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.Frames;
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.codec.PackedLongReader;
 import io.lineal.shuffle.format.memory.ByteRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,9 @@ import java.util.List;
  * chunks takes one cache miss.
  */
 public final class PageFrames {
+  /** What the partition directory of a page says about the whole page. */
+  public record Directory(int frameLength, int rowCount, long firstPartition, long lastPartition) {}
+
   private PageFrames() {}
 
   public static void writeFrame(List<ByteRange> chunks, ByteWriter output) {
@@ -37,6 +41,20 @@ public final class PageFrames {
       chunks[i] = new ByteRange(bytes, input.skipBytes(lengths[i]), lengths[i]);
     }
     return chunks;
+  }
+
+  /** Verifies the page that starts {@code position} bytes into {@code frames}. */
+  public static Directory readDirectory(ByteRange frames, int position) {
+    int offset = frames.offset() + position;
+    ByteReader input = Frames.verifyFrame(frames.bytes(), offset, frames.length() - position);
+    var _ = readLengths(input);
+    int rowCount = input.readVarInt();
+    long[] partitions = PackedLongReader.readAll(input, input.readVarInt());
+    return new Directory(
+        LittleEndian.getInt(frames.bytes(), offset),
+        rowCount,
+        partitions[0],
+        partitions[partitions.length - 1]);
   }
 
   /** Verifies adjacent frames and returns the sum of their row counts. */

@@ -10,16 +10,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's view of the accepted segments of one stage attempt. Thread-safe. */
 public final class SegmentList {
   private final NavigableMap<Integer, SegmentLocation> byFirstTask = new TreeMap<>();
 
   private int taskCount;
+  private long version;
   private volatile boolean dropped;
 
   public synchronized void applyUpdate(CoordinatorMessage.UpdateSegments update) {
     taskCount = update.taskCount();
+    version++;
     if (update.complete()) {
       byFirstTask.clear();
     }
@@ -63,6 +66,26 @@ public final class SegmentList {
         List.copyOf(byFirstTask.subMap(tasks.start(), tasks.end()).values());
     checkCoverage(locations.stream().map(location -> location.id().tasks()).toList(), tasks);
     return locations;
+  }
+
+  /** Returns a number that changes with every update. */
+  public synchronized long getVersion() {
+    return version;
+  }
+
+  /** Returns the segments so far of an attempt that may still be running. */
+  public synchronized List<SegmentLocation> listAcceptedSegments() {
+    return List.copyOf(byFirstTask.values());
+  }
+
+  public synchronized @Nullable SegmentLocation findSegment(int firstTask) {
+    return byFirstTask.get(firstTask);
+  }
+
+  public synchronized boolean isSealed() {
+    return version > 0
+        && byFirstTask.values().stream().mapToInt(entry -> entry.id().tasks().getTaskCount()).sum()
+            == taskCount;
   }
 
   public static void checkCoverage(List<TaskRange> sortedRanges, TaskRange expected) {

@@ -135,7 +135,9 @@ public final class InvariantChecker {
           durable.findAttempt(run.batch().stage()) != null
               && run.inputs().stream().allMatch(this::isSealed);
       case CoordinatorMessage.UpdateSegments update ->
-          isSealed(update.stage()) && areAccepted(update);
+          durable.findAttempt(update.stage()) != null && areAccepted(update);
+      case CoordinatorMessage.PrefetchPartitions prefetch ->
+          durable.findAttempt(prefetch.stage()) != null;
       case CoordinatorMessage.DropStageAttempt drop -> {
         LogModel.Attempt attempt = durable.findAttempt(drop.stage());
         yield attempt != null && attempt.rolledBack;

@@ -12,6 +12,7 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.task.TaskRange;
+import io.lineal.shuffle.routing.PrefetchedSegments;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.SegmentLocation;
 import io.lineal.simulator.check.BatchOutput;
@@ -127,7 +128,7 @@ final class SimulatedBatch {
               : list.getAllTasks();
       BitSet consumed = consumedTasks.computeIfAbsent(input, _ -> new BitSet());
       Set<String> awaitedIds = new LinkedHashSet<>();
-      for (SegmentLocation entry : list.listSegments(range)) {
+      for (SegmentLocation entry : readPrefetched(input, list.listSegments(range), consumed)) {
         if (isConsumed(consumed, entry.id())) {
           continue;
         }
@@ -156,6 +157,33 @@ final class SimulatedBatch {
 
       scheduleStep(firstStep ? drawStepMillis() : STALL_MILLIS, () -> readInputs(false));
     }
+  }
+
+  /** Takes the unconsumed segments that the worker has prefetched, and returns the others. */
+  private List<SegmentLocation> readPrefetched(
+      StageAttempt input, List<SegmentLocation> entries, BitSet consumed) {
+    SimulatedPrefetch prefetch = worker.prefetches.get(input);
+    if (prefetch == null || !prefetch.covers(assignment.getPartitions())) {
+      return entries;
+    }
+    PrefetchedSegments.Division<BatchOutput> division =
+        prefetch.segments.divideSegments(
+            entries.stream().filter(entry -> !isConsumed(consumed, entry.id())).toList());
+    for (PrefetchedSegments.Entry<BatchOutput> entry : division.prefetched()) {
+      TaskRange tasks = entry.id().tasks();
+      Violation.checkThat(
+          consumed.get(tasks.start(), tasks.end()).isEmpty(),
+          "Invariant 3: the prefetched %s repeats a task",
+          entry.id());
+      inputs.add(entry.slices());
+      consumed.set(tasks.start(), tasks.end());
+      world.countEvent(
+          entries.stream()
+                  .anyMatch(listed -> listed.id().equals(entry.id()) && listed.worker() != null)
+              ? Counter.PREFETCHED_READ
+              : Counter.PREFETCHED_READ_OF_LOST_SEGMENT);
+    }
+    return division.remaining();
   }
 
   private static boolean isConsumed(BitSet consumed, BatchId segment) {

@@ -29,6 +29,8 @@ public final class SimulatedWorker {
   /** The segment list of each stage attempt, by first task. */
   final Map<StageAttempt, SegmentList> segmentLists = new HashMap<>();
 
+  final Map<StageAttempt, SimulatedPrefetch> prefetches = new HashMap<>();
+
   private final World world;
   private final WorkerAddress address;
   private final int slotCount;
@@ -79,6 +81,7 @@ public final class SimulatedWorker {
       return;
     }
     resetConnection();
+    prefetches.clear();
     connection = leader.acceptConnection(this);
     highestEpoch = leader.getEpoch();
     sendMessage(
@@ -124,6 +127,15 @@ public final class SimulatedWorker {
         checkJobStarted(update.stage());
         segmentLists.computeIfAbsent(update.stage(), _ -> new SegmentList()).applyUpdate(update);
       }
+      case CoordinatorMessage.PrefetchPartitions prefetch -> {
+        checkJobStarted(prefetch.stage());
+        Violation.checkThat(
+            segmentLists.containsKey(prefetch.stage()), "%s precedes its segment list", prefetch);
+        prefetches.remove(prefetch.stage());
+        if (prefetch.partitions().getTaskCount() > 0) {
+          prefetches.put(prefetch.stage(), new SimulatedPrefetch(world, this, prefetch));
+        }
+      }
       case CoordinatorMessage.RunBatch run -> {
         checkJobStarted(run.batch().stage());
         Violation.checkThat(
@@ -146,11 +158,13 @@ public final class SimulatedWorker {
       case CoordinatorMessage.DropStageAttempt drop -> {
         dropBatches(id -> id.stage().equals(drop.stage()));
         segmentLists.remove(drop.stage());
+        prefetches.remove(drop.stage());
       }
       case CoordinatorMessage.EndJob end -> {
         jobIds.remove(end.jobId());
         dropBatches(id -> id.stage().jobId().equals(end.jobId()));
         segmentLists.keySet().removeIf(attempt -> attempt.jobId().equals(end.jobId()));
+        prefetches.keySet().removeIf(attempt -> attempt.jobId().equals(end.jobId()));
       }
       case CoordinatorMessage.Shutdown _ -> {
         world.countEvent(Counter.DRAINED_WORKER);
@@ -288,7 +302,7 @@ public final class SimulatedWorker {
 
   /** Returns whether it holds nothing of any job. */
   boolean isEmpty() {
-    return jobIds.isEmpty() && segments.isEmpty() && batches.isEmpty();
+    return jobIds.isEmpty() && segments.isEmpty() && batches.isEmpty() && prefetches.isEmpty();
   }
 
   /** Like SIGKILL: its connections are reset and its disk is lost. */
@@ -355,8 +369,9 @@ public final class SimulatedWorker {
     corruptReadsUntilMillis = world.loop.getNowMillis() + durationMillis;
   }
 
-  /** Deletes each local segment with a probability. */
+  /** Deletes each local segment with a probability, and all prefetched slices. */
   public void damageSegments(double probability) {
     segments.values().removeIf(_ -> world.drawChance(probability));
+    prefetches.clear();
   }
 }

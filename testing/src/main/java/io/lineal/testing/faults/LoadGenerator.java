@@ -141,6 +141,10 @@ final class LoadGenerator {
     Map<String, String> settings =
         new TreeMap<>(CHECKPOINT_SETTINGS.get(random.nextInt(CHECKPOINT_SETTINGS.size())));
     settings.putAll(PLAN_SETTINGS.get(random.nextInt(PLAN_SETTINGS.size())));
+    if (marker % 2 == 0) {
+      // These shuffles are too small for the default to prefetch them.
+      settings.put("shuffle.prefetch", "always");
+    }
     settings.putAll(workload.getSettings());
     List<ExpectedOutput> outputs = data.getExpectedOutputs(workload, clientIndex);
     String script =

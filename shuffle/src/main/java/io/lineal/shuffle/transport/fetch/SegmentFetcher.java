@@ -13,6 +13,7 @@ import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.format.SliceReader;
 import io.lineal.shuffle.format.read.Slice;
 import io.lineal.shuffle.routing.FetchPlanner;
+import io.lineal.shuffle.routing.PrefetchedSegments;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.SegmentLocation;
 import io.lineal.shuffle.transport.network.SegmentCopier;
@@ -65,13 +66,21 @@ final class SegmentFetcher {
   private final long startNanos = System.nanoTime();
   private volatile long lastArrivalNanos = startNanos;
 
+  /** Null if this worker does not own the partitions, or its cache has failed. */
+  private volatile @Nullable PartitionPrefetch prefetch;
+
   SegmentFetcher(
-      ReadEnvironment environment, ReadRequest request, FetchBuffer buffer, FetchGroup group) {
+      ReadEnvironment environment,
+      ReadRequest request,
+      @Nullable PartitionPrefetch prefetch,
+      FetchBuffer buffer,
+      FetchGroup group) {
     this.environment = environment;
     this.request = request;
     this.buffer = buffer;
     this.group = group;
     selection = request.createSelection();
+    this.prefetch = prefetch != null && prefetch.covers(selection) ? prefetch : null;
     planner =
         new FetchPlanner(environment.self(), id -> environment.segments().findSegment(id) != null);
   }
@@ -87,7 +96,11 @@ final class SegmentFetcher {
     segments.sort(Comparator.comparingInt(segment -> segment.tasks().start()));
     SegmentList.checkCoverage(
         segments.stream().map(FetchedSegment::tasks).toList(), request.producerTasks());
-    environment.transferCost().recordFetch(buffer.getFetchedBytes(), lastArrivalNanos - startNanos);
+    if (prefetch == null) {
+      environment
+          .transferCost()
+          .recordFetch(buffer.getFetchedBytes(), lastArrivalNanos - startNanos);
+    }
     return segments.stream().flatMap(segment -> segment.slices().stream()).toList();
   }
 
@@ -121,7 +134,7 @@ final class SegmentFetcher {
   }
 
   private void scheduleFetches(List<SegmentLocation> locations) {
-    FetchPlanner.Plan plan = planner.planFetches(locations);
+    FetchPlanner.Plan plan = planner.planFetches(takePrefetchedSegments(locations));
     List<Runnable> steps = new ArrayList<>();
     plan.checkpointIds().forEach(id -> steps.add(() -> readCheckpoint(id)));
     plan.idsByWorker().forEach((worker, ids) -> steps.add(() -> readFromWorker(worker, ids)));
@@ -133,9 +146,59 @@ final class SegmentFetcher {
     steps.forEach(group::addStep);
   }
 
+  /** Starts to read the segments that are in the cache, and returns the others. */
+  private List<SegmentLocation> takePrefetchedSegments(List<SegmentLocation> locations) {
+    PartitionPrefetch current = prefetch;
+    if (current == null) {
+      return locations;
+    }
+    PrefetchedSegments.Division<CachedSegment> division = current.divideSegments(locations);
+    if (!division.prefetched().isEmpty()) {
+      group.addStep(() -> division.prefetched().forEach(this::readPrefetchedSegment));
+    }
+    return division.remaining();
+  }
+
+  private void readPrefetchedSegment(PrefetchedSegments.Entry<CachedSegment> entry) {
+    try {
+      SliceCollector collector = createCollector();
+      entry.slices().readSlices(selection, collector);
+      addSegment(entry.id(), collector);
+    } catch (IOException | CorruptFrameException e) {
+      prefetch = null;
+      scheduleFetches(findCurrentLocations(List.of(entry.id())));
+    }
+  }
+
+  /**
+   * Lets the prefetch get the segments, for all batches at once. Returns false at once if it will
+   * not, and otherwise when its request has ended or the segments are listed elsewhere.
+   */
+  private boolean tryAwaitPrefetch(WorkerAddress worker, List<BatchId> ids) {
+    PartitionPrefetch current = prefetch;
+    if (current == null) {
+      return false;
+    }
+    PartitionPrefetch.Request pending = current.demandSegments(worker, ids);
+    if (pending == null) {
+      return !current.divideSegments(findCurrentLocations(ids)).prefetched().isEmpty();
+    }
+    transfers.add(pending.transfer());
+    try {
+      pending.awaitEnd(() -> isListed(worker, ids));
+    } finally {
+      transfers.remove(pending.transfer());
+    }
+    return true;
+  }
+
   private void readFromWorker(WorkerAddress worker, List<BatchId> ids) {
     if (worker.equals(environment.self())) {
       ids.forEach(this::readLocalFile);
+      return;
+    }
+    if (tryAwaitPrefetch(worker, ids)) {
+      scheduleFetches(findCurrentLocations(ids));
       return;
     }
     Deque<BatchId> remaining = new ArrayDeque<>(ids);

@@ -31,12 +31,21 @@ public final class ShuffleInput implements TaskInput {
 
   public ShuffleInput(
       ReadEnvironment environment, ReadRequest request, Runnable cancellationCheck) {
+    this(environment, request, null, cancellationCheck);
+  }
+
+  /** {@code prefetch} is used if it has the requested partitions and columns. */
+  public ShuffleInput(
+      ReadEnvironment environment,
+      ReadRequest request,
+      @Nullable PartitionPrefetch prefetch,
+      Runnable cancellationCheck) {
     this.request = request;
     this.cancellationCheck = cancellationCheck;
     fetchedColumns = request.createSelection().columns();
     outputColumns = request.columns().stream().map(fetchedColumns::indexOf).toList();
     buffer = new FetchBuffer(environment.pool(), environment.budget(), environment.segments());
-    fetcher = new SegmentFetcher(environment, request, buffer, group);
+    fetcher = new SegmentFetcher(environment, request, prefetch, buffer, group);
     fetcher.startFetching();
   }
 

@@ -26,7 +26,7 @@ final class SliceCollector implements SliceSink {
 
   @Override
   public void beginSlice(ByteRange header, long rowCount) {
-    checkRowCount();
+    checkRowCount(missingRowCount);
     byte[] frame =
         Arrays.copyOfRange(header.bytes(), header.offset(), header.offset() + header.length());
     Frames.verifyFrame(frame, 0, frame.length);
@@ -42,11 +42,11 @@ final class SliceCollector implements SliceSink {
   }
 
   List<Slice> finishSlices() {
-    checkRowCount();
+    checkRowCount(missingRowCount);
     return slices;
   }
 
-  private void checkRowCount() {
+  static void checkRowCount(long missingRowCount) {
     if (missingRowCount != 0) {
       throw new CorruptFrameException(
           "The pages of a slice differ from its stated row count by " + missingRowCount);

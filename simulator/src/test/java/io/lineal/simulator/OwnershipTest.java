@@ -1,0 +1,149 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.RANDOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.TaskResults;
+import io.lineal.scheduler.api.Command;
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest {
+  private static final int TASK_COUNT = 600;
+  private static final long TASK_BYTES = 1 << 20;
+
+  private final ManualCluster cluster = new ManualCluster(3);
+
+  @Test
+  void ownersPrefetchBeforeTheSealAndThenRunTheirOwnPartitions() {
+    submitJob(DETERMINISTIC);
+    completeBatches(_ -> cluster.getStage(1).completedTaskCount() < TASK_COUNT / 2, TASK_BYTES);
+    cluster.advanceTime(250);
+
+    Map<Long, TaskRange> ranges = getPrefetchedRanges(1);
+    assertThat(ranges.values().stream().mapToInt(TaskRange::getTaskCount))
+        .hasSize(3)
+        .allMatch(count -> count > 150 && count < 250);
+    assertThat(ranges.get(1L).end()).isEqualTo(ranges.get(2L).start());
+
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    assertThat(cluster.assignments).hasSizeGreaterThanOrEqualTo(6).allMatch(this::isOwned);
+  }
+
+  @Test
+  void inputBeyondTheWorkersMemoryIsReadInRisingOrder() {
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, 100 * TASK_BYTES);
+
+    assertThat(getPrefetchedRanges(1)).isEmpty();
+    List<Assignment> assignments = cluster.assignments;
+    for (int index = 1; index < assignments.size(); index++) {
+      assertThat(assignments.get(index).getBatch().tasks().start())
+          .isEqualTo(assignments.get(index - 1).getBatch().tasks().end());
+    }
+  }
+
+  @Test
+  void anOwnerThatHasItsSlicesDoesNotWaitForARepair() {
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    cluster.sendMessage(
+        1, new WorkerMessage.PartitionsPrefetched(new StageAttempt(ManualCluster.JOB_ID, 1, 1)));
+    List<Assignment> earlier = List.copyOf(cluster.assignments);
+
+    cluster.disconnectWorker(3);
+    Assignment repair = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+    completeBatches(next -> next.getStageId() == 1 && !next.equals(repair), TASK_BYTES);
+    completeBatches(earlier::contains, TASK_BYTES);
+
+    assertThat(cluster.assignments.stream().filter(next -> !next.equals(repair)))
+        .isNotEmpty()
+        .allMatch(next -> next.getStageId() == 2 && next.workerId() == 1 && isOwned(next));
+  }
+
+  @Test
+  void newWorkersTakeTheEndsOfTheOwnersRanges() {
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+
+    List<Long> newIds = List.of(cluster.addWorker(), cluster.addWorker(), cluster.addWorker());
+    cluster.advanceTime(250);
+
+    List<Assignment> stolen =
+        cluster.assignments.stream().filter(next -> newIds.contains(next.workerId())).toList();
+    assertThat(stolen)
+        .hasSize(6)
+        .extracting(next -> next.getBatch().tasks())
+        .allMatch(
+            tasks ->
+                getPrefetchedRanges(1).values().stream()
+                    .anyMatch(
+                        range -> new TaskRange(range.end() - 80, range.end()).contains(tasks)));
+  }
+
+  @Test
+  void aRollbackPrefetchesTheNewAttempt() {
+    submitJob(RANDOM);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+
+    cluster.killWorker(3);
+    completeBatches(
+        next -> next.getStageId() == 1 || next.getBatch().stage().attempt() == 1, TASK_BYTES);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.DropStageAttempt.class))
+        .anyMatch(drop -> drop.stage().stageId() == 1);
+    assertThat(getPrefetchedRanges(2)).containsOnlyKeys(1L, 2L);
+  }
+
+  private void submitJob(Determinism determinism) {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
+    plan.addStage(determinism).setEstimatedBytes(TASK_COUNT * TASK_BYTES);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+  }
+
+  private void completeBatches(Predicate<Assignment> filter, long bytesPerTask) {
+    while (cluster.findAssignment(filter).isPresent()) {
+      Assignment assignment = cluster.findAssignment(filter).orElseThrow();
+      int taskCount = assignment.getBatch().tasks().getTaskCount();
+      long[] partitionBytes = new long[TASK_COUNT];
+      Arrays.fill(partitionBytes, bytesPerTask * taskCount / TASK_COUNT);
+      cluster.reportSuccess(
+          assignment,
+          new TaskResults(new long[taskCount], new long[taskCount]),
+          assignment.getStageId() == 1
+              ? PartitionSizes.summarize(partitionBytes)
+              : PartitionSizes.NONE);
+    }
+  }
+
+  private boolean isOwned(Assignment assignment) {
+    return getPrefetchedRanges(1)
+        .get(assignment.workerId())
+        .contains(assignment.getBatch().tasks());
+  }
+
+  private Map<Long, TaskRange> getPrefetchedRanges(int attempt) {
+    Map<Long, TaskRange> ranges = new TreeMap<>();
+    for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
+      if (send.message() instanceof CoordinatorMessage.PrefetchPartitions prefetch
+          && prefetch.stage().attempt() == attempt) {
+        ranges.put(send.connectionIds().getFirst(), prefetch.partitions());
+      }
+    }
+    return ranges;
+  }
+}
