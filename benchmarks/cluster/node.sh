@@ -5,6 +5,7 @@
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS store DIRECTORY          needs minio on PATH
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS coordinator OWN_HOST
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS worker DIRECTORY [REPLACEMENT_DELAY_SECONDS]
+#   node.sh STORE_HOSTS COORDINATOR_HOSTS supervised-worker DIRECTORY     SIGUSR1 causes a silent loss; see supervise.py
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS wait WORKER_COUNT
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS generate CLICK_COUNT [OPTION ...]
 #   node.sh STORE_HOSTS COORDINATOR_HOSTS run REPORT_FILE [OPTION ...]     prints the output's summary
@@ -13,20 +14,13 @@
 #
 # Hosts have commas between them. The first store holds the job log; the others share tables and
 # checkpoints. BENCHMARK_NAME separates clusters that share stores, and JOB_FILE replaces the main job.
+# WAREHOUSE_NAME selects the tables of another BENCHMARK_NAME, and LINEAL the launcher of another build.
 # A store throttles the requests beyond STORE_CONCURRENCY (default 2000).
 set -euo pipefail
-home=$(realpath "$(dirname "$0")/../..")
-lineal=$home/bin/lineal
-store_hosts=$1 coordinator_hosts=$2 role=$3
-shift 3
-
-format_hosts() { sed -E "s|[^,]+|$2|g" <<< "$1"; }
-
-name=${BENCHMARK_NAME:-main}
+source "$(dirname "$0")/environment.sh"
+lineal=${LINEAL:-$home/bin/lineal}
 urls=$(format_hosts "$coordinator_hosts" 'http://&:7400')
-warehouse=s3://data/$name
-export AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
-export LINEAL_S3_ENDPOINTS="state=http://${store_hosts%%,*}:9000;data=$(format_hosts "${store_hosts#*,}" 'http://&:9000')"
+worker_command=("$lineal" worker "--coordinator-address=$(format_hosts "$coordinator_hosts" '&:7401')")
 
 case $role in
   store)
@@ -40,10 +34,12 @@ case $role in
   worker)
     while true; do
       rm -rf "$1"
-      "$lineal" worker "--coordinator-address=$(format_hosts "$coordinator_hosts" '&:7401')" \
-        --shuffle-address=0.0.0.0:7402 "--data-directory=$1" || true
+      "${worker_command[@]}" --shuffle-address=0.0.0.0:7402 "--data-directory=$1" || true
       sleep "${2:-60}"
     done ;;
+  supervised-worker)
+    exec python3 "$home/benchmarks/cluster/supervise.py" "--directory=$1" -- \
+      "${worker_command[@]}" '--shuffle-address=0.0.0.0:{port}' "--data-directory=$1" ;;
   wait)
     for _ in {1..300}; do
       worker_count=$(curl -sL --location-trusted -H @- "${urls%%,*}/api/v1/cluster" <<< "Authorization: Bearer $LINEAL_TOKEN" |
