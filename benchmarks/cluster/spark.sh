@@ -58,7 +58,9 @@ run_jobs() {
   local query_file
   query_file=$(mktemp)
   # Both joins reuse the exchange of the REPARTITION hint, so salted_clicks is evaluated and shuffled once.
+  # That exchange cannot split a skewed partition, so clicks without a visitor, which match no order, are salted too.
   sed -e '/^INSERT OVERWRITE/d' -e 's/STAGE_ATTEMPT_ID()/0/' -e 's/;$//' \
+    -e 's/WHEN h.visitor_id IS NULL/& AND c.visitor_id IS NOT NULL/' \
     -e '/^salted_clicks AS/{n;s|SELECT|SELECT /*+ REPARTITION(visitor_id, salt) */|}' "$home/examples/attribution.sql" > "$query_file"
   exec "${spark_java[@]}" -Xmx4g "${properties[@]/#/-D}" SparkClusterPeer "$query_file" "$home/benchmarks/cluster/summary.sql" "$worker_count" "${@:3}"
 }
