@@ -7,21 +7,25 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** Lineal's connections. The name is lineal-BUFFER_KIB-MIN_SENDFILE_KIB-READ_KIB. */
+/** Lineal's connections. The name is (heap|direct)-BUFFER_KIB-MIN_SENDFILE_KIB-READ_KIB; READ_KIB=0 reads slice by slice. */
 final class BlockingTransport implements TransportComparison.Transport {
     private static final TransportSecurity SECURITY = new TransportSecurity(new Secret("0123456789abcdef0123456789abcdef"), null);
-    private static final Queue<byte[]> BUFFERS = new ConcurrentLinkedQueue<>();
+    private static final Deque<byte[]> BUFFERS = new ConcurrentLinkedDeque<>();
 
     private final Map<InetSocketAddress, Connection> connections = new ConcurrentHashMap<>();
     private final int bufferBytes, minTransferBytes, readBytes;
+    private final boolean isDirect;
+    private final Deque<ByteBuffer> sendBuffers = new ConcurrentLinkedDeque<>();
 
     BlockingTransport(String name) {
         String[] parts = name.split("-");
+        isDirect = parts[0].equals("direct");
         bufferBytes = Integer.parseInt(parts[1]) << 10;
         minTransferBytes = Integer.parseInt(parts[2]) << 10;
         readBytes = Integer.parseInt(parts[3]) << 10;
@@ -38,7 +42,8 @@ final class BlockingTransport implements TransportComparison.Transport {
     }
 
     private void sendSlices(Connection connection, FileChannel file, int sliceCount, int sliceBytes) throws IOException {
-        ByteBuffer buffer = ByteBuffer.wrap(takeBuffer());
+        ByteBuffer buffer = Objects.requireNonNullElseGet(sendBuffers.pollFirst(),
+                () -> isDirect ? ByteBuffer.allocateDirect(bufferBytes + 1) : ByteBuffer.allocate(bufferBytes + 1));
         for (int slice = 0; slice < sliceCount; slice++) {
             boolean isTransferred = sliceBytes >= minTransferBytes;
             if (!isTransferred && buffer.position() + TransportComparison.HEADER_BYTES + sliceBytes > bufferBytes) {
@@ -55,7 +60,7 @@ final class BlockingTransport implements TransportComparison.Transport {
         }
         buffer.put((byte) 0);
         flushBuffer(connection, buffer);
-        BUFFERS.add(buffer.array());
+        sendBuffers.addFirst(buffer);
     }
 
     @Override
@@ -80,12 +85,11 @@ final class BlockingTransport implements TransportComparison.Transport {
                 remaining -= count;
             }
         }
-        BUFFERS.add(buffer);
+        BUFFERS.addFirst(buffer);
     }
 
     private static void flushBuffer(Connection connection, ByteBuffer buffer) throws IOException {
-        connection.getOutput().write(buffer.array(), 0, buffer.position());
-        connection.getOutput().flush();
+        connection.sendBuffer(buffer.flip());
         buffer.clear();
     }
 
