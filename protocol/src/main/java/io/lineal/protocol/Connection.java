@@ -15,8 +15,10 @@ import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
 import java.time.Duration;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLContext;
@@ -131,6 +133,24 @@ public final class Connection implements Closeable {
     byte[] payload = new byte[size];
     input.readFully(payload);
     return payload;
+  }
+
+  /**
+   * Flushes, then sends the remaining bytes of {@code buffer} within one write timeout. Without TLS
+   * a direct buffer is not copied.
+   */
+  public void sendBuffer(ByteBuffer buffer) throws IOException {
+    output.flush();
+    WritableByteChannel target =
+        socket instanceof SSLSocket ? Channels.newChannel(socket.getOutputStream()) : channel;
+    Watchdog.setDeadline(this, writeTimeout);
+    try {
+      while (buffer.hasRemaining()) {
+        target.write(buffer);
+      }
+    } finally {
+      Watchdog.clearDeadline(this);
+    }
   }
 
   /** Flushes, then sends a range of a file; without TLS the kernel copies it. */

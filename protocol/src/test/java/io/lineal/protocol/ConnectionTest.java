@@ -11,6 +11,7 @@ import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -130,6 +131,19 @@ class ConnectionTest {
       assertThatThrownBy(() -> connection.receiveFrame(1))
           .isInstanceOf(SocketTimeoutException.class);
       assertThatThrownBy(() -> connection.sendFrame(new byte[64 << 20]))
+          .isInstanceOf(IOException.class);
+    } finally {
+      resumed.countDown();
+    }
+  }
+
+  @Test
+  void sendBufferTimesOutOnAPausedPeer() throws IOException {
+    CountDownLatch resumed = new CountDownLatch(1);
+    try (Listener listener = Listener.startListening(ANY_PORT, SECURITY, _ -> resumed.await());
+        Connection connection = Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT)) {
+      connection.setWriteTimeout(Duration.ofMillis(50));
+      assertThatThrownBy(() -> connection.sendBuffer(ByteBuffer.allocateDirect(64 << 20)))
           .isInstanceOf(IOException.class);
     } finally {
       resumed.countDown();

@@ -83,14 +83,14 @@ public final class ShuffleServer implements Closeable {
 
   private void sendSlices(ShuffleRequest.ReadSlices request, Connection connection)
       throws IOException {
-    SliceSender sender = new SliceSender(connection);
-    try (SliceReader reader = new SliceReader(request.selection())) {
+    try (SliceSender sender = new SliceSender(connection);
+        SliceReader reader = new SliceReader(request.selection())) {
       for (BatchId id : request.segments()) {
         LocalSegment segment = segments.findSegment(id);
         sender.endSegment(segment != null && sendSegment(segment, reader, sender));
       }
+      sender.flushBuffer();
     }
-    sender.flushBuffer();
   }
 
   private static boolean sendSegment(LocalSegment segment, SliceReader reader, SliceSender sender)

@@ -2,28 +2,43 @@ package io.lineal.shuffle.transport.network;
 
 import io.lineal.protocol.Connection;
 import io.lineal.shuffle.format.SegmentBytes;
-import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Writes a response of slices. Large extents go from the file to the socket; small ones share a
- * write.
+ * Writes a response of slices. Pages are read from their files into one direct buffer, which makes
+ * few large writes; a {@code sendfile} per slice costs more (journal/transport.md).
  */
-final class SliceSender implements SliceSink {
-  private static final int BUFFER_BYTES = 64 << 10;
-  private static final int MIN_TRANSFER_BYTES = BUFFER_BYTES / 2;
+final class SliceSender implements SliceSink, AutoCloseable {
+  static final int POOLED_BUFFER_COUNT = 32;
+  private static final int POOLED_BUFFER_BYTES = 256 << 10;
+
+  /** Stalled readers can hold the whole pool, and no other response may wait for them. */
+  private static final int HEAP_BUFFER_BYTES = 64 << 10;
+
+  /** A tag, a row count and a length. */
+  private static final int MAX_PREFIX_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
+  /** Most recently used first. */
+  private static final Deque<ByteBuffer> POOL =
+      Stream.generate(() -> ByteBuffer.allocateDirect(POOLED_BUFFER_BYTES))
+          .limit(POOLED_BUFFER_COUNT)
+          .collect(Collectors.toCollection(ConcurrentLinkedDeque::new));
 
   private final Connection connection;
-  private final DataOutputStream output;
+  private final ByteBuffer buffer =
+      Objects.requireNonNullElseGet(POOL.pollFirst(), () -> ByteBuffer.allocate(HEAP_BUFFER_BYTES));
   private boolean isInsideElement;
 
   SliceSender(Connection connection) {
     this.connection = connection;
-    output = new DataOutputStream(new BufferedOutputStream(connection.getOutput(), BUFFER_BYTES));
   }
 
   /** After a failure inside an element, the reader could not parse a further tag. */
@@ -34,7 +49,7 @@ final class SliceSender implements SliceSink {
   @Override
   public void beginSlice(ByteRange header, long rowCount) throws IOException {
     beginElement(ResponseTag.SLICE);
-    output.writeLong(rowCount);
+    buffer.putLong(rowCount);
     endElement(header);
   }
 
@@ -46,33 +61,59 @@ final class SliceSender implements SliceSink {
 
   @Override
   public boolean transferPages(SegmentBytes source, long offset, int length) throws IOException {
-    if (length < MIN_TRANSFER_BYTES || !(source instanceof SegmentFile file)) {
-      return false;
-    }
     beginElement(ResponseTag.PAGES);
-    output.writeInt(length);
-    output.flush();
-    connection.transferFile(file.channel(), offset, length);
-    isInsideElement = false;
+    endElement(length, (start, target) -> source.readBytes(offset + start, target));
     return true;
   }
 
   void endSegment(boolean isComplete) throws IOException {
-    output.writeByte(isComplete ? ResponseTag.SEGMENT_END : ResponseTag.SEGMENT_DAMAGED);
+    beginElement(isComplete ? ResponseTag.SEGMENT_END : ResponseTag.SEGMENT_DAMAGED);
+    isInsideElement = false;
   }
 
   void flushBuffer() throws IOException {
-    output.flush();
+    connection.sendBuffer(buffer.flip());
+    buffer.clear();
+  }
+
+  @Override
+  public void close() {
+    if (buffer.isDirect()) {
+      POOL.addFirst(buffer.clear());
+    }
+  }
+
+  private interface Content {
+    /** Fills {@code target} with the bytes from {@code start}. */
+    void copyBytes(int start, ByteBuffer target) throws IOException;
   }
 
   private void beginElement(int tag) throws IOException {
     isInsideElement = true;
-    output.writeByte(tag);
+    if (buffer.remaining() < MAX_PREFIX_BYTES) {
+      flushBuffer();
+    }
+    buffer.put((byte) tag);
   }
 
   private void endElement(ByteRange range) throws IOException {
-    output.writeInt(range.length());
-    output.write(range.bytes(), range.offset(), range.length());
+    endElement(
+        range.length(),
+        (start, target) -> target.put(range.bytes(), range.offset() + start, target.remaining()));
+  }
+
+  private void endElement(int length, Content content) throws IOException {
+    buffer.putInt(length);
+    int start = 0;
+    while (start < length) {
+      if (!buffer.hasRemaining()) {
+        flushBuffer();
+      }
+      int count = Math.min(length - start, buffer.remaining());
+      content.copyBytes(start, buffer.slice(buffer.position(), count));
+      buffer.position(buffer.position() + count);
+      start += count;
+    }
     isInsideElement = false;
   }
 }
