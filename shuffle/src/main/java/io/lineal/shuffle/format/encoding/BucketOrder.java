@@ -24,6 +24,10 @@ public final class BucketOrder {
     return pageStarts.length - 1;
   }
 
+  int getRowCount() {
+    return pageStarts[getPageCount()];
+  }
+
   int getBucket() {
     return bucket;
   }
@@ -38,6 +42,6 @@ public final class BucketOrder {
 
   /** Returns an array of one long per row, which each column overwrites in turn. */
   long[] getScratchArray(int index) {
-    return arrays.reserveWords(index, pageStarts[getPageCount()]);
+    return arrays.reserveWords(index, getRowCount());
   }
 }

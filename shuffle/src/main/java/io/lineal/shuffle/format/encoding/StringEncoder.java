@@ -57,6 +57,10 @@ final class StringEncoder implements ColumnEncoder {
       case ConstantColumn constant ->
           appendEntries((BytesColumn) constant.value(), new int[column.rowCount()], buckets);
     }
+  }
+
+  @Override
+  public void endPage() {
     if (strings == null && dictionary.getByteCount() > MAX_DICTIONARY_BYTES) {
       abandonDictionary();
     }
