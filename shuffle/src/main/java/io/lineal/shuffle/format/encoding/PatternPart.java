@@ -105,64 +105,90 @@ sealed interface PatternPart {
 
   /**
    * Any number of decimal digits that fit in {@code wordCount} words, one or two. Its field has
-   * four bits per digit. They are inverted, so that none is zero and the field also gives the
-   * length.
+   * four bits per digit, the first digit lowest, because C2 does not vectorize a shift by a length.
+   * The digits are inverted, so that none is zero and the field also gives the length.
    */
   record Digits(int wordCount) implements PatternPart {
-    private static final long DIGIT_BITS = 0x0F * LOWEST_BITS;
     private static final int BITS_PER_DIGIT = 4;
+    private static final long BYTE_PAIRS = 0x00FF00FF00FF00FFL;
+    private static final long BYTE_QUADS = 0x0000FFFF0000FFFFL;
+    private static final long LOW_HALF = 0xFFFFFFFFL;
 
     /**
-     * Appends the leading digits of each word to its field, and moves its position past them.
+     * Adds the leading digits of each word to its field, and moves its position past them.
      *
      * @param textOffset the distance of each word from its position
      */
-    static void packWords(StringBlock block, int textOffset, long[] field, int offset) {
+    static void packWords(
+        StringBlock block, int textOffset, int wordIndex, long[] field, int offset) {
       long[] words = block.words;
+      keepLeadingDigits(words, block.count);
+      joinDigits(words, block.count);
       int[] positions = block.positions;
       int[] ends = block.ends;
       for (int i = 0; i < block.count; i++) {
-        int length =
-            Math.min(countDigits(words[i]), Math.max(0, ends[i] - positions[i] - textOffset));
-        int bitCount = BITS_PER_DIGIT * length;
-        field[offset + i] =
-            field[offset + i] << bitCount
-                | Long.compress(~words[i], DIGIT_BITS) >>> (Integer.SIZE - bitCount);
+        long digits = words[i];
+        int length = countDigits(digits);
+        int maxLength = ends[i] - positions[i] - textOffset;
+        if (length > maxLength) {
+          length = Math.max(maxLength, 0);
+          digits &= ~(-1L << (BITS_PER_DIGIT * length));
+        }
+        field[offset + i] |= digits << (Integer.SIZE * wordIndex);
         positions[i] += length;
       }
     }
 
     /** Sets each word to the digits from {@code 8 * wordIndex}, followed by zero bytes. */
     static void unpackWords(long[] field, int offset, int wordIndex, StringBlock block) {
-      expandWords(field, offset, Integer.SIZE * (1 - wordIndex), block.words, block.count);
+      System.arraycopy(field, offset, block.words, 0, block.count);
+      spreadDigits(block.words, block.count, Integer.SIZE * wordIndex);
       convertToText(block.words, block.count);
     }
 
     /** Adds the digit count of {@code field[offset + i]} to {@code sums[sumOffset + i]}. */
     static void addLengths(long[] field, int offset, int[] sums, int sumOffset, int count) {
       for (int i = 0; i < count; i++) {
-        sums[sumOffset + i] += (Long.SIZE + 3 - Long.numberOfLeadingZeros(field[offset + i])) >>> 2;
+        sums[sumOffset + i] += countDigits(field[offset + i]);
       }
     }
 
-    private static int countDigits(long text) {
-      long values = text ^ '0' * LOWEST_BITS;
-      long nonDigits = ((values & 0x7F * LOWEST_BITS) + 0x76 * LOWEST_BITS) | values;
-      return Long.numberOfLeadingZeros(nonDigits & 0x80 * LOWEST_BITS) >>> 3;
+    private static int countDigits(long digits) {
+      return (Long.SIZE + 3 - Long.numberOfLeadingZeros(digits)) >>> 2;
     }
 
-    private static void expandWords(long[] field, int offset, int shift, long[] words, int count) {
+    /** Leaves one inverted digit per byte, in little-endian order. */
+    private static void keepLeadingDigits(long[] words, int count) {
       for (int i = 0; i < count; i++) {
-        long digits = field[offset + i];
-        long leftAligned = digits << (Long.numberOfLeadingZeros(digits) & -BITS_PER_DIGIT);
-        words[i] = Long.expand(leftAligned >>> shift, DIGIT_BITS);
+        long values = Long.reverseBytes(words[i]) ^ ('0' * LOWEST_BITS);
+        // A carry changes only bytes after the first that is no digit.
+        long otherFlags = ((values + 0x76 * LOWEST_BITS) | values) & (0x80 * LOWEST_BITS);
+        long digitFlags = (otherFlags - 1) & ~otherFlags & (0x80 * LOWEST_BITS);
+        words[i] = ~values & ((digitFlags >>> 3) - (digitFlags >>> 7));
+      }
+    }
+
+    private static void joinDigits(long[] words, int count) {
+      for (int i = 0; i < count; i++) {
+        long pairs = (words[i] | words[i] >>> 4) & BYTE_PAIRS;
+        long quads = (pairs | pairs >>> 8) & BYTE_QUADS;
+        words[i] = (quads | quads >>> 16) & LOW_HALF;
+      }
+    }
+
+    private static void spreadDigits(long[] words, int count, int shift) {
+      for (int i = 0; i < count; i++) {
+        long digits = (words[i] >>> shift) & LOW_HALF;
+        long quads = (digits | digits << 16) & BYTE_QUADS;
+        long pairs = (quads | quads << 8) & BYTE_PAIRS;
+        words[i] = (pairs | pairs << 4) & (0x0F * LOWEST_BITS);
       }
     }
 
     private static void convertToText(long[] words, int count) {
       for (int i = 0; i < count; i++) {
-        long isDigit = (words[i] + 0x3F * LOWEST_BITS) & 0x40 * LOWEST_BITS;
-        words[i] ^= isDigit - (isDigit >>> 6);
+        long digitFlags = (words[i] + 0x3F * LOWEST_BITS) & (0x40 * LOWEST_BITS);
+        words[i] = Long.reverseBytes(words[i] ^ (digitFlags - (digitFlags >>> 6)));
       }
     }
   }

@@ -77,7 +77,15 @@ final class StringBlock {
     }
   }
 
-  /** Is the inverse of {@link #loadWords}, except that a zero byte leaves its target unchanged. */
+  /** Is the inverse of {@link #loadWords}. */
+  void storeWords(int offset) {
+    byte[] target = bytes;
+    for (int i = 0; i < count; i++) {
+      LittleEndian.putLong(target, positions[i] + offset, Long.reverseBytes(words[i]));
+    }
+  }
+
+  /** Like {@link #storeWords}, except that a zero byte leaves its target unchanged. */
   void mergeWords(int offset) {
     byte[] target = bytes;
     for (int i = 0; i < count; i++) {

@@ -150,7 +150,11 @@ final class StringPattern {
         if (text.isOptional()) {
           block.truncateWords(placement.offset(), 0);
         }
-        block.mergeWords(placement.offset());
+        if (text.length() == Long.BYTES && !text.isOptional()) {
+          block.storeWords(placement.offset());
+        } else {
+          block.mergeWords(placement.offset());
+        }
       } else {
         for (int word = 0; word < ((Digits) placement.part()).wordCount(); word++) {
           Digits.unpackWords(field, offset, word, block);
@@ -171,7 +175,7 @@ final class StringPattern {
     } else {
       for (int word = 0; word < ((Digits) placement.part()).wordCount(); word++) {
         block.loadWords(placement.offset());
-        Digits.packWords(block, placement.offset(), field, offset);
+        Digits.packWords(block, placement.offset(), word, field, offset);
       }
     }
   }
