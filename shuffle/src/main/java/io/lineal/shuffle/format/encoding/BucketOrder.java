@@ -24,10 +24,6 @@ public final class BucketOrder {
     return pageStarts.length - 1;
   }
 
-  int getRowCount() {
-    return pageStarts[getPageCount()];
-  }
-
   int getBucket() {
     return bucket;
   }
@@ -42,6 +38,6 @@ public final class BucketOrder {
 
   /** Returns an array of one long per row, which each column overwrites in turn. */
   long[] getScratchArray(int index) {
-    return arrays.reserveWords(index, getRowCount());
+    return arrays.reserveWords(index, pageStarts[getPageCount()]);
   }
 }

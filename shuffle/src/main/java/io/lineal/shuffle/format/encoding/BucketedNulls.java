@@ -37,7 +37,7 @@ final class BucketedNulls {
 
   /** Returns the sorted positions of a bucket's null rows. It visits only the rarer kind of row. */
   BitSet sortFlags(BucketOrder order) {
-    int rowCount = order.getRowCount();
+    int rowCount = order.getPageStart(order.getPageCount());
     BitSet rows = BitSet.valueOf(bitmaps[order.getBucket()]);
     int flippedCount = rows.cardinality() > rowCount / 2 ? rowCount : 0;
     rows.flip(0, flippedCount);

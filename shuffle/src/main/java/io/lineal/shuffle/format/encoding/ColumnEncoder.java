@@ -19,9 +19,6 @@ public sealed interface ColumnEncoder permits NumberEncoder, StringEncoder, Nest
 
   void appendColumn(Column column, PageBuckets buckets);
 
-  /** Follows {@link PageBuckets#endPage}, when all appended rows can be read again. */
-  default void endPage() {}
-
   /** Returns the memory that the encoder holds outside its arena. */
   long getRetainedBytes();
 

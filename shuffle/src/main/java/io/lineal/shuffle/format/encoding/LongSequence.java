@@ -19,9 +19,6 @@ final class LongSequence {
   private static final int MAX_SPAN_COUNT = 2048;
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
-  /** The width of a span that has no values. Its base is its count. */
-  private static final int SKIPPED_WIDTH = 0xFF;
-
   /** Ranges grow with the sequence up to this size, which bounds their unused ends. */
   private static final int MAX_RANGE_BYTES = 32 << 10;
 
@@ -33,9 +30,6 @@ final class LongSequence {
   private int position;
   private long byteCount;
   private int count;
-
-  /** The skipped values after the last span. */
-  private int skippedCount;
 
   LongSequence(BlockArena arena) {
     this.arena = arena;
@@ -50,14 +44,11 @@ final class LongSequence {
    * base} must fit in {@code width} bytes.
    */
   void appendLongs(long[] values, int[] rows, int start, int end, long base, int width) {
-    if (skippedCount > 0) {
-      writeHeader(allocateBytes(HEADER_BYTES), SKIPPED_WIDTH, skippedCount);
-      skippedCount = 0;
-    }
     for (int first = start; first < end; first += MAX_SPAN_COUNT) {
       int spanCount = Math.min(end - first, MAX_SPAN_COUNT);
       int offset = allocateBytes(HEADER_BYTES + spanCount * width);
-      writeHeader(offset, spanCount << Byte.SIZE | width, base);
+      LittleEndian.putInt(bytes, offset, spanCount << Byte.SIZE | width);
+      LittleEndian.putLong(bytes, offset + Integer.BYTES, base);
       if (width > 0) {
         storeValues(values, rows, first, first + spanCount, base, width, offset + HEADER_BYTES);
       }
@@ -65,13 +56,7 @@ final class LongSequence {
     count += end - start;
   }
 
-  /** Appends values that are not stored. */
-  void skipValues(int valueCount) {
-    skippedCount += valueCount;
-    count += valueCount;
-  }
-
-  /** Writes value {@code i} to {@code target[positions[i]]}, unless it was skipped. */
+  /** Writes value {@code i} to {@code target[positions[i]]}. */
   void scatterLongs(int[] positions, long[] target, Prefetcher prefetcher) {
     List<ByteRange> ranges = new ArrayList<>(fullRanges);
     if (position > rangeStart) {
@@ -84,11 +69,6 @@ final class LongSequence {
     for (ByteRange range : ranges) {
       index = scatterSpans(range, positions, index, target);
     }
-  }
-
-  private void writeHeader(int offset, int countAndWidth, long base) {
-    LittleEndian.putInt(bytes, offset, countAndWidth);
-    LittleEndian.putLong(bytes, offset + Integer.BYTES, base);
   }
 
   /** Values are accessed as whole words, so a range ends with one word of padding. */
@@ -130,7 +110,6 @@ final class LongSequence {
       long mask = width == Long.BYTES ? -1L : (1L << (Byte.SIZE * width)) - 1;
       long base = LittleEndian.getLong(source, offset + Integer.BYTES);
       offset += HEADER_BYTES;
-      index += width == SKIPPED_WIDTH ? (int) base : 0;
       for (int end = index + (header >>> Byte.SIZE); index < end; index++) {
         target[positions[index]] = base + (LittleEndian.getLong(source, offset) & mask);
         offset += width;

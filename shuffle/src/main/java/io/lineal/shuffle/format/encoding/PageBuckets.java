@@ -1,6 +1,5 @@
 package io.lineal.shuffle.format.encoding;
 
-import io.lineal.shuffle.format.memory.BlockArena;
 import io.lineal.shuffle.format.memory.SortArrays;
 import java.util.Arrays;
 
@@ -14,12 +13,10 @@ public final class PageBuckets {
   private final int shift;
   private final int[] starts;
   private final SortArrays arrays;
-  private final SharedWords sharedWords;
   private int[] rows = new int[0];
 
-  public PageBuckets(int partitionCount, BlockArena arena, SortArrays arrays) {
+  public PageBuckets(int partitionCount, SortArrays arrays) {
     this.arrays = arrays;
-    sharedWords = new SharedWords(arena, arrays);
     int partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(partitionCount - 1);
     shift = Math.max(0, partitionBits - MAX_BUCKET_BITS);
     starts = new int[((partitionCount - 1) >>> shift) + 2];
@@ -47,15 +44,6 @@ public final class PageBuckets {
     for (int row = rowCount - 1; row >= 0; row--) {
       rows[--starts[partitions[row] >>> shift]] = row;
     }
-  }
-
-  /** Must follow the appending of the page's last column. */
-  public void endPage() {
-    sharedWords.endPage(this);
-  }
-
-  SharedWords getSharedWords() {
-    return sharedWords;
   }
 
   /** Returns an array of one long per row, which each column overwrites in turn. */

@@ -57,10 +57,6 @@ final class StringEncoder implements ColumnEncoder {
       case ConstantColumn constant ->
           appendEntries((BytesColumn) constant.value(), new int[column.rowCount()], buckets);
     }
-  }
-
-  @Override
-  public void endPage() {
     if (strings == null && dictionary.getByteCount() > MAX_DICTIONARY_BYTES) {
       abandonDictionary();
     }

@@ -11,7 +11,6 @@ import java.util.List;
  */
 public final class SortArrays {
   private final List<long[]> words = new ArrayList<>();
-  private final List<long[]> sharedWords = new ArrayList<>();
   private final List<int[]> ints = new ArrayList<>();
   private int[] positions = new int[0];
   private int[] indexes = new int[0];
@@ -34,12 +33,13 @@ public final class SortArrays {
 
   /** Returns a separate array for each {@code index}. */
   public long[] reserveWords(int index, int count) {
-    return reserveLongs(words, index, count);
-  }
-
-  /** Like {@link #reserveWords}, for arrays that outlive the encoding of one column. */
-  public long[] reserveSharedWords(int index, int count) {
-    return reserveLongs(sharedWords, index, count);
+    while (words.size() <= index) {
+      words.add(new long[0]);
+    }
+    if (words.get(index).length < count) {
+      words.set(index, Heap.allocateLongs(getCapacity(words.get(index).length, count)));
+    }
+    return words.get(index);
   }
 
   /** Returns a separate array for each {@code index}. */
@@ -51,16 +51,6 @@ public final class SortArrays {
       ints.set(index, Heap.allocateInts(getCapacity(ints.get(index).length, count)));
     }
     return ints.get(index);
-  }
-
-  private static long[] reserveLongs(List<long[]> arrays, int index, int count) {
-    while (arrays.size() <= index) {
-      arrays.add(new long[0]);
-    }
-    if (arrays.get(index).length < count) {
-      arrays.set(index, Heap.allocateLongs(getCapacity(arrays.get(index).length, count)));
-    }
-    return arrays.get(index);
   }
 
   private static int getCapacity(int current, int required) {

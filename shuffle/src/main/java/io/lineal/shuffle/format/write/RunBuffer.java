@@ -44,20 +44,16 @@ final class RunBuffer {
     this.arena = arena;
     this.chunkArena = chunkArena;
     this.sortArrays = sortArrays;
-    buckets = new PageBuckets(shuffle.getPartitionCount(), arena, sortArrays);
+    buckets = new PageBuckets(shuffle.getPartitionCount(), sortArrays);
     partitions = new BucketedLongs(arena, buckets.getBucketCount());
     encoders = shuffle.createEncoders(arena, buckets.getBucketCount());
   }
 
   void appendPage(Page page, int[] pagePartitions) {
     buckets.groupRows(pagePartitions, page.rowCount());
-    partitions.appendUnshared(widenInts(pagePartitions, page.rowCount()), buckets);
+    partitions.appendLongs(widenInts(pagePartitions, page.rowCount()), buckets);
     for (int column = 0; column < encoders.length; column++) {
       encoders[column].appendColumn(page.getColumn(column), buckets);
-    }
-    buckets.endPage();
-    for (ColumnEncoder encoder : encoders) {
-      encoder.endPage();
     }
     rowCount += page.rowCount();
   }
