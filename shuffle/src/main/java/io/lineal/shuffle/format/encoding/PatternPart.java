@@ -162,8 +162,8 @@ sealed interface PatternPart {
       for (int i = 0; i < count; i++) {
         long values = Long.reverseBytes(words[i]) ^ ('0' * LOWEST_BITS);
         // A carry changes only bytes after the first that is no digit.
-        long otherFlags = ((values + 0x76 * LOWEST_BITS) | values) & (0x80 * LOWEST_BITS);
-        long digitFlags = (otherFlags - 1) & ~otherFlags & (0x80 * LOWEST_BITS);
+        long otherFlags = ((values + 0x76 * LOWEST_BITS) | values) & (LOWEST_BITS << 7);
+        long digitFlags = (otherFlags - 1) & ~otherFlags & (LOWEST_BITS << 7);
         words[i] = ~values & ((digitFlags >>> 3) - (digitFlags >>> 7));
       }
     }
