@@ -12,6 +12,7 @@ import io.lineal.core.task.TaskResults;
 import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.key.RowHasher;
+import io.lineal.execution.output.HashOrTaskPartitioner;
 import io.lineal.execution.output.HashPartitioner;
 import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.RangeBounds;
@@ -114,6 +115,9 @@ public final class StageExecutor implements AutoCloseable {
       case null -> null;
       case Partitioning.Hash hash ->
           new HashPartitioner(hash, createKeyHasher(hash.columns(), fingerprintHasher));
+      case Partitioning.HashOrTask hash ->
+          new HashOrTaskPartitioner(
+              hash, createKeyHasher(hash.columns(), fingerprintHasher), stage.taskCount());
       case Partitioning.ByTask byTask -> new TaskPartitioner(byTask.partitionCount());
       case Partitioning.ByRowId byRowId -> new RowIdPartitioner(byRowId);
       case Partitioning.RoundRobin roundRobin ->

@@ -17,6 +17,7 @@ import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.optimizer.LateMaterialization;
 import io.lineal.planner.optimizer.Optimizer;
+import io.lineal.planner.optimizer.SharedPlanReduction;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
@@ -59,6 +60,7 @@ public final class Planner {
               optimized,
               settings,
               () -> new LateMaterialization(registry, factory),
+              new SharedPlanReduction(registry, factory, settings),
               () -> new StagePlanner(source, registry, factory, settings, context.slotCount()));
       return new JobPlan(sql, stages, settings, context.submitTimeMicros(), context.jarUris());
     } catch (StackOverflowError e) {
@@ -74,9 +76,13 @@ public final class Planner {
       List<QueryOutput> outputs,
       Settings settings,
       Supplier<LateMaterialization> rewriteFactory,
+      SharedPlanReduction reduction,
       Supplier<StagePlanner> plannerFactory) {
+    List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
+    Map<SharedPlan, LogicalNode> originals =
+        Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
     StagePlanner earlyPlanner = plannerFactory.get();
-    List<StagePlan> cheapestStages = earlyPlanner.planStages(outputs);
+    List<StagePlan> cheapestStages = earlyPlanner.planStages(reduction.rewriteOutputs(outputs));
     Settings.LateMaterialization mode = settings.getValue(Settings.LATE_MATERIALIZATION);
     double leastCost = earlyPlanner.getCost();
     List<Boolean> keyLookupChoices =
@@ -85,9 +91,6 @@ public final class Planner {
           case OUTPUT -> List.of(false);
           case AUTO, ALWAYS -> List.of(false, true);
         };
-    List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
-    Map<SharedPlan, LogicalNode> originals =
-        Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
     for (boolean looksUpKeys : keyLookupChoices) {
       originals.forEach(SharedPlan::setPlan);
       List<QueryOutput> lateOutputs = rewriteFactory.get().rewriteOutputs(outputs, looksUpKeys);
@@ -95,7 +98,7 @@ public final class Planner {
         break;
       }
       StagePlanner latePlanner = plannerFactory.get();
-      List<StagePlan> lateStages = latePlanner.planStages(lateOutputs);
+      List<StagePlan> lateStages = latePlanner.planStages(reduction.rewriteOutputs(lateOutputs));
       if (!DigestDependence.hasDependentDraw(lateStages)
           && (mode != Settings.LateMaterialization.AUTO || latePlanner.getCost() < leastCost)) {
         cheapestStages = lateStages;

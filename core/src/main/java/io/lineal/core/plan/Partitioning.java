@@ -9,6 +9,12 @@ public sealed interface Partitioning {
   /** By the hash of the columns; with one partition and no column, a gather or a broadcast. */
   record Hash(List<Integer> columns, int partitionCount) implements Partitioning {}
 
+  /**
+   * Like {@link Hash}, except for rows that are NULL in {@code nullColumn}. Their partition has the
+   * same relative position among the partitions as the producing task among the tasks.
+   */
+  record HashOrTask(List<Integer> columns, int nullColumn, int partitionCount) implements Partitioning {}
+
   /** The partition is the producing task's index modulo the partition count. */
   record ByTask(int partitionCount) implements Partitioning {}
 

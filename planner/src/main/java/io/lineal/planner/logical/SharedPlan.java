@@ -1,16 +1,42 @@
 package io.lineal.planner.logical;
 
+import io.lineal.core.plan.Expression.ColumnReference;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A relation that is evaluated once, however many {@link SharedRead} nodes refer to it (F38). The
  * optimizer replaces its plan in place. Instances are compared by identity.
  */
 public final class SharedPlan {
+  /**
+   * Says that many rows have NULL in {@code columns}, which include {@code key}. Every reader is a
+   * join in which a NULL {@code key} matches nothing, and none emits these columns of such a row.
+   */
+  public record Mask(ColumnReference key, Set<ColumnReference> columns) {}
+
   private final String name;
+  private final @Nullable Mask mask;
   private LogicalNode plan;
 
   public SharedPlan(String name, LogicalNode plan) {
+    this(name, plan, null);
+  }
+
+  public SharedPlan(String name, LogicalNode plan, @Nullable Mask mask) {
     this.name = name;
     this.plan = plan;
+    this.mask = mask;
+  }
+
+  /**
+   * Returns the column whose NULLs a shuffle by {@code keys} should spread over all partitions, or
+   * null. No operator above the readers can rely on a partitioning by a masked column.
+   */
+  public @Nullable ColumnReference findSpreadKey(List<ColumnReference> keys) {
+    return mask == null || Collections.disjoint(keys, mask.columns()) ? null : mask.key();
   }
 
   public String getName() {

@@ -36,6 +36,15 @@ record BloomFilters(ColumnRegistry registry, ExpressionFactory factory, long max
   /** A plan with the word index and the bit mask of each row's keys. */
   private record Hashed(LogicalNode plan, ColumnReference wordIndex, ColumnReference mask) {}
 
+  /** The inputs and conditions of the join that tests rows against the filter's words. */
+  private record Probe(LogicalNode rows, Aggregate words, Expression hasWord, Expression hasBits) {
+    Join createJoin(JoinKind kind, List<Expression> conditions) {
+      return new Join(kind, rows, new BroadcastHint(words), conditions);
+    }
+  }
+
+  record Marked(LogicalNode plan, ColumnReference mark) {}
+
   /** Equal floating-point and nested values can have different hashes. */
   boolean canFilter(List<EquiCondition> keys, double keyCount) {
     return keyCount <= (double) MAX_KEYS_PER_WORD * countWords(keyCount)
@@ -50,23 +59,39 @@ record BloomFilters(ColumnRegistry registry, ExpressionFactory factory, long max
   /** Returns the rows of {@code target} that match a row of {@code source}, and a few others. */
   LogicalNode filterRows(
       LogicalNode target, LogicalNode source, List<EquiCondition> keys, double keyCount) {
+    Probe probe = createProbe(target, source, keys, keyCount);
+    return Plans.renameColumns(
+        probe.createJoin(JoinKind.SEMI, List.of(probe.hasWord(), probe.hasBits())),
+        target.getColumns(),
+        target.getColumns());
+  }
+
+  /** Returns all rows of {@code target}. The mark is true for those that {@link #filterRows} has. */
+  Marked markRows(
+      LogicalNode target, LogicalNode source, List<EquiCondition> keys, double keyCount) {
+    Probe probe = createProbe(target, source, keys, keyCount);
+    Assignment mark = createAssignment(probe.hasBits());
+    return new Marked(
+        new LogicalNode.Project(
+            probe.createJoin(JoinKind.LEFT, List.of(probe.hasWord())),
+            Lists.append(Assignment.createIdentities(target.getColumns()), mark)),
+        mark.column());
+  }
+
+  private Probe createProbe(
+      LogicalNode target, LogicalNode source, List<EquiCondition> keys, double keyCount) {
     long wordCount = countWords(keyCount);
     Hashed probe = hashKeys(target, Lists.map(keys, EquiCondition::left), wordCount);
     Hashed build = hashKeys(source, Lists.map(keys, EquiCondition::right), wordCount);
     Aggregation word =
         factory.createAggregation(
             registry, "bit_or", List.of(build.mask()), null, SourcePosition.NONE);
-    Join join =
-        new Join(
-            JoinKind.SEMI,
-            probe.plan(),
-            new BroadcastHint(
-                new Aggregate(build.plan(), List.of(build.wordIndex()), List.of(word))),
-            List.of(
-                Expressions.createPredicate("=", probe.wordIndex(), build.wordIndex()),
-                Expressions.createPredicate(
-                    "=", factory.createCall("&", word.column(), probe.mask()), probe.mask())));
-    return Plans.renameColumns(join, target.getColumns(), target.getColumns());
+    return new Probe(
+        probe.plan(),
+        new Aggregate(build.plan(), List.of(build.wordIndex()), List.of(word)),
+        Expressions.createPredicate("=", probe.wordIndex(), build.wordIndex()),
+        Expressions.createPredicate(
+            "=", factory.createCall("&", word.column(), probe.mask()), probe.mask()));
   }
 
   /** Returns a power of two, or 0 if nothing may be broadcast. */

@@ -38,12 +38,12 @@ record SemiJoinReduction(
     Estimator estimator,
     BloomFilters bloomFilters,
     long broadcastThreshold) {
-  private static final double MIN_TARGET_ROW_COUNT = 1_000_000;
+  static final double MIN_TARGET_ROW_COUNT = 1_000_000;
 
   // Costs are in bytes of shuffled values; journal/star-schemas.md has the measurements.
   private static final double SHUFFLE_COST_PER_ROW = 8;
   private static final double EXACT_COST_PER_ROW = 14;
-  private static final double BLOOM_COST_PER_ROW = 28;
+  static final double BLOOM_COST_PER_ROW = 28;
 
   /**
    * The node to filter.

@@ -16,6 +16,8 @@ import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -212,7 +214,19 @@ final class JoinPlanner {
     return context
         .graph()
         .shuffleByHash(
-            removeNullKeys(side, input), keys, taskCount, context.estimateSize(side.plan()), "");
+            removeNullKeys(side, input), keys, findSpreadKey(side.plan(), keys), taskCount, context.estimateSize(side.plan()), "");
+  }
+
+  /** Translates {@link SharedPlan#findSpreadKey} to the columns of a read. */
+  private static @Nullable ColumnReference findSpreadKey(LogicalNode input, List<ColumnReference> keys) {
+    if (!(input instanceof SharedRead read)) {
+      return null;
+    }
+    ColumnReference key =
+        read.source()
+            .findSpreadKey(
+                Lists.select(read.sourceColumns(), Lists.findIndexes(read.columns(), keys::contains)));
+    return key == null ? null : read.columns().get(read.sourceColumns().indexOf(key));
   }
 
   /** Rows with a NULL key match nothing, and would all go to one task. */

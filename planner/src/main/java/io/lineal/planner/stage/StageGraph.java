@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects stages, and connects each to its consumer by a shuffle or a broadcast. */
 final class StageGraph {
@@ -89,9 +90,27 @@ final class StageGraph {
       TaskCount taskCount,
       Estimate size,
       String name) {
+    return shuffleByHash(producer, keys, null, taskCount, size, name);
+  }
+
+  /**
+   * @param spreadKey a column that is NULL only in rows that may be in any partition
+   */
+  Fragment shuffleByHash(
+      Fragment producer,
+      List<ColumnReference> keys,
+      @Nullable ColumnReference spreadKey,
+      TaskCount taskCount,
+      Estimate size,
+      String name) {
     List<Integer> indexes = producer.getIndexes(keys);
-    return shuffleRows(
-            producer, count -> new Partitioning.Hash(indexes, count), taskCount, size, name)
+    IntFunction<Partitioning> partitioning =
+        spreadKey == null
+            ? count -> new Partitioning.Hash(indexes, count)
+            : count ->
+                new Partitioning.HashOrTask(
+                    indexes, Fragment.getIndex(spreadKey, producer.columns()), count);
+    return shuffleRows(producer, partitioning, taskCount, size, name)
         .withDistribution(Distribution.createHash(keys));
   }
 
