@@ -11,6 +11,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.functions.cast.Casts;
 import io.lineal.functions.cast.ColumnCasts;
 import io.lineal.functions.catalog.SqlFunction;
+import io.lineal.functions.expression.BloomMaskNode;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.DictionaryNode;
 import io.lineal.functions.expression.KeyedHashNode;
@@ -138,6 +139,9 @@ final class ExpressionCompiler {
     }
     if (call.function().equals("keyed_hash")) {
       return compileArguments(call, false, NO_COLUMN, KeyedHashNode::new);
+    }
+    if (call.function().equals("bloom_mask")) {
+      return compileArguments(call, false, NO_COLUMN, site -> new BloomMaskNode(site.getNode(0)));
     }
     if (call.function().equals("recheck")) {
       return compileExpression(call.arguments().getFirst());

@@ -11,6 +11,7 @@ import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.SpillFile;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class TableProber {
   private final BitSet matchedBuildRows = new BitSet(0);
   private int nextBuildRow;
   private int[] groupIds = new int[0];
+  private int[] selectedGroupIds = new int[0];
   private int[] rows = new int[Page.TARGET_ROW_COUNT];
 
   /**
@@ -90,10 +92,42 @@ final class TableProber {
   }
 
   private void findGroups(KeyLookup keyLookup, JoinIndex index, Page keys) {
-    index.findGroups(keyLookup, keys, groupIds);
-    for (int key : layout.strictKeys) {
-      skipRows(keys.getColumn(key), true);
+    int count = selectNonNullRows(keys);
+    if (count == keys.rowCount()) {
+      index.findGroups(keyLookup, keys, groupIds);
+      return;
     }
+    selectedGroupIds = Columns.ensureLength(selectedGroupIds, count);
+    if (count > 0) {
+      index.findGroups(keyLookup, Columns.selectRows(keys, rows, count), selectedGroupIds);
+    }
+    Arrays.fill(groupIds, 0, keys.rowCount(), -1);
+    for (int i = 0; i < count; i++) {
+      groupIds[rows[i]] = selectedGroupIds[i];
+    }
+  }
+
+  /**
+   * Returns the count of rows without a NULL in a strict key. If it is below the page's row count,
+   * {@code rows} lists them.
+   */
+  private int selectNonNullRows(Page keys) {
+    int count = keys.rowCount();
+    boolean isListed = false;
+    for (int key : layout.strictKeys) {
+      Column column = keys.getColumn(key);
+      if (column.mayHaveNulls()) {
+        int keptCount = 0;
+        for (int i = 0; i < count; i++) {
+          int row = isListed ? rows[i] : i;
+          rows[keptCount] = row;
+          keptCount += column.isNull(row) ? 0 : 1;
+        }
+        count = keptCount;
+        isListed = true;
+      }
+    }
+    return count;
   }
 
   /** Removes the group of each row whose null flag in {@code column} equals {@code isNull}. */

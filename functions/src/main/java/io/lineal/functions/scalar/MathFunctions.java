@@ -5,7 +5,9 @@ import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.REMAINDER;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
@@ -172,8 +174,7 @@ public final class MathFunctions {
   }
 
   private static void defineBitFunctions(FunctionFamily family) {
-    family.defineLong(
-        "&(INTEGRAL, INTEGRAL) -> INTEGRAL", TOTAL, row -> row.getLong(0) & row.getLong(1));
+    family.define("&(INTEGRAL, INTEGRAL) -> INTEGRAL", TOTAL).implementKernel(MathFunctions::intersectBits);
     family.defineLong(
         "|(INTEGRAL, INTEGRAL) -> INTEGRAL", TOTAL, row -> row.getLong(0) | row.getLong(1));
     family.defineLong(
@@ -200,6 +201,17 @@ public final class MathFunctions {
     family.defineLong("bit_count(INTEGRAL) -> INT", TOTAL, row -> Long.bitCount(row.getLong(0)));
     family.defineLong(
         "bit_get(INTEGRAL, INT) -> TINYINT", FALLIBLE, MathFunctions::getBit, "getbit");
+  }
+
+  /** A vectorized loop, because Bloom filters use it. A NULL is stored as 0, and so gives 0. */
+  private static LongColumn intersectBits(Arguments arguments) {
+    long[] left = arguments.getLongs(0);
+    long[] right = arguments.getLongs(1);
+    long[] result = Heap.allocateLongs(arguments.getRowCount());
+    for (int i = 0; i < result.length; i++) {
+      result[i] = left[i] & right[i];
+    }
+    return new LongColumn(result.length, result, arguments.getSkippedRows());
   }
 
   private static void defineUnary(

@@ -41,6 +41,14 @@ public abstract sealed class ValueHashes permits XxHash64, Murmur3 {
       for (int i = 0; i < seeds.length; i++) {
         seeds[i] = hashInt((int) values[i], seeds[i]);
       }
+    } else if (Column.getBase(column) instanceof BytesColumn strings) {
+      int[] offsets = strings.offsets();
+      for (int i = 0; i < seeds.length; i++) {
+        int row = Column.getBaseRow(column, i);
+        if (!strings.isNull(row)) {
+          seeds[i] = hashBytes(strings.bytes(), offsets[row], offsets[row + 1], seeds[i]);
+        }
+      }
     } else {
       for (int i = 0; i < seeds.length; i++) {
         seeds[i] = hashValue(type, column, i, seeds[i]);

@@ -71,9 +71,11 @@ record BloomFilters(ColumnRegistry registry, ExpressionFactory factory, long max
       LogicalNode target, LogicalNode source, List<EquiCondition> keys, double keyCount) {
     Probe probe = createProbe(target, source, keys, keyCount);
     Assignment mark = createAssignment(probe.hasBits());
+    List<ColumnReference> joined =
+        Lists.concat(target.getColumns(), Expressions.getColumns(probe.hasBits()));
     return new Marked(
         new LogicalNode.Project(
-            probe.createJoin(JoinKind.LEFT, List.of(probe.hasWord())),
+            Plans.renameColumns(probe.createJoin(JoinKind.LEFT, List.of(probe.hasWord())), joined, joined),
             Lists.append(Assignment.createIdentities(target.getColumns()), mark)),
         mark.column());
   }
@@ -105,20 +107,11 @@ record BloomFilters(ColumnRegistry registry, ExpressionFactory factory, long max
     Assignment wordIndex =
         createAssignment(
             factory.createCall("&", hash.column(), Expressions.createBigint(wordCount - 1)));
-    Assignment mask =
-        createAssignment(
-            factory.createCall("|", createBit(hash.column(), 58), createBit(hash.column(), 52)));
+    Assignment mask = createAssignment(Expressions.createCall("bloom_mask", DataType.BIGINT, hash.column()));
     return new Hashed(
         Plans.addColumns(Plans.addColumns(plan, List.of(hash)), List.of(wordIndex, mask)),
         wordIndex.column(),
         mask.column());
-  }
-
-  /** Returns the bit that the six bits of {@code hash} from {@code offset} select. */
-  private Expression createBit(Expression hash, int offset) {
-    Expression bits = factory.createCall("shiftrightunsigned", hash, Expressions.createInt(offset));
-    return factory.createCall(
-        "shiftleft", Expressions.createBigint(1), factory.createCast(bits, DataType.INT));
   }
 
   private Assignment createAssignment(Expression expression) {
