@@ -34,8 +34,10 @@ public final class JobPlanner {
 
   private final Store store;
   private final @Nullable String defaultWarehouse;
+  private final boolean hasRemoteWorkers;
 
-  public JobPlanner(Store store, @Nullable String defaultWarehouse) {
+  public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
+    this.hasRemoteWorkers = hasRemoteWorkers;
     this.store = store;
     this.defaultWarehouse = defaultWarehouse;
   }
@@ -43,7 +45,7 @@ public final class JobPlanner {
   /** Explains a job without a coordinator. */
   public static String explainJob(JobRequest request, ExplainFormat format, int slotCount) {
     try (Stores store = Stores.create()) {
-      return new JobPlanner(store, null).explainRequest(request, format, slotCount);
+      return new JobPlanner(store, null, false).explainRequest(request, format, slotCount);
     }
   }
 
@@ -60,7 +62,8 @@ public final class JobPlanner {
             request.parameters(),
             slotCount,
             ChronoUnit.MICROS.between(Instant.EPOCH, submitTime),
-            jarUris);
+            jarUris,
+            hasRemoteWorkers);
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
     return run.runPlanning(() -> planOnThisThread(request, context, run));
   }

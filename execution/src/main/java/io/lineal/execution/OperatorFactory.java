@@ -1,6 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.TaskInput;
@@ -36,7 +35,6 @@ import io.lineal.execution.topn.TopNTable;
 import io.lineal.execution.window.EncodedWindowOperator;
 import io.lineal.execution.window.WindowEvaluator;
 import java.util.List;
-import java.util.Set;
 
 /** Builds the operator tree of one batch. */
 final class OperatorFactory {
@@ -76,15 +74,8 @@ final class OperatorFactory {
   /** Returns whether many rows of an output page may share one stored value of any size. */
   private static boolean mayRepeatValues(PlanNode plan) {
     return switch (plan) {
-      case PlanNode.Project project -> {
-        List<Expression> values =
-            project.expressions().stream()
-                .filter(value -> RowSizes.hasVariableWidth(value.type()))
-                .toList();
-        yield !values.stream().allMatch(Expression.ColumnReference.class::isInstance)
-            || Set.copyOf(values).size() < values.size();
-      }
       case PlanNode.Scan _,
+          PlanNode.Project _,
           PlanNode.Join _,
           PlanNode.RowLookup _,
           PlanNode.Explode _,

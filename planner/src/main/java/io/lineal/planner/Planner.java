@@ -60,7 +60,7 @@ public final class Planner {
               optimized,
               settings,
               () -> new LateMaterialization(registry, factory),
-              new SharedPlanReduction(registry, factory, settings),
+              new SharedPlanReduction(registry, factory, settings, context.hasRemoteWorkers()),
               () -> new StagePlanner(source, registry, factory, settings, context.slotCount()));
       return new JobPlan(sql, stages, settings, context.submitTimeMicros(), context.jarUris());
     } catch (StackOverflowError e) {

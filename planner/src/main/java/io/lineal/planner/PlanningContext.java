@@ -8,6 +8,12 @@ import java.util.Map;
  *
  * @param parameters the values of {@code :name} and <code>${name}</code> in the script
  * @param slotCount the number of tasks that the cluster runs at once
+ * @param hasRemoteWorkers whether shuffles may cross a network
  */
 public record PlanningContext(
-    Map<String, String> parameters, int slotCount, long submitTimeMicros, List<String> jarUris) {}
+    Map<String, String> parameters, int slotCount, long submitTimeMicros, List<String> jarUris, boolean hasRemoteWorkers) {
+  /** Creates the context of a job on one host. */
+  public PlanningContext(Map<String, String> parameters, int slotCount, long submitTimeMicros, List<String> jarUris) {
+    this(parameters, slotCount, submitTimeMicros, jarUris, false);
+  }
+}

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.service;
 
+import io.lineal.protocol.Addresses;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
@@ -36,7 +37,7 @@ public final class LocalJobService implements JobService {
     this.config = config;
     this.store = context.store();
     this.leadership = leadership;
-    this.planner = new JobPlanner(store, config.defaultWarehouse());
+    this.planner = new JobPlanner(store, config.defaultWarehouse(), !Addresses.resolveAddress(config.controlAddress()).getAddress().isLoopbackAddress());
     this.submitter =
         new JobSubmitter(
             context,

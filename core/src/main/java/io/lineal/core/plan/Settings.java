@@ -25,6 +25,12 @@ public record Settings(Map<String, String> values) {
     NEVER
   }
 
+  public enum SharedFilterMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
   public enum LateMaterialization {
     AUTO,
     ALWAYS,
@@ -86,6 +92,15 @@ public record Settings(Map<String, String> values) {
           "32m",
           Settings::parseSize,
           "Largest estimated size of a join input that is broadcast; 0 disables automatic broadcast.");
+  // Where an outer join preserves the filtered rows, AUTO needs workers on other hosts: the filter
+  // saves 38% of the main job's shuffle reads for 4% more CPU time. See
+  // journal/shared-plan-reduction.md.
+  public static final Key<SharedFilterMode> SHARED_FILTER =
+      defineKey(
+          "join.shared_filter",
+          "auto",
+          value -> SharedFilterMode.valueOf(value.toUpperCase(Locale.ROOT)),
+          "Whether a Bloom filter reduces a shared view whose readers are all joins: always, never, or auto, by estimated cost.");
   public static final Key<LateMaterialization> LATE_MATERIALIZATION =
       defineKey(
           "scan.late_materialization",

@@ -16,6 +16,7 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
@@ -35,8 +36,12 @@ import org.jspecify.annotations.Nullable;
 public final class SharedPlanReduction {
   private final ColumnRegistry registry;
   private final BloomFilters bloomFilters;
+  private final Settings.SharedFilterMode mode;
+  private final boolean hasRemoteWorkers;
 
-  public SharedPlanReduction(ColumnRegistry registry, ExpressionFactory factory, Settings settings) {
+  public SharedPlanReduction(ColumnRegistry registry, ExpressionFactory factory, Settings settings, boolean hasRemoteWorkers) {
+    this.hasRemoteWorkers = hasRemoteWorkers;
+    mode = settings.getValue(Settings.SHARED_FILTER);
     this.registry = registry;
     bloomFilters =
         new BloomFilters(registry, factory, settings.getValue(Settings.BROADCAST_THRESHOLD));
@@ -74,7 +79,10 @@ public final class SharedPlanReduction {
 
   private @Nullable LogicalNode reduceReads(LogicalNode plan, SharedPlan shared) {
     List<JoinedRead> reads = JoinedRead.findAll(plan, shared);
-    if (reads.size() < countReads(plan, shared)) {
+    // Seeded draws can depend on the task of a row, which the filter changes.
+    if (mode == Settings.SharedFilterMode.NEVER
+        || reads.size() < countReads(plan, shared)
+        || Plans.listNodes(plan).stream().anyMatch(SeededCalls::hasCall)) {
       return null;
     }
     List<ColumnReference> removable = new ArrayList<>(shared.getPlan().getColumns());
@@ -86,7 +94,7 @@ public final class SharedPlanReduction {
         if (removable.contains((ColumnReference) key.left())
             && !Plans.listSharedPlans(List.of(source.other())).contains(shared)
             && reads.stream().allMatch(read -> read.isLimitedBy(source, key))
-            && isWorthwhile(shared.getPlan(), source.other(), key, removable)) {
+            && isWorthwhile(shared.getPlan(), source.other(), key, removable, !preserving.isEmpty())) {
           return addFilter(plan, source, key, preserving.isEmpty() ? List.of() : removable);
         }
       }
@@ -95,16 +103,19 @@ public final class SharedPlanReduction {
   }
 
   private boolean isWorthwhile(
-      LogicalNode target, LogicalNode source, EquiCondition key, List<ColumnReference> removable) {
+      LogicalNode target, LogicalNode source, EquiCondition key, List<ColumnReference> removable, boolean keepsRows) {
     Estimator estimator = new Estimator();
     Estimate input = estimator.estimateSize(target);
     Estimate keys = estimator.estimateSize(source);
     Estimate matches =
         estimator.estimateSize(new Join(JoinKind.SEMI, target, source, List.of(key.toExpression())));
-    return input.rowCount() >= SemiJoinReduction.MIN_TARGET_ROW_COUNT
-        && bloomFilters.canFilter(List.of(key), keys.countGroups(List.of(key.right())))
+    // Rows that stay cost as much CPU time as before, so only a network repays the probes.
+    boolean pays = (hasRemoteWorkers || !keepsRows)
+        && input.rowCount() >= SemiJoinReduction.MIN_TARGET_ROW_COUNT
         && (input.rowCount() - matches.rowCount()) * input.getRowWidth(removable)
             > (input.rowCount() + keys.rowCount()) * SemiJoinReduction.BLOOM_COST_PER_ROW;
+    return (pays || mode == Settings.SharedFilterMode.ALWAYS)
+        && bloomFilters.canFilter(List.of(key), keys.countGroups(List.of(key.right())));
   }
 
   /**

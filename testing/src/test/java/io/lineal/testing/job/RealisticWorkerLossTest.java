@@ -117,6 +117,7 @@ class RealisticWorkerLossTest {
     return Map.of(
         "checkpoint", checkpoint,
         "scan.late_materialization", "always",
+        "join.shared_filter", checkpoint.equals("never") ? "always" : "never",
         "join.broadcast_threshold", "256k",
         "scan.tasks", "48",
         "shuffle.partitions", "48");
