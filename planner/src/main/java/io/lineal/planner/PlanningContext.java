@@ -11,9 +11,14 @@ import java.util.Map;
  * @param hasRemoteWorkers whether shuffles may cross a network
  */
 public record PlanningContext(
-    Map<String, String> parameters, int slotCount, long submitTimeMicros, List<String> jarUris, boolean hasRemoteWorkers) {
+    Map<String, String> parameters,
+    int slotCount,
+    long submitTimeMicros,
+    List<String> jarUris,
+    boolean hasRemoteWorkers) {
   /** Creates the context of a job on one host. */
-  public PlanningContext(Map<String, String> parameters, int slotCount, long submitTimeMicros, List<String> jarUris) {
+  public PlanningContext(
+      Map<String, String> parameters, int slotCount, long submitTimeMicros, List<String> jarUris) {
     this(parameters, slotCount, submitTimeMicros, jarUris, false);
   }
 }

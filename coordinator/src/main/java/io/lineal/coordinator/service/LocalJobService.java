@@ -1,6 +1,5 @@
 package io.lineal.coordinator.service;
 
-import io.lineal.protocol.Addresses;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
@@ -15,6 +14,7 @@ import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Addresses;
 import io.lineal.storage.Store;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,11 @@ public final class LocalJobService implements JobService {
     this.config = config;
     this.store = context.store();
     this.leadership = leadership;
-    this.planner = new JobPlanner(store, config.defaultWarehouse(), !Addresses.resolveAddress(config.controlAddress()).getAddress().isLoopbackAddress());
+    this.planner =
+        new JobPlanner(
+            store,
+            config.defaultWarehouse(),
+            !Addresses.resolveAddress(config.controlAddress()).getAddress().isLoopbackAddress());
     this.submitter =
         new JobSubmitter(
             context,

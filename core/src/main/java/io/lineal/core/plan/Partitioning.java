@@ -13,7 +13,8 @@ public sealed interface Partitioning {
    * Like {@link Hash}, except for rows that are NULL in {@code nullColumn}. Their partition has the
    * same relative position among the partitions as the producing task among the tasks.
    */
-  record HashOrTask(List<Integer> columns, int nullColumn, int partitionCount) implements Partitioning {}
+  record HashOrTask(List<Integer> columns, int nullColumn, int partitionCount)
+      implements Partitioning {}
 
   /** The partition is the producing task's index modulo the partition count. */
   record ByTask(int partitionCount) implements Partitioning {}

@@ -17,7 +17,8 @@ public final class HashOrTaskPartitioner implements Partitioner {
     this.taskCount = taskCount;
     hashPartitioner =
         new HashPartitioner(
-            new Partitioning.Hash(partitioning.columns(), partitioning.partitionCount()), keyHasher);
+            new Partitioning.Hash(partitioning.columns(), partitioning.partitionCount()),
+            keyHasher);
   }
 
   @Override

@@ -4,8 +4,8 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 
 /**
- * {@code bloom_mask(hash)}, which only the planner calls: the two bits of a Bloom filter's word that
- * the highest twelve bits of a non-null hash select.
+ * {@code bloom_mask(hash)}, which only the planner calls: the two bits of a Bloom filter's word
+ * that the highest twelve bits of a non-null hash select.
  */
 public record BloomMaskNode(Node hash) implements Node {
   @Override

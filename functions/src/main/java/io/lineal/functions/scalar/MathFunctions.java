@@ -174,7 +174,9 @@ public final class MathFunctions {
   }
 
   private static void defineBitFunctions(FunctionFamily family) {
-    family.define("&(INTEGRAL, INTEGRAL) -> INTEGRAL", TOTAL).implementKernel(MathFunctions::intersectBits);
+    family
+        .define("&(INTEGRAL, INTEGRAL) -> INTEGRAL", TOTAL)
+        .implementKernel(MathFunctions::intersectBits);
     family.defineLong(
         "|(INTEGRAL, INTEGRAL) -> INTEGRAL", TOTAL, row -> row.getLong(0) | row.getLong(1));
     family.defineLong(

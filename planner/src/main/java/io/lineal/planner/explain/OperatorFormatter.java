@@ -50,7 +50,8 @@ final class OperatorFormatter {
     return switch (partitioning) {
       case Partitioning.Hash hash -> "hash of " + formatColumns(hash.columns());
       case Partitioning.HashOrTask hash ->
-          "hash of %s, or by task where $%d is NULL".formatted(formatColumns(hash.columns()), hash.nullColumn());
+          "hash of %s, or by task where $%d is NULL"
+              .formatted(formatColumns(hash.columns()), hash.nullColumn());
       case Partitioning.ByTask _ -> "by task";
       case Partitioning.ByRowId byRowId -> "by row id $" + byRowId.column();
       case Partitioning.RoundRobin _ -> "round-robin";

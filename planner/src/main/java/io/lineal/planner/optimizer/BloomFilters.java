@@ -66,7 +66,9 @@ record BloomFilters(ColumnRegistry registry, ExpressionFactory factory, long max
         target.getColumns());
   }
 
-  /** Returns all rows of {@code target}. The mark is true for those that {@link #filterRows} has. */
+  /**
+   * Returns all rows of {@code target}. The mark is true for those that {@link #filterRows} has.
+   */
   Marked markRows(
       LogicalNode target, LogicalNode source, List<EquiCondition> keys, double keyCount) {
     Probe probe = createProbe(target, source, keys, keyCount);
@@ -75,7 +77,8 @@ record BloomFilters(ColumnRegistry registry, ExpressionFactory factory, long max
         Lists.concat(target.getColumns(), Expressions.getColumns(probe.hasBits()));
     return new Marked(
         new LogicalNode.Project(
-            Plans.renameColumns(probe.createJoin(JoinKind.LEFT, List.of(probe.hasWord())), joined, joined),
+            Plans.renameColumns(
+                probe.createJoin(JoinKind.LEFT, List.of(probe.hasWord())), joined, joined),
             Lists.append(Assignment.createIdentities(target.getColumns()), mark)),
         mark.column());
   }
@@ -107,7 +110,8 @@ record BloomFilters(ColumnRegistry registry, ExpressionFactory factory, long max
     Assignment wordIndex =
         createAssignment(
             factory.createCall("&", hash.column(), Expressions.createBigint(wordCount - 1)));
-    Assignment mask = createAssignment(Expressions.createCall("bloom_mask", DataType.BIGINT, hash.column()));
+    Assignment mask =
+        createAssignment(Expressions.createCall("bloom_mask", DataType.BIGINT, hash.column()));
     return new Hashed(
         Plans.addColumns(Plans.addColumns(plan, List.of(hash)), List.of(wordIndex, mask)),
         wordIndex.column(),

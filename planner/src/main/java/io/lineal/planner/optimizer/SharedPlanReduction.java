@@ -3,7 +3,6 @@ package io.lineal.planner.optimizer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
-import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.ExpressionFactory;
@@ -12,7 +11,6 @@ import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
@@ -39,7 +37,11 @@ public final class SharedPlanReduction {
   private final Settings.SharedFilterMode mode;
   private final boolean hasRemoteWorkers;
 
-  public SharedPlanReduction(ColumnRegistry registry, ExpressionFactory factory, Settings settings, boolean hasRemoteWorkers) {
+  public SharedPlanReduction(
+      ColumnRegistry registry,
+      ExpressionFactory factory,
+      Settings settings,
+      boolean hasRemoteWorkers) {
     this.hasRemoteWorkers = hasRemoteWorkers;
     mode = settings.getValue(Settings.SHARED_FILTER);
     this.registry = registry;
@@ -94,7 +96,8 @@ public final class SharedPlanReduction {
         if (removable.contains((ColumnReference) key.left())
             && !Plans.listSharedPlans(List.of(source.other())).contains(shared)
             && reads.stream().allMatch(read -> read.isLimitedBy(source, key))
-            && isWorthwhile(shared.getPlan(), source.other(), key, removable, !preserving.isEmpty())) {
+            && isWorthwhile(
+                shared.getPlan(), source.other(), key, removable, !preserving.isEmpty())) {
           return addFilter(plan, source, key, preserving.isEmpty() ? List.of() : removable);
         }
       }
@@ -103,17 +106,23 @@ public final class SharedPlanReduction {
   }
 
   private boolean isWorthwhile(
-      LogicalNode target, LogicalNode source, EquiCondition key, List<ColumnReference> removable, boolean keepsRows) {
+      LogicalNode target,
+      LogicalNode source,
+      EquiCondition key,
+      List<ColumnReference> removable,
+      boolean keepsRows) {
     Estimator estimator = new Estimator();
     Estimate input = estimator.estimateSize(target);
     Estimate keys = estimator.estimateSize(source);
     Estimate matches =
-        estimator.estimateSize(new Join(JoinKind.SEMI, target, source, List.of(key.toExpression())));
+        estimator.estimateSize(
+            new Join(JoinKind.SEMI, target, source, List.of(key.toExpression())));
     // Rows that stay cost as much CPU time as before, so only a network repays the probes.
-    boolean pays = (hasRemoteWorkers || !keepsRows)
-        && input.rowCount() >= SemiJoinReduction.MIN_TARGET_ROW_COUNT
-        && (input.rowCount() - matches.rowCount()) * input.getRowWidth(removable)
-            > (input.rowCount() + keys.rowCount()) * SemiJoinReduction.BLOOM_COST_PER_ROW;
+    boolean pays =
+        (hasRemoteWorkers || !keepsRows)
+            && input.rowCount() >= SemiJoinReduction.MIN_TARGET_ROW_COUNT
+            && (input.rowCount() - matches.rowCount()) * input.getRowWidth(removable)
+                > (input.rowCount() + keys.rowCount()) * SemiJoinReduction.BLOOM_COST_PER_ROW;
     return (pays || mode == Settings.SharedFilterMode.ALWAYS)
         && bloomFilters.canFilter(List.of(key), keys.countGroups(List.of(key.right())));
   }
@@ -143,7 +152,8 @@ public final class SharedPlanReduction {
     SharedPlan reduced =
         maskedColumns.isEmpty()
             ? new SharedPlan(
-                shared.getName(), bloomFilters.filterRows(shared.getPlan(), keyRead, keys, keyCount))
+                shared.getName(),
+                bloomFilters.filterRows(shared.getPlan(), keyRead, keys, keyCount))
             : maskRows(
                 shared,
                 bloomFilters.markRows(shared.getPlan(), keyRead, keys, keyCount),

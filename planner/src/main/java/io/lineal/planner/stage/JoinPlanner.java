@@ -214,18 +214,25 @@ final class JoinPlanner {
     return context
         .graph()
         .shuffleByHash(
-            removeNullKeys(side, input), keys, findSpreadKey(side.plan(), keys), taskCount, context.estimateSize(side.plan()), "");
+            removeNullKeys(side, input),
+            keys,
+            findSpreadKey(side.plan(), keys),
+            taskCount,
+            context.estimateSize(side.plan()),
+            "");
   }
 
   /** Translates {@link SharedPlan#findSpreadKey} to the columns of a read. */
-  private static @Nullable ColumnReference findSpreadKey(LogicalNode input, List<ColumnReference> keys) {
+  private static @Nullable ColumnReference findSpreadKey(
+      LogicalNode input, List<ColumnReference> keys) {
     if (!(input instanceof SharedRead read)) {
       return null;
     }
     ColumnReference key =
         read.source()
             .findSpreadKey(
-                Lists.select(read.sourceColumns(), Lists.findIndexes(read.columns(), keys::contains)));
+                Lists.select(
+                    read.sourceColumns(), Lists.findIndexes(read.columns(), keys::contains)));
     return key == null ? null : read.columns().get(read.sourceColumns().indexOf(key));
   }
 

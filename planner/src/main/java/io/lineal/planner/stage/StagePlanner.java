@@ -167,7 +167,12 @@ public final class StagePlanner {
       } else {
         stored =
             graph.shuffleByHash(
-                producer, keys, shared.findSpreadKey(keys), TaskCount.createForShuffle(0), size, shared.getName());
+                producer,
+                keys,
+                shared.findSpreadKey(keys),
+                TaskCount.createForShuffle(0),
+                size,
+                shared.getName());
       }
       sharedStages.put(shared, stored);
     }

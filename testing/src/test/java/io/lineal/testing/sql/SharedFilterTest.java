@@ -101,7 +101,9 @@ class SharedFilterTest {
 
   @Test
   void masksOnlyWhereShufflesCrossANetwork() {
-    String sql = VIEWS.replace("v.n", "v.n AND v.n % 3 = 1") + "SELECT id, c FROM s LEFT JOIN best USING (k, label)";
+    String sql =
+        VIEWS.replace("v.n", "v.n AND v.n % 3 = 1")
+            + "SELECT id, c FROM s LEFT JOIN best USING (k, label)";
     Catalog large = new ScaledCatalog(catalog, _ -> 10_000L);
     for (boolean hasRemoteWorkers : new boolean[] {false, true}) {
       JobPlan plan =
