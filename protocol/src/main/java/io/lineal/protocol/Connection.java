@@ -37,6 +37,9 @@ public final class Connection implements Closeable {
 
   private static final int COPY_BUFFER_SIZE = 64 << 10;
 
+  /** The type of service that Linux maps to its interactive priority band. */
+  private static final int LOW_DELAY_SERVICE = 0x10;
+
   private final SocketChannel channel;
   private final Socket socket;
   private final DataInputStream input;
@@ -100,6 +103,11 @@ public final class Connection implements Closeable {
   /** The connection is closed if the peer accepts no data for this long; the default is 30 s. */
   public void setWriteTimeout(Duration timeout) {
     writeTimeout = timeout;
+  }
+
+  /** Has this host's packet queue, and routers that honor the mark, send its packets first. */
+  public void prioritizePackets() throws IOException {
+    channel.setOption(StandardSocketOptions.IP_TOS, LOW_DELAY_SERVICE);
   }
 
   public DataInputStream getInput() {

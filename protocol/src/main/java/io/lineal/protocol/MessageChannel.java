@@ -31,6 +31,7 @@ public final class MessageChannel implements Closeable {
 
   public MessageChannel(Connection connection, Thread.Builder threadBuilder) throws IOException {
     this.connection = connection;
+    connection.prioritizePackets();
     connection.setReadTimeout(TIMEOUT);
     connection.setWriteTimeout(TIMEOUT);
     writer = threadBuilder.name("writer-" + connection).unstarted(this::writeFrames);

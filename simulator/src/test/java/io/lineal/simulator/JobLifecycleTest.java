@@ -264,30 +264,34 @@ class JobLifecycleTest {
 
   @Test
   void aReplacementWorkerGetsSmallBatches() {
-    cluster.advanceTime(5000);
     cluster.submitJob(createWrite(6000, 3L << 30));
+    cluster.reportSuccess(cluster.getAssignmentOn(1));
+    cluster.reportSuccess(cluster.getAssignmentOn(1));
+    int usualTaskCount = cluster.assignments.getLast().getBatch().tasks().getTaskCount();
 
     long workerId = cluster.addWorker();
 
     assertThat(cluster.getAssignmentOn(workerId).getBatch().tasks().getTaskCount())
-        .isLessThan(cluster.assignments.get(11).getBatch().tasks().getTaskCount() / 3);
+        .isLessThan(usualTaskCount / 3);
   }
 
   @Test
-  void aReplacementWorkersLastBatchIsDuplicatedWithoutTheStragglerDelay() {
-    cluster.advanceTime(5000);
-    long workerId = cluster.addWorker();
+  void ofTwoBusyBatchesOnlyTheOneOnASlowProcessorIsDuplicated() {
     cluster.submitJob(createWrite(6000, 3L << 30));
-    Assignment old = cluster.getAssignmentOn(1);
-    Assignment recent = cluster.getAssignmentOn(workerId);
-    cluster.completeBatches(assignment -> !assignment.equals(old) && !assignment.equals(recent));
+    Assignment heavy = cluster.getAssignmentOn(1);
+    Assignment slow = cluster.getAssignmentOn(2);
+    cluster.completeBatches(assignment -> !assignment.equals(heavy) && !assignment.equals(slow));
 
-    cluster.advanceTime(250);
+    for (long heartbeat = 1; heartbeat <= 8; heartbeat++) {
+      cluster.reportProgress(heavy, heartbeat * 250_000_000, heartbeat * 100);
+      cluster.reportProgress(slow, heartbeat * 250_000_000, heartbeat * 5);
+      cluster.advanceTime(250);
+    }
 
     assertThat(cluster.assignments)
         .extracting(assignment -> assignment.getBatch().tasks())
         .containsExactly(
-            old.getBatch().tasks(), recent.getBatch().tasks(), recent.getBatch().tasks());
+            heavy.getBatch().tasks(), slow.getBatch().tasks(), slow.getBatch().tasks());
   }
 
   @Test

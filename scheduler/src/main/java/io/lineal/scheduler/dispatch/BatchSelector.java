@@ -61,7 +61,7 @@ final class BatchSelector {
             workers.getFreeSlotCount(),
             workers.getSlotMemoryBytes()),
         run.attempt.isSealed(),
-        workers.getSpeed(worker) / (run.isWarmingUp(worker) ? 4 : 1));
+        workers.getSpeed(worker));
   }
 
   long getMinWeight(StageRun run) {

@@ -1,6 +1,6 @@
 package io.lineal.scheduler.dispatch;
 
-import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
@@ -16,13 +16,11 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies {@link BreakEvenRule} to running batches. The alternative is a duplicate on another
- * worker; the first success of a claim is accepted and the others are cancelled.
+ * Applies {@link BreakEvenRule} to running batches. The alternative to a long batch is to divide
+ * its tasks among all workers. To any other it is a duplicate, and the first success is accepted.
  */
 public final class Speculator {
   private final Timers timers;
@@ -47,46 +45,103 @@ public final class Speculator {
     this.dispatcher = dispatcher;
   }
 
-  /**
-   * @param reported whether every worker has had time to report since the last such call. Without
-   *     new reports, only the end of a stage is worth a review.
-   */
-  public void duplicateSlowBatches(JobRun job, boolean reported) {
+  public void reviewBatches(JobRun job) {
+    BreakEvenRule rule = detector.getRule();
     for (StageRun run : job.runnableStages) {
-      if (reported
-          || (run.claims.pending.getCount() == 0
-              && 2 * workers.getFreeSlotCount() >= workers.getSlotCount())) {
-        reviewClaims(run, detector.getRule());
+      measureProcessors(run, rule);
+      reviewClaims(run, rule);
+    }
+  }
+
+  /** A slow processor shows in all batches of its worker, long before one of them is late. */
+  private void measureProcessors(StageRun run, BreakEvenRule rule) {
+    Map<Worker, Double> slowdowns = new HashMap<>();
+    for (Execution execution : run.claims.listExecutions()) {
+      double cpuMillis = execution.getCpuNanos() / 1e6;
+      if (cpuMillis > 0 && execution.findReport() == null) {
+        slowdowns.merge(
+            execution.getWorker(),
+            rule.computeSlowdown(cpuMillis, cpuMillis * run.computeEfficiency(execution)),
+            Math::min);
       }
     }
+    slowdowns.forEach(workers::raiseSlowdown);
   }
 
   private void reviewClaims(StageRun run, BreakEvenRule rule) {
     double typicalMillis = -1;
-    for (TaskClaims.Claim claim : run.claims.getClaims()) {
+    for (TaskClaims.Claim claim : List.copyOf(run.claims.getClaims())) {
       Execution execution = findSoleExecution(claim);
       if (execution == null) {
         continue;
       }
       double delayMillis = getDelayMillis(run, execution);
-      if (!execution.getWorker().isServing() && run.claims.pending.getCount() == 0) {
-        duplicateClaim(run, claim, execution, "is suspected", _ -> true);
-      } else if (rule.shouldStartAlternative(
-          delayMillis, 0, estimateAlternativeMillis(run, execution))) {
-        typicalMillis = typicalMillis < 0 ? getTypicalDelayMillis(run) : typicalMillis;
-        if (rule.shouldStartAlternative(
-            delayMillis, typicalMillis, estimateAlternativeMillis(run, execution))) {
-          duplicateClaim(run, claim, execution, "is slow", _ -> true);
+      if (!execution.getWorker().isServing() || workers.isSlow(execution.getWorker())) {
+        if (tryRelieveWorker(run, claim, execution, rule)) {
+          continue;
         }
-      } else if (isLateWhileWarmingUp(run, execution)) {
-        duplicateClaim(
-            run,
-            claim,
-            execution,
-            "has just started",
-            worker -> worker.hasFreeSlot() && !run.isWarmingUp(worker));
+      }
+      double alternativeMillis = estimateAlternativeMillis(run, execution);
+      if (rule.shouldStartAlternative(delayMillis, 0, alternativeMillis)) {
+        typicalMillis = typicalMillis < 0 ? getTypicalDelayMillis(run) : typicalMillis;
+        // A batch that waits for a source may not be at fault, which only a duplicate shows.
+        if (rule.shouldStartAlternative(delayMillis, typicalMillis, alternativeMillis)
+            && !(execution.getWaits().isEmpty() && tryReassign(run, claim, execution, rule))) {
+          duplicateClaim(run, claim, execution);
+        }
       }
     }
+  }
+
+  /**
+   * Here the worker is known to be the cause. So its expected delay counts before it has occurred,
+   * and the alternative costs only the batch's share of the time of all slots.
+   */
+  private boolean tryRelieveWorker(
+      StageRun run, TaskClaims.Claim claim, Execution execution, BreakEvenRule rule) {
+    Worker worker = execution.getWorker();
+    double batchMillis = run.estimateMillis(claim.tasks());
+    double delayMillis =
+        Math.max(
+            getDelayMillis(run, execution),
+            workers.getSlowdown(worker) * batchMillis - run.estimatePendingMillis() - batchMillis);
+    double sharedMillis = batchMillis * worker.getSlotCount() / workers.getPlanningSlotCount();
+    if (rule.shouldStartAlternative(delayMillis, 0, sharedMillis)
+        && tryReassign(run, claim, execution, rule)) {
+      return true;
+    }
+    if (run.claims.pending.getCount() == 0) {
+      duplicateClaim(run, claim, execution);
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Makes the tasks of a long batch pending again, because one slot would need as long for a
+   * duplicate. A second delay gets a duplicate, so that some execution ends, and reports its error.
+   */
+  private boolean tryReassign(
+      StageRun run, TaskClaims.Claim claim, Execution execution, BreakEvenRule rule) {
+    Worker worker = execution.getWorker();
+    if (claim.tasks().getTaskCount() == 1
+        || claim.executions().size() > 1
+        || run.estimateMillis(claim.tasks()) <= (double) rule.reactionMillis()
+        || findOtherWorker(run, claim) == null
+        || !run.tryMarkReassigned(claim.tasks())) {
+      return false;
+    }
+    workers.raiseSlowdown(
+        worker,
+        rule.computeSlowdown(
+            (double) execution.getAgeMillis(timers.getNowMillis()),
+            run.estimateComputationMillis(execution, execution.getCpuNanos())));
+    run.claims.revokeExecution(execution);
+    announceAlternative(
+        run,
+        execution,
+        "Reassigned tasks %d to %d".formatted(claim.tasks().start(), claim.tasks().end() - 1));
+    return true;
   }
 
   /**
@@ -120,18 +175,19 @@ public final class Speculator {
   }
 
   private double estimateAlternativeMillis(StageRun run, Execution execution) {
-    double millis =
-        Math.max(
-            run.estimateMillis(execution.getBatch().tasks()),
-            run.estimateComputationMillis(execution, execution.getCpuNanos()));
-    if (execution.findReport() != null) {
-      long byteCount = Objects.requireNonNull(execution.findReport()).partitionSizes().sumBytes();
-      return millis + copySpeeds.estimateUploadMillis(run.getId(), (double) byteCount).orElse(0);
+    double computationMillis = run.estimateComputationMillis(execution, execution.getCpuNanos());
+    // A batch that receives nothing is overtaken as soon as a duplicate has done as much.
+    if (execution.isWaitingForSilentSource()) {
+      return computationMillis;
     }
-    // A second reader must show whether the reader or the source is cut off before the lease ends.
-    return execution.isWaitingForSilentSource()
-        ? Math.min(millis, detector.getLeaseMillis() / 2.0)
-        : millis;
+    double millis = Math.max(run.estimateMillis(execution.getBatch().tasks()), computationMillis);
+    WorkerMessage.BatchSucceeded report = execution.findReport();
+    return report == null
+        ? millis
+        : millis
+            + copySpeeds
+                .estimateUploadMillis(run.getId(), (double) report.partitionSizes().sumBytes())
+                .orElse(0);
   }
 
   /**
@@ -154,48 +210,33 @@ public final class Speculator {
         Math.max(0, workers.getConnectedWorkerCount() - delays.size()));
   }
 
-  /** Here the worker explains the delay, so an idle slot need not wait for its reports. */
-  private boolean isLateWhileWarmingUp(StageRun run, Execution execution) {
-    if (workers.getFreeSlotCount() == 0
-        || execution.findReport() != null
-        || !run.isWarmingUp(execution.getWorker())) {
-      return false;
-    }
-    long expectedMillis =
-        run.sizer.estimateMillis(run.weights.getWeight(execution.getBatch().tasks()));
-    return expectedMillis >= 0
-        && execution.getAgeMillis(timers.getNowMillis())
-            > expectedMillis + SchedulerConfig.TICK_INTERVAL_MILLIS;
+  private @Nullable Worker findOtherWorker(StageRun run, TaskClaims.Claim claim) {
+    List<Worker> busyWorkers = claim.executions().stream().map(Execution::getWorker).toList();
+    return workers.findLeastLoadedWorker(
+        dispatcher.createWorkerFilter(
+            run, claim.tasks().start(), candidate -> !busyWorkers.contains(candidate)));
   }
 
   /** Queues are full until a stage's end, so a duplicate does not wait for room in one. */
-  private void duplicateClaim(
-      StageRun run,
-      TaskClaims.Claim claim,
-      Execution delayed,
-      String reason,
-      Predicate<Worker> filter) {
-    List<Worker> busyWorkers = claim.executions().stream().map(Execution::getWorker).toList();
-    Worker worker =
-        workers.findLeastLoadedWorker(
-            dispatcher.createWorkerFilter(
-                run,
-                claim.tasks().start(),
-                filter.and(candidate -> !busyWorkers.contains(candidate))));
-    if (worker == null) {
-      return;
+  private void duplicateClaim(StageRun run, TaskClaims.Claim claim, Execution delayed) {
+    Worker worker = findOtherWorker(run, claim);
+    if (worker != null) {
+      dispatcher.assignBatch(run, claim.tasks(), worker, false);
+      announceAlternative(
+          run,
+          delayed,
+          "Duplicated tasks %d to %d on worker %s"
+              .formatted(claim.tasks().start(), claim.tasks().end() - 1, worker.getId()));
     }
-    dispatcher.assignBatch(run, claim.tasks(), worker, false);
+  }
+
+  private static void announceAlternative(StageRun run, Execution delayed, String action) {
+    Worker worker = delayed.getWorker();
     run.job.countSpeculativeBatch(run.stage.getId());
     run.job.addTimelineEvent(
         TimelineKind.SPECULATION,
         run.stage.getId(),
-        "Duplicated tasks %d to %d on worker %s, because worker %s %s."
-            .formatted(
-                claim.tasks().start(),
-                claim.tasks().end() - 1,
-                worker.getId(),
-                delayed.getWorker().getId(),
-                reason));
+        "%s, because worker %s is %s."
+            .formatted(action, worker.getId(), worker.isServing() ? "slow" : "suspected"));
   }
 }

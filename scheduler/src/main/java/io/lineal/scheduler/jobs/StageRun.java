@@ -2,12 +2,14 @@ package io.lineal.scheduler.jobs;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.policy.BatchSizer;
 import io.lineal.scheduler.policy.BreakEvenRule;
+import io.lineal.scheduler.policy.StepCost;
 import io.lineal.scheduler.policy.TaskWeights;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
@@ -15,7 +17,7 @@ import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -28,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StageRun {
   public static final long SMALL_STAGE_BYTES = 8L << 20;
-  private static final double WARM_SLOWDOWN = 1.5;
 
   public final JobRun job;
   public final StageState stage;
@@ -59,10 +60,11 @@ public final class StageRun {
   private final SchedulerConfig config;
   private final WorkerPool workers;
 
-  /** The recently joined workers that have run one of its batches at about the mean speed. */
-  private final Set<Worker> warmWorkers = new HashSet<>();
-
   private final StageProgress newTaskProgress = new StageProgress();
+  private final StepCost stepCost = new StepCost();
+
+  /** The tasks that were taken from a slow worker, which happens to each at most once. */
+  private final BitSet reassignedTasks = new BitSet();
 
   /** Counts the closed connections that ended a task, whether or not their workers died. */
   private final RetryCounts interruptionCounts;
@@ -106,7 +108,24 @@ public final class StageRun {
     return weights.getTotalWeight() <= SMALL_STAGE_BYTES;
   }
 
-  public void recordAdvance(TaskRange tasks, long stepCount) {
+  public void recordProgress(Execution execution, BatchProgress progress) {
+    stepCost.addProgress(
+        progress.cpuNanos() - execution.getCpuNanos(),
+        progress.stepCount() - execution.getStepCount());
+    execution.recordProgress(progress);
+    if (progress.stepCount() > 0) {
+      recordAdvance(execution.getBatch().tasks(), progress.stepCount());
+    }
+  }
+
+  /** Returns true, and remembers the tasks, unless one of them was reassigned before. */
+  public boolean tryMarkReassigned(TaskRange tasks) {
+    boolean first = reassignedTasks.get(tasks.start(), tasks.end()).isEmpty();
+    reassignedTasks.set(tasks.start(), tasks.end());
+    return first;
+  }
+
+  private void recordAdvance(TaskRange tasks, long stepCount) {
     if (attempt.findSegment(tasks.start()) != null) {
       job.recordRepair(this, repair -> repair.recordSteps(tasks, stepCount, getMissingTaskCount()));
     } else if (newTaskProgress.recordSteps(tasks, stepCount, 0)) {
@@ -151,19 +170,8 @@ public final class StageRun {
     return active ? claims.pending.getCount() + claims.getClaimedTaskCount() - unacceptedCount : 0;
   }
 
-  /**
-   * Returns whether the worker may not have compiled the stage's code, and so may be far slower.
-   */
-  public boolean isWarmingUp(Worker worker) {
-    return workers.hasJoinedRecently(worker) && !warmWorkers.contains(worker);
-  }
-
   public void addMeasurement(Worker worker, TaskRange tasks, BatchMetrics metrics) {
     long weight = weights.getWeight(tasks);
-    if (isWarmingUp(worker)
-        && metrics.wallNanos() / 1e6 <= WARM_SLOWDOWN * sizer.estimateMillis(weight)) {
-      warmWorkers.add(worker);
-    }
     sizer.addMeasurement(weight, metrics);
     speedSamples.addBatch(worker, weight, metrics.wallNanos());
     if (attempt.isSealed()) {
@@ -176,14 +184,25 @@ public final class StageRun {
     return Math.max(0, sizer.estimateMillis(weights.getWeight(tasks)));
   }
 
-  /** Returns the part of an execution's age that its CPU time explains. */
+  /**
+   * Returns the part of an execution's age that its work explains: its CPU time up to the expected
+   * one, and beyond that only as far as its steps show more work.
+   */
   public double estimateComputationMillis(Execution execution, long cpuNanos) {
     double millis = BreakEvenRule.estimateComputationTime(cpuNanos, attempt.getMetrics());
-    double expectedMillis = estimateMillis(execution.getBatch().tasks());
-    // Here the worker explains additional CPU time, not the data.
-    return isWarmingUp(execution.getWorker()) && expectedMillis > 0
-        ? Math.min(millis, expectedMillis)
-        : millis;
+    return Math.max(
+        Math.min(millis, estimateMillis(execution.getBatch().tasks())),
+        millis * computeEfficiency(execution));
+  }
+
+  public double computeEfficiency(Execution execution) {
+    return stepCost.computeEfficiency(execution.getCpuNanos(), execution.getStepCount());
+  }
+
+  /** Returns the time in which all slots would finish the pending tasks. */
+  public double estimatePendingMillis() {
+    return (double) Math.max(0, sizer.estimateMillis(claims.pending.getWeight()))
+        / workers.getPlanningSlotCount();
   }
 
   public boolean isNeeded() {

@@ -218,7 +218,7 @@ final class BatchAcceptance {
       if (overtaken.equals(winner)) {
         break;
       }
-      workers.recordSlowdown(
+      workers.raiseSlowdown(
           overtaken.getWorker(),
           rule.computeSlowdown(
               (double) overtaken.getAgeMillis(timers.getNowMillis()),
@@ -228,7 +228,7 @@ final class BatchAcceptance {
       double expectedMillis =
           Math.max(
               run.estimateMillis(tasks), run.estimateComputationMillis(winner, metrics.cpuNanos()));
-      workers.recordSlowdown(
+      workers.recordFinishedBatch(
           winner.getWorker(), rule.computeSlowdown(metrics.wallNanos() / 1e6, expectedMillis));
     }
   }

@@ -40,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes each event to the part that handles it, and then derives and issues the next steps. */
 public final class Leader {
-  /** The interval of the checks that need not run at every tick. */
-  private static final long REVIEW_INTERVAL_MILLIS = 250;
 
   /** A worker is short of disk when its free space is below this fraction of its segments. */
   private static final int DISK_RESERVE_DIVISOR = 8;
@@ -70,12 +68,14 @@ public final class Leader {
   private final Registrations registrations;
   private final BatchAcceptance acceptance;
   private final BatchFailures failures;
+  private final long heartbeatIntervalMillis;
   private long reviewTimeMillis;
 
   /** Resumes the jobs and cleanups of {@code jobTable}, which the leader changes from here on. */
   public Leader(SchedulerConfig config, JobTable jobTable, long epoch, long nowMillis) {
     outbox = new Outbox(jobTable, config.isEnabled(Protection.WRITE_AHEAD));
     timers = new Timers(nowMillis);
+    heartbeatIntervalMillis = config.heartbeatIntervalMillis();
     IdAllocator ids = new IdAllocator(epoch);
     workers = new WorkerPool(timers::getNowMillis);
     detector = new FailureDetector(config, timers::getNowMillis);
@@ -119,7 +119,6 @@ public final class Leader {
         new Registrations(
             config,
             outbox,
-            timers,
             ids,
             jobTable,
             workers,
@@ -203,14 +202,14 @@ public final class Leader {
     isolation.updateReservations();
     replicas.publishDueChanges();
     long intervalMillis = timers.getNowMillis() - reviewTimeMillis;
-    jobs.getJobs()
-        .forEach(
-            job -> speculator.duplicateSlowBatches(job, intervalMillis >= REVIEW_INTERVAL_MILLIS));
-    if (intervalMillis >= REVIEW_INTERVAL_MILLIS) {
+    // The other checks depend on what heartbeats report.
+    if (intervalMillis >= heartbeatIntervalMillis) {
       reviewTimeMillis = timers.getNowMillis();
       backoffs.removeDisconnectedWorkers();
       workers.decaySlowdowns(intervalMillis);
       slowSources.reviewSources();
+      reconcileState();
+      jobs.getJobs().forEach(speculator::reviewBatches);
       peerCopies.takeStalledCopies().forEach(reports::recordPeerCopyFailure);
       replicaReconciler.reviewCopies();
       scopes.reviewJobs();
@@ -279,10 +278,7 @@ public final class Leader {
         && run != null
         && !execution.isCancelled()
         && execution.findReport() == null) {
-      execution.recordProgress(progress);
-      if (progress.stepCount() > 0) {
-        run.recordAdvance(execution.getBatch().tasks(), progress.stepCount());
-      }
+      run.recordProgress(execution, progress);
       slowSources.recordWaits(run, execution);
     }
   }

@@ -9,7 +9,6 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.dispatch.Dispatcher;
 import io.lineal.scheduler.effects.IdAllocator;
 import io.lineal.scheduler.effects.Outbox;
-import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
@@ -32,7 +31,6 @@ import java.util.function.Consumer;
 final class Registrations {
   private final SchedulerConfig config;
   private final Outbox outbox;
-  private final Timers timers;
   private final IdAllocator ids;
   private final JobTable jobTable;
   private final WorkerPool workers;
@@ -46,7 +44,6 @@ final class Registrations {
   Registrations(
       SchedulerConfig config,
       Outbox outbox,
-      Timers timers,
       IdAllocator ids,
       JobTable jobTable,
       WorkerPool workers,
@@ -58,7 +55,7 @@ final class Registrations {
       Cleanup cleanup) {
     this.config = config;
     this.outbox = outbox;
-    this.timers = timers;
+
     this.ids = ids;
     this.jobTable = jobTable;
     this.workers = workers;
@@ -79,8 +76,11 @@ final class Registrations {
     if (previous != null) {
       membership.removeWorker(previous);
     }
-    Worker worker = new Worker(connectionId, registration, timers.getNowMillis());
+    Worker worker = new Worker(connectionId, registration);
     workers.addWorker(worker);
+    if (previous == null && registration.jobIds().isEmpty()) {
+      workers.markNewProcess(worker);
+    }
     replicas.addWorker(worker);
     membership.observeMessage(worker);
     outbox.issueNow(

@@ -12,6 +12,9 @@ import java.util.Arrays;
  *     sending the work elsewhere
  */
 public record BreakEvenRule(long reactionMillis) {
+  /** Times below this share of the reaction time are mostly noise. */
+  private static final double NOISE_SHARE = 1 / 3.0;
+
   /**
    * @param typicalDelay the delay of comparable work now, which the alternative would have too. So
    *     a uniformly slow cluster starts no alternative.
@@ -60,13 +63,18 @@ public record BreakEvenRule(long reactionMillis) {
         <= Math.max(batchTime, remainingTime) + reactionMillis;
   }
 
+  /** Returns whether {@link #finishesInTime} rejects even an empty batch at a stage's end. */
+  public static boolean delaysEveryBatch(double slowdown) {
+    return (slowdown - 1) * NOISE_SHARE > 1;
+  }
+
   /** Returns how many times slower than expected some work was, at least 1. */
   public double computeSlowdown(double actualTime, double expectedTime) {
     return Math.max(1, (actualTime + getResolution()) / (expectedTime + getResolution()));
   }
 
-  /** Shorter times are mostly noise, so this is added to both sides of a ratio. */
+  /** Is added to both sides of a ratio. */
   private double getResolution() {
-    return reactionMillis / 3.0;
+    return reactionMillis * NOISE_SHARE;
   }
 }

@@ -118,7 +118,7 @@ public final class SlowSources {
 
   /** Charges a worker that has returned from a silence, in which it served nothing. */
   public void recordSilence(Worker worker, long silenceMillis) {
-    workers.recordSlowdown(worker, detector.getRule().computeSlowdown((double) silenceMillis, 0));
+    workers.raiseSlowdown(worker, detector.getRule().computeSlowdown((double) silenceMillis, 0));
     jobs.getJobs().forEach(job -> chargeSource(job, worker, worker, (double) silenceMillis));
   }
 
@@ -240,7 +240,7 @@ public final class SlowSources {
                 delay.bypassedAtMillis.put(producer.stage.getId(), delay.millis);
                 // Each of its segments delays all workers, which outweighs whatever work it could
                 // do.
-                workers.recordSlowdown(
+                workers.raiseSlowdown(
                     source,
                     rule.computeSlowdown(
                         (delay.millis - typicalMillis) * workers.getConnectedWorkerCount(), 0));
@@ -378,7 +378,7 @@ public final class SlowSources {
     StageRun producer = source.producer();
     List<Segment> segments = listSegments(producer, source.worker());
     segments.forEach(segment -> replicas.getStage(producer).removeHolder(segment, source.worker()));
-    workers.recordSlowdown(
+    workers.raiseSlowdown(
         source.worker(),
         detector
             .getRule()

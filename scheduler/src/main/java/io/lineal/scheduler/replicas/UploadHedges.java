@@ -6,7 +6,6 @@ import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.workers.Worker;
-import io.lineal.scheduler.workers.WorkerPool;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,16 +36,15 @@ final class UploadHedges {
   }
 
   private final Timers timers;
-  private final WorkerPool workers;
   private final RunningJobs jobs;
   private final PeerCopies peerCopies;
 
   /** In the order of their requests. */
   private final SequencedMap<BatchId, Upload> uploads = new LinkedHashMap<>();
 
-  UploadHedges(Timers timers, WorkerPool workers, RunningJobs jobs, PeerCopies peerCopies) {
+  UploadHedges(Timers timers, RunningJobs jobs, PeerCopies peerCopies) {
     this.timers = timers;
-    this.workers = workers;
+
     this.jobs = jobs;
     this.peerCopies = peerCopies;
   }
@@ -92,13 +90,8 @@ final class UploadHedges {
         && source.isServing()
         && !peerCopies.isInFlight(id)
         && rule.shouldStartAlternative(
-            (double) (timers.getNowMillis() - oldestRequestMillis), 0, estimatePendingMillis(run))
+            (double) (timers.getNowMillis() - oldestRequestMillis), 0, run.estimatePendingMillis())
         && CheckpointTargets.mayUsePeers(run)
         && peerCopies.tryStartCopy(run, id, source, List.of(source));
-  }
-
-  private double estimatePendingMillis(StageRun run) {
-    return (double) Math.max(0, run.sizer.estimateMillis(run.claims.pending.getWeight()))
-        / workers.getPlanningSlotCount();
   }
 }

@@ -18,6 +18,7 @@ public final class Execution {
   private WorkerMessage.@Nullable BatchSucceeded report;
   private long reportTimeMillis;
   private long cpuNanos;
+  private long stepCount;
   private List<BatchProgress.SourceWait> waits = List.of();
 
   public Execution(BatchId batch, Worker worker, boolean immediate) {
@@ -59,12 +60,17 @@ public final class Execution {
 
   public void recordProgress(BatchProgress progress) {
     cpuNanos = progress.cpuNanos();
+    stepCount = progress.stepCount();
     waits = progress.waits();
   }
 
   /** Returns the CPU time that it had used at its worker's last heartbeat. */
   public long getCpuNanos() {
     return cpuNanos;
+  }
+
+  public long getStepCount() {
+    return stepCount;
   }
 
   /** Returns the fetches that it was waiting for at its worker's last heartbeat. */

@@ -40,7 +40,6 @@ public final class Worker {
   private final int slotCount;
   public final long memoryBytes;
   public final WorkerSpeed speed = new WorkerSpeed();
-  final long registrationMillis;
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
   final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
@@ -54,8 +53,8 @@ public final class Worker {
   int slotBatchCount;
   int immediateBatchCount;
 
-  public Worker(long connectionId, WorkerMessage.Register registration, long registrationMillis) {
-    this.registrationMillis = registrationMillis;
+  public Worker(long connectionId, WorkerMessage.Register registration) {
+
     this.connectionId = connectionId;
     this.address = registration.address();
     this.memoryBytes = registration.memoryBytes();

@@ -2,6 +2,7 @@ package io.lineal.scheduler.workers;
 
 import io.lineal.client.ClusterStatus;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.scheduler.policy.BreakEvenRule;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,9 +27,6 @@ public final class WorkerPool {
     }
   }
 
-  private static final long WARM_UP_MILLIS = 30_000;
-  private static final long SIMULTANEOUS_START_MILLIS = 2_000;
-
   /** An idle slow worker is not measured, so its slowdown decays until it is tried again. */
   private static final double SLOWDOWN_HALF_LIFE_MILLIS = 15_000;
 
@@ -50,6 +48,7 @@ public final class WorkerPool {
   private int slotCount;
   private int freeSlotCount;
   private double medianSlowdown = 1;
+  private boolean warm;
 
   public WorkerPool(LongSupplier clock) {
     this.clock = clock;
@@ -177,13 +176,6 @@ public final class WorkerPool {
     return null;
   }
 
-  /** Returns whether a worker joined recently and after others. */
-  public boolean hasJoinedRecently(Worker worker) {
-    long firstRegistrationMillis = connectedWorkers.firstEntry().getValue().registrationMillis;
-    return clock.getAsLong() - worker.registrationMillis < WARM_UP_MILLIS
-        && worker.registrationMillis - firstRegistrationMillis > SIMULTANEOUS_START_MILLIS;
-  }
-
   public @Nullable Worker findImmediateWorker(Predicate<Worker> filter) {
     return immediateWorkers.stream().filter(filter).findFirst().orElse(null);
   }
@@ -231,9 +223,22 @@ public final class WorkerPool {
     return Math.max(1, slotCount);
   }
 
-  /** Believes a higher slowdown at once, and a lower one by half. */
-  public void recordSlowdown(Worker worker, double slowdown) {
-    worker.slowdown = Math.max(slowdown, Math.sqrt(worker.slowdown * slowdown));
+  /** Believes a fault's slowdown at once. */
+  public void raiseSlowdown(Worker worker, double slowdown) {
+    worker.slowdown = Math.max(worker.slowdown, slowdown);
+  }
+
+  /** Believes a finished batch's slowdown by half. */
+  public void recordFinishedBatch(Worker worker, double slowdown) {
+    worker.slowdown = Math.sqrt(worker.slowdown * slowdown);
+    warm = true;
+  }
+
+  /** A worker that joins others which have run batches must first compile its code. */
+  public void markNewProcess(Worker worker) {
+    if (warm) {
+      worker.speed.assumeLowestSpeed();
+    }
   }
 
   public void decaySlowdowns(long intervalMillis) {
@@ -260,8 +265,8 @@ public final class WorkerPool {
     return isSlow(worker) ? Math.min(speed, 1 / getSlowdown(worker)) : speed;
   }
 
-  /** Returns whether the worker is slow enough to get smaller batches. */
+  /** Returns whether even the shortest batch would be late on the worker. */
   public boolean isSlow(Worker worker) {
-    return getSlowdown(worker) >= 2;
+    return BreakEvenRule.delaysEveryBatch(getSlowdown(worker));
   }
 }

@@ -24,6 +24,10 @@ public final class WorkerSpeed {
     actualNanos = actualNanos * decay + actual;
   }
 
+  void assumeLowestSpeed() {
+    actualNanos = (MAX_RATIO - 1) * PRIOR_NANOS;
+  }
+
   public double getRatio() {
     return Math.clamp(
         (expectedNanos + PRIOR_NANOS) / (actualNanos + PRIOR_NANOS), 1 / MAX_RATIO, MAX_RATIO);

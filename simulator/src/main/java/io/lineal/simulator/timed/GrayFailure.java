@@ -10,6 +10,8 @@ public enum GrayFailure {
   DISK_2_MEBIBYTES,
   /** The process is stopped for 0.9 s of every second. */
   STOPS,
+  /** Its processor takes ten times the CPU time for the same work. */
+  SLOW_PROCESSOR,
   /** Its peers cannot connect to it. */
   CUT_INBOUND,
   /** It cannot connect to its peers. */

@@ -25,6 +25,7 @@ final class Machine {
   private final Bandwidth cutLink;
 
   private Hardware.Disk disk;
+  private double cpuTimeFactor = 1;
   private boolean impaired;
   private boolean cutInbound;
   private boolean cutOutbound;
@@ -38,6 +39,10 @@ final class Machine {
     this.diskTime = new Bandwidth(loop, 1);
     this.cutLink = new Bandwidth(loop, 0);
     this.disk = hardware.disk();
+  }
+
+  double getCpuTimeFactor() {
+    return cpuTimeFactor;
   }
 
   boolean isImpaired() {
@@ -83,6 +88,10 @@ final class Machine {
       case LINK_10_MEGABITS -> setLinkRate(10e6 / 8);
       case LINK_25_MEGABITS -> setLinkRate(25e6 / 8);
       case DISK_2_MEBIBYTES -> disk = new Hardware.Disk(2 << 20, disk.readsPerSecond());
+      case SLOW_PROCESSOR -> {
+        cpuTimeFactor = 10;
+        processor.setRate(1 / cpuTimeFactor);
+      }
       case STOPS -> pausePeriodically();
       case CUT_INBOUND -> cutInbound = true;
       case CUT_OUTBOUND -> cutOutbound = true;

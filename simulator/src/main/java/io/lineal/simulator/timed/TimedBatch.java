@@ -19,6 +19,7 @@ final class TimedBatch {
   private static final double SECONDS_PER_SLICE = 20e-6;
   private static final double SECONDS_PER_PEER_REQUEST = 0.8e-3;
   private static final double CPU_TIME_SIGMA = 0.15;
+  private static final double STEPS_PER_CPU_SECOND = 1000;
 
   private final TimedCluster cluster;
   private final Machine machine;
@@ -80,12 +81,19 @@ final class TimedBatch {
     inputs.forEach(input -> input.reportWaits(intervalMillis, waits::add));
     double share = computation == null ? 0 : 1 - computation.getRemainingShare();
     return new BatchProgress(
-        run.batch().executionId(), (long) (1e9 * cpuSeconds * share), 0, waits);
+        run.batch().executionId(),
+        (long) (getCpuNanos() * share),
+        (long) (STEPS_PER_CPU_SECOND * cpuSeconds * share),
+        waits);
+  }
+
+  private double getCpuNanos() {
+    return 1e9 * cpuSeconds * machine.getCpuTimeFactor();
   }
 
   WorkerMessage.BatchSucceeded createReport() {
     int taskCount = run.batch().tasks().getTaskCount();
-    long cpuNanos = (long) (1e9 * cpuSeconds);
+    long cpuNanos = (long) getCpuNanos();
     return new WorkerMessage.BatchSucceeded(
         run.batch(),
         new TaskResults(new long[taskCount], new long[taskCount]),
