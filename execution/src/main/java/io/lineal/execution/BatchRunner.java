@@ -9,6 +9,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.output.Partitioner;
+import io.lineal.execution.output.PrefixClustering;
 import io.lineal.execution.output.TaskFingerprints;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
@@ -40,7 +41,7 @@ final class BatchRunner {
 
   /** Fingerprints the rows that reach the sink. */
   TaskResults runTasks(PlanNode root, FingerprintHasher hasher) {
-    Operator operator = normalizeNans(factory.createOperator(root), root);
+    Operator operator = clusterRows(normalizeNans(factory.createOperator(root), root), root);
     TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, 0);
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
       PageSource pages = openTask(operator, taskIndex);
@@ -96,6 +97,15 @@ final class BatchRunner {
   private static Operator normalizeNans(Operator operator, PlanNode node) {
     FloatNormalizer normalizer = FloatNormalizer.createForNans(node.outputTypes());
     return taskIndex -> operator.openTask(taskIndex).transformPages(normalizer::normalizePage);
+  }
+
+  /** A stage without a partitioner writes files. */
+  private Operator clusterRows(Operator operator, PlanNode root) {
+    if (partitioner != null || !PrefixClustering.appliesTo(root)) {
+      return operator;
+    }
+    PrefixClustering clustering = new PrefixClustering();
+    return taskIndex -> operator.openTask(taskIndex).transformPages(clustering::clusterRows);
   }
 
   private PageSource openTask(Operator operator, int taskIndex) {

@@ -17,9 +17,14 @@ final class CompressionPolicy {
   /** A smaller page is too small a sample for the choice of the search. */
   private static final int MIN_SEARCH_SAMPLE_BYTES = 4 << 10;
 
-  private static final int MAX_SEARCH_SAMPLE_BYTES = 128 << 10;
+  private static final int SHORT_SAMPLE_BYTES = 128 << 10;
+
+  /** A shorter sample would not show the distant repetitions that the large table finds. */
+  private static final int LONG_SAMPLE_BYTES = 512 << 10;
+
   private static final double MAX_SPARSE_SEARCH_GROWTH = 1.05;
   private static final double MAX_SMALL_TABLE_GROWTH = 1.02;
+  private static final double MAX_MEDIUM_TABLE_GROWTH = 1.07;
 
   private final PageCompressor compressor;
   private @Nullable Encoding lastEncoding;
@@ -57,18 +62,26 @@ final class CompressionPolicy {
 
   /** Returns the least effort that gives the current page nearly the size of the full effort. */
   private Effort selectEffort(Effort fullEffort, int compressedPageBytes) {
-    int sampleBytes = Math.min(compressor.getContentBytes(), MAX_SEARCH_SAMPLE_BYTES);
-    int fullEffortBytes =
-        sampleBytes == compressor.getContentBytes()
-            ? compressedPageBytes
-            : compressor.measureSample(fullEffort, sampleBytes);
-    if (compressor.measureSample(Effort.SPARSE_SEARCH, sampleBytes)
+    int fullEffortBytes = measureSample(fullEffort, SHORT_SAMPLE_BYTES, compressedPageBytes);
+    if (compressor.measureSample(Effort.SPARSE_SEARCH, SHORT_SAMPLE_BYTES)
         <= MAX_SPARSE_SEARCH_GROWTH * fullEffortBytes) {
       return Effort.SPARSE_SEARCH;
     }
-    return compressor.measureSample(Effort.SMALL_TABLE, sampleBytes)
-            <= MAX_SMALL_TABLE_GROWTH * fullEffortBytes
-        ? Effort.SMALL_TABLE
+    if (compressor.measureSample(Effort.SMALL_TABLE, SHORT_SAMPLE_BYTES)
+        <= MAX_SMALL_TABLE_GROWTH * fullEffortBytes) {
+      return Effort.SMALL_TABLE;
+    }
+    return fullEffort == Effort.LARGE_TABLE
+            && compressor.measureSample(Effort.MEDIUM_TABLE, LONG_SAMPLE_BYTES)
+                <= MAX_MEDIUM_TABLE_GROWTH
+                    * measureSample(fullEffort, LONG_SAMPLE_BYTES, compressedPageBytes)
+        ? Effort.MEDIUM_TABLE
         : fullEffort;
+  }
+
+  private int measureSample(Effort fullEffort, int sampleBytes, int compressedPageBytes) {
+    return sampleBytes >= compressor.getContentBytes()
+        ? compressedPageBytes
+        : compressor.measureSample(fullEffort, sampleBytes);
   }
 }

@@ -26,6 +26,9 @@ public final class PageCompressor implements AutoCloseable {
     SPARSE_SEARCH(1, 12, 7, 16),
     /** The hash table stays in the L1 cache, and finds only recent and long repetitions. */
     SMALL_TABLE(1, 10, 7, 0),
+    /** For text whose similar values are adjacent. The hash table fits the L1 cache. */
+    MEDIUM_TABLE(1, 13, 7, 4),
+
     DEFAULT(1, 0, 0, 0),
     /** For text with distant repetitions. The larger table more than repays the skipped bytes. */
     LARGE_TABLE(1, 15, 7, 2);
@@ -79,7 +82,8 @@ public final class PageCompressor implements AutoCloseable {
    * and lengths. The result of {@link #compressPage} remains.
    */
   int measureSample(Effort effort, int sampleBytes) {
-    return writeFrame(effort, sampleBytes, MAX_HEADER_BYTES + compressedSize);
+    return writeFrame(
+        effort, Math.min(sampleBytes, content.getSize()), MAX_HEADER_BYTES + compressedSize);
   }
 
   /** Compresses the content's last {@code size} bytes to {@code offset} in the output buffer. */

@@ -1,0 +1,92 @@
+package io.lineal.execution.output;
+
+import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.execution.key.Hashes;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.CountingSort;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the rows of a page adjacent whose longest strings start alike, such as the URLs of one
+ * host. The file's compressor then finds their common parts with a smaller and faster search
+ * (journal/string-clustering.md). Groups and their rows keep their order, so a page is unchanged if
+ * no prefix repeats at a distance.
+ */
+public final class PrefixClustering {
+  private static final int PREFIX_BYTES = 3 * Long.BYTES;
+
+  /** Shorter strings gain too little beyond their prefix. */
+  private static final int MIN_MEAN_BYTES = 64;
+
+  private static final int SLOT_BITS = 14;
+
+  private final int[] firstRows = new int[1 << SLOT_BITS];
+
+  /** Returns whether {@code root} emits wide rows in an order that no clause of the query chose. */
+  public static boolean appliesTo(PlanNode root) {
+    return root instanceof PlanNode.RowLookup
+        || (root instanceof PlanNode.Project project && appliesTo(project.input()));
+  }
+
+  public Page clusterRows(Page page) {
+    Column column = findWidestColumn(page);
+    if (column == null) {
+      return page;
+    }
+    int rowCount = page.rowCount();
+    int[] rows = new int[rowCount];
+    CountingSort.sortRows(
+        findGroups(hashPrefixes(column)), rowCount, rowCount, new int[rowCount + 1], rows);
+    return Columns.selectRows(page, rows, rowCount);
+  }
+
+  private static @Nullable Column findWidestColumn(Page page) {
+    Column widest = null;
+    long widestBytes = 0;
+    for (Column column : page.columns()) {
+      if (Column.getBase(column) instanceof BytesColumn strings) {
+        long byteCount = (long) strings.offsets()[strings.rowCount()] - strings.offsets()[0];
+        if (byteCount > widestBytes
+            && byteCount >= (long) MIN_MEAN_BYTES * Math.max(strings.rowCount(), page.rowCount())) {
+          widest = column;
+          widestBytes = byteCount;
+        }
+      }
+    }
+    return widest;
+  }
+
+  /** All values that are shorter than a prefix have the hash 0. */
+  private static int[] hashPrefixes(Column column) {
+    BytesColumn strings = (BytesColumn) Column.getBase(column);
+    byte[] bytes = strings.bytes();
+    int[] hashes = new int[column.rowCount()];
+    for (int row = 0; row < hashes.length; row++) {
+      int index = Column.getBaseRow(column, row);
+      if (strings.getLength(index) >= PREFIX_BYTES) {
+        int start = strings.offsets()[index];
+        long hash = Hashes.mix(LittleEndian.getLong(bytes, start));
+        hash = Hashes.mix(hash ^ LittleEndian.getLong(bytes, start + Long.BYTES));
+        hashes[row] = (int) Hashes.mix(hash ^ LittleEndian.getLong(bytes, start + 2 * Long.BYTES));
+      }
+    }
+    return hashes;
+  }
+
+  /** Returns the first row with each row's hash, or the row itself if another hash has its slot. */
+  private int[] findGroups(int[] hashes) {
+    for (int row = hashes.length - 1; row >= 0; row--) {
+      firstRows[hashes[row] >>> -SLOT_BITS] = row;
+    }
+    int[] groups = new int[hashes.length];
+    for (int row = 0; row < hashes.length; row++) {
+      int firstRow = firstRows[hashes[row] >>> -SLOT_BITS];
+      groups[row] = hashes[firstRow] == hashes[row] ? firstRow : row;
+    }
+    return groups;
+  }
+}
