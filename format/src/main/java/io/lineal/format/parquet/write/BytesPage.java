@@ -1,6 +1,7 @@
 package io.lineal.format.parquet.write;
 
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
@@ -15,6 +16,7 @@ final class BytesPage {
 
   private final int maxPageBytes;
   private final BytesBounds bounds;
+  private final Prefetcher prefetcher = new Prefetcher();
 
   /** A copy of the earlier inputs, which may be views of much larger arrays. */
   private final ByteWriter buffer = ByteWriter.createPooled();
@@ -120,11 +122,12 @@ final class BytesPage {
     return Encoding.DELTA_LENGTH_BYTE_ARRAY;
   }
 
-  private static void copyValues(Column input, ByteWriter output) {
+  private void copyValues(Column input, ByteWriter output) {
     if (!(input instanceof DictionaryColumn view)) {
       copyRows((BytesColumn) input, 0, input.rowCount(), output);
       return;
     }
+    prefetchReorderedRows(view);
     // A filter leaves long runs of consecutive rows, and each run is one copy.
     int[] ids = view.ids();
     for (int start = 0, end = 1; start < view.rowCount(); start = end++) {
@@ -133,6 +136,26 @@ final class BytesPage {
       }
       copyRows((BytesColumn) view.dictionary(), ids[start], ids[end - 1] + 1, output);
     }
+  }
+
+  /** Loading a source in order is twice as fast as missing the cache at each of its rows. */
+  private void prefetchReorderedRows(DictionaryColumn view) {
+    BytesColumn source = (BytesColumn) view.dictionary();
+    int start = source.offsets()[0];
+    int end = source.offsets()[source.rowCount()];
+    if (start < end && source.rowCount() <= 2L * view.rowCount() && !hasAscendingIds(view)) {
+      prefetcher.prefetchBytes(source.bytes(), start, end - 1);
+    }
+  }
+
+  private static boolean hasAscendingIds(DictionaryColumn view) {
+    int[] ids = view.ids();
+    for (int row = 1; row < view.rowCount(); row++) {
+      if (ids[row] < ids[row - 1]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static void copyRows(BytesColumn source, int startRow, int endRow, ByteWriter output) {
