@@ -77,6 +77,21 @@ public record TableScan(
         newPairedColumns);
   }
 
+  public TableScan withFiles(List<InputFile> newFiles) {
+    return new TableScan(
+        tableName,
+        location,
+        snapshotId,
+        format,
+        options,
+        schema,
+        fieldIds,
+        newFiles,
+        columns,
+        pruningPredicate,
+        pairedColumns);
+  }
+
   /** Keeps the files, and with them the division into tasks and the row ids. */
   public TableScan addPruningPredicate(Expression predicate) {
     return new TableScan(

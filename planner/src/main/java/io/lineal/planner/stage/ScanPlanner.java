@@ -9,13 +9,25 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
+import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.RowLookup;
 import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.Plans;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Plans scans, and the lookups that read further columns of their rows. */
 final class ScanPlanner {
@@ -23,6 +35,41 @@ final class ScanPlanner {
   private record IdentifiedScan(TableScan scan, TaskCount taskCount) {}
 
   private final Map<ColumnReference, IdentifiedScan> scansByRowId = new HashMap<>();
+
+  private final Set<Scan> interleavedScans = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /**
+   * Interleaves the files of the scans that a join below {@code aggregate} may prune at run time.
+   * The remaining files are otherwise adjacent, and so fall into a few batches. Other scans keep
+   * their order, which a write or an order-sensitive function would show.
+   */
+  void interleavePrunableScans(Aggregate aggregate) {
+    if (Plans.isRepeatable(aggregate)) {
+      collectScans(aggregate.input(), false);
+    }
+  }
+
+  private void collectScans(LogicalNode plan, boolean isPrunable) {
+    if (plan instanceof Scan scan && isPrunable && !scan.hasRowId()) {
+      interleavedScans.add(scan);
+    } else if ((plan instanceof Filter
+            || plan instanceof Project
+            || plan instanceof Union
+            || plan instanceof Join)
+        && !Plans.hasVolatileCall(plan)) {
+      boolean prunes =
+          plan instanceof Join join
+              && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI);
+      plan.getInputs().forEach(input -> collectScans(input, isPrunable || prunes));
+    }
+  }
+
+  /** Orders the files by their bit-reversed indexes, which spreads every range of them evenly. */
+  private static TableScan interleaveFiles(TableScan scan) {
+    List<Integer> indexes = Lists.findIndexes(scan.files(), _ -> true);
+    indexes.sort(Comparator.comparing(Integer::reverse, Integer::compareUnsigned));
+    return scan.withFiles(Lists.select(scan.files(), indexes));
+  }
 
   Fragment planScan(StageContext context, Scan scan, List<Expression> filters) {
     Map<ColumnReference, ColumnReference> fields = new HashMap<>();
@@ -47,6 +94,9 @@ final class ScanPlanner {
         context
             .sizing()
             .countForInput(tableScan.files().stream().mapToDouble(InputFile::size).sum()));
+    if (interleavedScans.contains(scan)) {
+      tableScan = interleaveFiles(tableScan);
+    }
     if (scan.hasRowId()) {
       tableScan = tableScan.withRowIds(tableScan.columns(), List.of());
       scansByRowId.put(scan.columns().getLast(), new IdentifiedScan(tableScan, taskCount));

@@ -117,8 +117,10 @@ public final class StagePlanner {
       case Project project ->
           planFragment(project.input(), SharedKeys.translateKeys(preferredKeys, project))
               .addProject(project.assignments());
-      case Aggregate aggregate ->
-          new AggregatePlanner(context).planAggregate(aggregate, preferredKeys);
+      case Aggregate aggregate -> {
+        scans.interleavePrunableScans(aggregate);
+        yield new AggregatePlanner(context).planAggregate(aggregate, preferredKeys);
+      }
       case Join join -> new JoinPlanner(context, join).planJoin(preferredKeys);
       case Window window -> new WindowPlanner(context).planWindow(window, preferredKeys);
       case TopN top -> new WindowPlanner(context).planTopN(top, preferredKeys);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -115,6 +116,26 @@ class StarSchemaTest {
 
     assertThat(PlanRunner.countScannedRows(plan, List.of("facts"), directory))
         .isEqualTo(FACT_ROW_COUNT);
+  }
+
+  @Test
+  void spreadsAdjacentPartitionsOverTheTasksOfAnAggregation() throws SQLException {
+    String source = " FROM daily WHERE period IN (SELECT period FROM days WHERE day_key < 16)";
+    JobPlan plan = PlanRunner.planQuery("SELECT sum(id)" + source, catalog, Map.of());
+
+    assertThat(listPeriods(plan)).isEqualTo("0842619537");
+    checkRows("SELECT sum(id)" + source, plan, 0);
+    assertThat(listPeriods(PlanRunner.planQuery("SELECT id" + source, catalog, Map.of())))
+        .isEqualTo("0123456789");
+  }
+
+  /** Returns the partition value of each scanned file of daily, in the order of the plan. */
+  private static String listPeriods(JobPlan plan) {
+    return Pattern.compile("/daily/period=(\\d)")
+        .matcher(plan.stages().toString())
+        .results()
+        .map(match -> match.group(1))
+        .collect(Collectors.joining());
   }
 
   @Test
