@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
@@ -67,12 +68,7 @@ public final class StageExecutor implements AutoCloseable {
                 context.getStageAttemptId())
             .withBatchIndex(context.getBatchIndex());
     try (BatchResources resources = new BatchResources(context, functions, environment)) {
-      PlanNode fingerprinted =
-          fingerprintsInput ? stage.root().getInputs().getFirst() : stage.root();
-      // A table's files are durable, so they are never recomputed and compared.
-      boolean writesTable = stage.output() instanceof StageOutput.TableWrite;
-      FingerprintHasher hasher =
-          new FingerprintHasher(writesTable ? List.of() : fingerprinted.outputTypes());
+      FingerprintHasher hasher = createFingerprintHasher();
       BatchRunner runner =
           new BatchRunner(
               context,
@@ -98,6 +94,17 @@ public final class StageExecutor implements AutoCloseable {
   @Override
   public void close() {
     broadcastTables.close();
+  }
+
+  private FingerprintHasher createFingerprintHasher() {
+    // A table's files are durable, so they are never recomputed and compared.
+    if (stage.output() instanceof StageOutput.TableWrite) {
+      return new FingerprintHasher(List.of());
+    }
+    PlanNode fingerprinted = fingerprintsInput ? stage.root().getInputs().getFirst() : stage.root();
+    return stage.determinism() == Determinism.DETERMINISTIC
+        ? new FingerprintHasher(fingerprinted.outputTypes())
+        : FingerprintHasher.createUnrepeatable(fingerprinted.outputTypes());
   }
 
   /** Shares the column hashes of the fingerprint, so that each value is hashed once. */

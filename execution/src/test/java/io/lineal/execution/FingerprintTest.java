@@ -6,6 +6,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
@@ -174,6 +175,21 @@ class FingerprintTest {
 
     assertThat(stage.run(stage.addShuffle(random, types, variants)).results().fingerprints())
         .doesNotHaveDuplicates();
+  }
+
+  /** F11: its values are not hashed, so it must not compare as equal. */
+  @Test
+  void neverRepeatsInANondeterministicStage() {
+    TestStage stage = new TestStage(directory).setPartitioning(HASH);
+    PlanNode input = stage.addShuffle(random, TYPES, List.of(rows));
+    List<Integer> expectedPartitions = stage.run(input).partitions();
+    stage.setDeterminism(Determinism.RANDOM);
+    TestStage.Output first = stage.run(input);
+
+    assertThat(first.partitions()).isEqualTo(expectedPartitions);
+    assertThat(first.results().rowCounts()).containsExactly(rows.size());
+    assertThat(stage.run(input).results().fingerprints())
+        .isNotEqualTo(first.results().fingerprints());
   }
 
   /** F11: the rows are the same, but two of them swap their round-robin partitions. */

@@ -4,6 +4,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Hashes every bit of a row's values, in any encoding. Unlike a {@link RowHasher}, it distinguishes
@@ -18,11 +19,27 @@ public final class FingerprintHasher {
 
   private final List<DataType> types;
   private final ColumnHasher[] columnHashers;
+  private final int hashedColumnCount;
+  private final long seed;
   private long[] hashes = new long[0];
 
   public FingerprintHasher(List<DataType> types) {
+    this(types, types.size(), SEED);
+  }
+
+  private FingerprintHasher(List<DataType> types, int hashedColumnCount, long seed) {
     this.types = types;
+    this.hashedColumnCount = hashedColumnCount;
+    this.seed = seed;
     columnHashers = types.stream().map(ColumnHasher::new).toArray(ColumnHasher[]::new);
+  }
+
+  /**
+   * Returns a hasher for output that is never recomputed. It reads no value, and its seed is random,
+   * so that a comparison by mistake causes a rollback instead of accepting other rows.
+   */
+  public static FingerprintHasher createUnrepeatable(List<DataType> types) {
+    return new FingerprintHasher(types, 0, ThreadLocalRandom.current().nextLong());
   }
 
   /**
@@ -41,8 +58,8 @@ public final class FingerprintHasher {
     if (hashes.length < rowCount) {
       hashes = new long[rowCount];
     }
-    Arrays.fill(hashes, 0, rowCount, SEED);
-    for (int i = 0; i < columnHashers.length; i++) {
+    Arrays.fill(hashes, 0, rowCount, seed);
+    for (int i = 0; i < hashedColumnCount; i++) {
       RowHasher.combineHashes(hashes, columnHashers[i].hashValues(page.getColumn(i)), rowCount);
     }
     return hashes;

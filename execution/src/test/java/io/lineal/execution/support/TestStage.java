@@ -49,6 +49,7 @@ public final class TestStage {
   private long budgetBytes = UNLIMITED_BYTES;
   private int taskCount = 1;
   private Partitioning partitioning;
+  private Determinism determinism = Determinism.DETERMINISTIC;
   private Runnable onCancellationCheck = () -> {};
 
   /** The output of a batch. Row {@code i} went to {@code partitions.get(i)}, if any. */
@@ -75,6 +76,11 @@ public final class TestStage {
 
   public TestStage setPartitioning(Partitioning outputPartitioning) {
     partitioning = outputPartitioning;
+    return this;
+  }
+
+  public TestStage setDeterminism(Determinism stageDeterminism) {
+    determinism = stageDeterminism;
     return this;
   }
 
@@ -137,8 +143,8 @@ public final class TestStage {
             List.of(),
             output,
             0,
-            Determinism.DETERMINISTIC,
-            Determinism.DETERMINISTIC,
+            determinism,
+            determinism,
             List.of(),
             List.of(),
             0);
