@@ -35,8 +35,8 @@ public final class FingerprintHasher {
   }
 
   /**
-   * Returns a hasher for output that is never recomputed. It reads no value, and its seed is random,
-   * so that a comparison by mistake causes a rollback instead of accepting other rows.
+   * Returns a hasher for output that is never recomputed. It reads no value, and its seed is
+   * random, so that a comparison by mistake causes a rollback instead of accepting other rows.
    */
   public static FingerprintHasher createUnrepeatable(List<DataType> types) {
     return new FingerprintHasher(types, 0, ThreadLocalRandom.current().nextLong());

@@ -3,7 +3,6 @@ package io.lineal.shuffle.format.encoding;
 import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
-import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.BytesColumn;
@@ -24,24 +23,11 @@ import org.jspecify.annotations.Nullable;
  * run has one, all output pages are dictionary columns that share one dictionary.
  */
 final class StringDecoder implements ColumnDecoder {
-  /** A run's header: the merged id of each dictionary entry, a pattern, or none. */
-  private record Header(
-      int @Nullable [] mergedIds, @Nullable StringPattern pattern, boolean usesZstd) {
-    int getFieldCount() {
-      return pattern == null ? 0 : pattern.getFieldCount();
-    }
-
-    /** Lets the next writer load whole words of every string without a copy. */
-    int getPaddingBytes() {
-      return pattern == null ? 2 * Long.BYTES : pattern.getReadableBytes();
-    }
-  }
-
   /** Adjacent output rows whose runs have equal headers. */
-  private record Span(Header header, PatternFormatter.Range rows) {}
+  private record Span(StringHeader header, PatternFormatter.Range rows) {}
 
   private final StringDictionary dictionary = new StringDictionary();
-  private final Header[] headers;
+  private final StringHeader[] headers;
   private final boolean hasOnlyDictionaries;
 
   /** The cursors of each run: in the ids or lengths, and in the bytes after them. */
@@ -63,14 +49,14 @@ final class StringDecoder implements ColumnDecoder {
   private @Nullable PatternFormatter formatter;
 
   StringDecoder(List<ByteRange> headerChunks) {
-    Map<ByteBuffer, Header> distinctHeaders = new HashMap<>();
-    headers = new Header[headerChunks.size()];
+    Map<ByteBuffer, StringHeader> distinctHeaders = new HashMap<>();
+    headers = new StringHeader[headerChunks.size()];
     for (int run = 0; run < headers.length; run++) {
       ByteRange chunk = headerChunks.get(run);
       headers[run] =
           distinctHeaders.computeIfAbsent(
               ByteBuffer.wrap(chunk.bytes(), chunk.offset(), chunk.length()),
-              _ -> readHeader(chunk));
+              _ -> StringHeader.readHeader(chunk, dictionary));
     }
     hasOnlyDictionaries =
         distinctHeaders.values().stream().allMatch(header -> header.mergedIds() != null);
@@ -85,7 +71,7 @@ final class StringDecoder implements ColumnDecoder {
     }
     fields = new long[maxFieldCount][0];
     paddingBytes =
-        distinctHeaders.values().stream().mapToInt(Header::getPaddingBytes).max().orElse(0);
+        distinctHeaders.values().stream().mapToInt(StringHeader::getPaddingBytes).max().orElse(0);
     hasOnlyMatches = new boolean[headers.length];
     byteReaders = new ByteReader[headers.length];
     decompressedPages = new ByteWriter[headers.length];
@@ -147,22 +133,6 @@ final class StringDecoder implements ColumnDecoder {
     return hasOnlyDictionaries ? readIds(selection) : readStrings(selection);
   }
 
-  private Header readHeader(ByteRange chunk) {
-    ByteReader input = new ByteReader(chunk.bytes(), chunk.offset());
-    int tag = input.readByte();
-    boolean usesZstd = (tag & StringEncoding.ZSTD_FLAG) != 0;
-    return switch (tag & ~StringEncoding.ZSTD_FLAG) {
-      case StringEncoding.DICTIONARY -> {
-        BytesColumn entries = (BytesColumn) ColumnCodec.readColumn(input);
-        int[] mergedIds = new int[entries.rowCount()];
-        Arrays.setAll(mergedIds, id -> dictionary.findOrAddId(entries, id));
-        yield new Header(mergedIds, null, usesZstd);
-      }
-      case StringEncoding.PATTERN -> new Header(null, StringPattern.readPattern(input), usesZstd);
-      default -> new Header(null, null, usesZstd);
-    };
-  }
-
   private DictionaryColumn readIds(RowSelection selection) {
     int[] ids = Heap.allocateInts(selection.getTotalRowCount());
     int start = 0;
@@ -215,7 +185,7 @@ final class StringDecoder implements ColumnDecoder {
     return formatter;
   }
 
-  private void computeOffsets(Header header, PatternFormatter.Range rows, int[] offsets) {
+  private void computeOffsets(StringHeader header, PatternFormatter.Range rows, int[] offsets) {
     if (header.pattern() != null) {
       getFormatter().computeOffsets(header.pattern(), fields, numbers, rows, offsets);
       return;
