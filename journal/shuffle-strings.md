@@ -107,3 +107,5 @@ About half of that gain is the context, which is now reused for all strings.
 | --- | --- |
 | Constants of the packing loops in locals | 3.6 s before and after. Reverted |
 | The pattern for every column that it shrinks at all | The simple data's URLs took about 19 bytes instead of 6, because the text shifts behind a number of varying length. Its shuffles grew by 42%: no slower on one machine, but about 9% of the job on one-core VMs. On a slow link, zstd is now preferred where it halves the pattern's size; that was not measured on VMs |
+
+Numbers of varying length have since become parts of the pattern: see [shuffle-vector-loops.md](shuffle-vector-loops.md).
