@@ -98,6 +98,12 @@ final class BatchExecution {
         getId().executionId(), cpuNanos, stepCount.get(), inputs.listWaits(heartbeatInterval));
   }
 
+  /** Returns whether it has its shuffle input and is blocked. Any thread may call this. */
+  boolean isWaiting() {
+    Thread running = thread;
+    return running != null && stepCount.get() > 0 && running.getState() != Thread.State.RUNNABLE;
+  }
+
   void cancelBatch() {
     cancelled = true;
   }

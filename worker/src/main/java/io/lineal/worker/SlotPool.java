@@ -3,6 +3,7 @@ package io.lineal.worker;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.task.MemoryBudget;
+import io.lineal.shuffle.routing.SlotLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -52,12 +53,13 @@ final class SlotPool {
     return List.copyOf(batches.keySet());
   }
 
-  boolean hasFreeSlot() {
-    return slotHolders.size() < slotCount;
-  }
-
-  boolean hasImmediateBatch() {
-    return batches.values().stream().anyMatch(BatchExecution::isImmediate);
+  SlotLoad getLoad() {
+    List<BatchExecution> running = List.copyOf(slotHolders);
+    return new SlotLoad(
+        running.size() < slotCount,
+        !queue.isEmpty(),
+        batches.values().stream().anyMatch(BatchExecution::isImmediate),
+        () -> running.stream().anyMatch(BatchExecution::isWaiting));
   }
 
   boolean hasBatch(BatchId id) {

@@ -179,7 +179,7 @@ final class WorkerState {
   }
 
   private void updateLoad() {
-    resources.exchange().setLoad(slots.hasFreeSlot(), slots.hasImmediateBatch());
+    resources.exchange().setLoad(slots.getLoad());
   }
 
   private synchronized void releaseSlot(BatchExecution batch) {

@@ -234,6 +234,9 @@ public final class Dispatcher {
     if (worker == null) {
       return false;
     }
+    if (run.attempt.getTaskCount() == 1 && worker.hasFreeSlot()) {
+      worker = findFastestWorker(filter.and(Worker::hasFreeSlot), worker);
+    }
     Worker immediateWorker =
         !worker.hasFreeSlot() && isUrgent(run) ? workers.findImmediateWorker(filter) : null;
     if (immediateWorker != null) {
@@ -244,6 +247,19 @@ public final class Dispatcher {
       return false;
     }
     return true;
+  }
+
+  /** The same few workers then run such stages, and so have loaded and compiled their code. */
+  private Worker findFastestWorker(Predicate<Worker> filter, Worker leastLoaded) {
+    Worker fastest = leastLoaded;
+    for (Worker worker : workers.getWorkers()) {
+      if (workers.getSpeed(worker) > workers.getSpeed(fastest)
+          && worker.isEligible()
+          && filter.test(worker)) {
+        fastest = worker;
+      }
+    }
+    return fastest;
   }
 
   /**

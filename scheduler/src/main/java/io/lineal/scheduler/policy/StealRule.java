@@ -10,10 +10,11 @@ package io.lineal.scheduler.policy;
  */
 public record StealRule(
     double millisPerWeight, double startMillis, double slotSpeed, int sourceCount) {
-  /** The fetch takes about as long as the computation; see journal/owner-prefetch.md. */
-  private static final double FETCH_FACTOR = 2;
+  /** The fetch takes about twice as long as the computation; see journal/owner-prefetch.md. */
+  private static final double FETCH_FACTOR = 3;
 
-  private static final double MILLIS_PER_REQUEST = 1;
+  /** This includes the wait for the busiest source. */
+  private static final double MILLIS_PER_REQUEST = 3;
 
   /** Returns when the idle worker would finish work of this weight. */
   public double estimateFinishMillis(long weight) {

@@ -11,6 +11,7 @@ import io.lineal.protocol.Addresses;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.memory.BlockPool;
+import io.lineal.shuffle.routing.SlotLoad;
 import io.lineal.shuffle.routing.TransferCost;
 import io.lineal.shuffle.transport.fetch.PeerCopies;
 import io.lineal.shuffle.transport.fetch.PrefetchThrottle;
@@ -97,10 +98,8 @@ public final class Exchange implements AutoCloseable {
   }
 
   /** Tells the prefetch what else the worker is doing, so that it yields to that. */
-  public void setLoad(boolean hasFreeSlot, boolean hasImmediateBatch) {
-    PrefetchThrottle.Load load =
-        hasFreeSlot ? PrefetchThrottle.Load.IDLE : PrefetchThrottle.Load.BUSY;
-    prefetchThrottle.setLoad(hasImmediateBatch ? PrefetchThrottle.Load.URGENT : load);
+  public void setLoad(SlotLoad load) {
+    prefetchThrottle.setLoad(load);
   }
 
   /** Returns the segments that this worker wrote or has adopted. */

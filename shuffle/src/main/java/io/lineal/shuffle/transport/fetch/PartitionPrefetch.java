@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionPrefetch implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(PartitionPrefetch.class.getName());
 
-  /** At this size, the fixed cost of a request is about a tenth of its time. */
-  private static final long MIN_REQUEST_BYTES = 512 << 10;
-
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** The one request in flight to a source. */
@@ -60,7 +57,8 @@ public final class PartitionPrefetch implements AutoCloseable {
   }
 
   /** All that the choice of the next requests depends on. */
-  private record Conditions(long listVersion, long endedRequestCount, boolean idle, boolean room) {}
+  private record Conditions(
+      long listVersion, long endedRequestCount, long minRequestBytes, boolean room) {}
 
   private final ReadEnvironment environment;
   private final PrefetchThrottle throttle;
@@ -127,8 +125,8 @@ public final class PartitionPrefetch implements AutoCloseable {
             new Conditions(
                 segmentList.getVersion(),
                 endedRequestCount.get(),
-                throttle.isIdle(),
-                cache.hasRoom(MIN_REQUEST_BYTES));
+                throttle.getMinRequestBytes(false),
+                cache.hasRoom(estimatedBytes / 2));
         if (!current.equals(previous) && requestMissingSegments()) {
           completionListener.run();
           return;
@@ -159,8 +157,8 @@ public final class PartitionPrefetch implements AutoCloseable {
     Collections.shuffle(sources, ThreadLocalRandom.current());
     for (Map.Entry<WorkerAddress, List<BatchId>> source : sources) {
       environment.client().connectEarly(source.getKey());
-      if (sealed || throttle.isIdle() || estimateBytes(source.getValue()) >= MIN_REQUEST_BYTES) {
-        throttle.awaitCapacity();
+      throttle.awaitCapacity();
+      if (estimateBytes(source.getValue()) >= throttle.getMinRequestBytes(sealed)) {
         var _ = startRequest(source.getKey(), source.getValue());
       }
     }

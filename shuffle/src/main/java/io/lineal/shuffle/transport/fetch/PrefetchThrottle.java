@@ -1,29 +1,12 @@
 package io.lineal.shuffle.transport.fetch;
 
 import io.lineal.core.task.MemoryBudget;
+import io.lineal.shuffle.routing.SlotLoad;
 import io.lineal.shuffle.routing.TransferCost;
 import java.time.Duration;
 
-/**
- * Limits one worker's prefetch requests, so that the fetches of its batches, which run at least 16
- * at a time, get most of its link. Thread-safe.
- */
+/** Keeps all prefetches of one worker within its {@link SlotLoad} and its memory. Thread-safe. */
 public final class PrefetchThrottle {
-  /** What else the worker is doing. */
-  public enum Load {
-    /** A slot is free. */
-    IDLE(16),
-    BUSY(4),
-    /** A repair or a small query runs beside the slots. */
-    URGENT(1);
-
-    private final int maxRequestCount;
-
-    Load(int maxRequestCount) {
-      this.maxRequestCount = maxRequestCount;
-    }
-  }
-
   /** A slot that is free for a shorter time only waits for the leader's next message. */
   private static final Duration MIN_IDLE_TIME = Duration.ofMillis(20);
 
@@ -33,8 +16,9 @@ public final class PrefetchThrottle {
   final MemoryBudget budget;
 
   private final TransferCost transferCost;
-  private Load load = Load.IDLE;
-  private long loadChangeNanos = System.nanoTime() - MIN_IDLE_TIME.toNanos();
+  private SlotLoad load = SlotLoad.IDLE;
+  private SlotLoad previousLoad = SlotLoad.IDLE;
+  private long loadChangeNanos = System.nanoTime();
   private int requestCount;
   private long requestChangeNanos;
   private long sampleNanos;
@@ -45,21 +29,24 @@ public final class PrefetchThrottle {
     this.transferCost = transferCost;
   }
 
-  public synchronized void setLoad(Load newLoad) {
-    if (load != newLoad) {
-      load = newLoad;
+  public synchronized void setLoad(SlotLoad newLoad) {
+    if (newLoad.hasFreeSlot() && !load.hasFreeSlot()) {
+      previousLoad = load;
       loadChangeNanos = System.nanoTime();
-      notifyAll();
     }
+    load = newLoad;
+    notifyAll();
   }
 
-  synchronized boolean isIdle() {
-    return load == Load.IDLE && System.nanoTime() - loadChangeNanos >= MIN_IDLE_TIME.toNanos();
+  synchronized long getMinRequestBytes(boolean sealed) {
+    boolean betweenBatches =
+        load.hasFreeSlot() && System.nanoTime() - loadChangeNanos < MIN_IDLE_TIME.toNanos();
+    return (betweenBatches ? previousLoad : load).getMinRequestBytes(sealed);
   }
 
   /** Waits until a background request may start. Every request has a timeout, so this ends. */
   synchronized void awaitCapacity() throws InterruptedException {
-    while (requestCount >= load.maxRequestCount) {
+    while (requestCount >= load.getMaxRequestCount()) {
       wait();
     }
   }

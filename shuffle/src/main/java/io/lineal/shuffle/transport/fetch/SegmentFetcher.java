@@ -136,7 +136,7 @@ final class SegmentFetcher {
   private void scheduleFetches(List<SegmentLocation> locations) {
     FetchPlanner.Plan plan = planner.planFetches(takePrefetchedSegments(locations));
     List<Runnable> steps = new ArrayList<>();
-    plan.checkpointIds().forEach(id -> steps.add(() -> readCheckpoint(id)));
+    plan.checkpointIds().forEach(id -> steps.add(() -> readCheckpointOrCopy(id)));
     plan.idsByWorker().forEach((worker, ids) -> steps.add(() -> readFromWorker(worker, ids)));
     plan.idsByWorker().keySet().stream()
         .filter(worker -> !worker.equals(environment.self()))
@@ -306,6 +306,16 @@ final class SegmentFetcher {
             "the file is missing or corrupt");
       }
       remaining.remove();
+    }
+  }
+
+  /** While the step waited, the leader may have restored the segment onto a worker. */
+  private void readCheckpointOrCopy(BatchId id) {
+    List<SegmentLocation> locations = findCurrentLocations(List.of(id));
+    if (planner.planFetches(locations).checkpointIds().equals(List.of(id))) {
+      readCheckpoint(id);
+    } else {
+      scheduleFetches(locations);
     }
   }
 

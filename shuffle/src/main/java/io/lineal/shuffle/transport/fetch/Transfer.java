@@ -11,9 +11,6 @@ import java.util.function.BooleanSupplier;
  * One read's requests to one worker. However slow, they last until the leader lists another source.
  */
 final class Transfer implements StallPolicy {
-  /** How often a transfer consults the segment list, and repeats a failed request. */
-  static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-
   final WorkerAddress source;
   final long startNanos = System.nanoTime();
   private final BooleanSupplier isListed;

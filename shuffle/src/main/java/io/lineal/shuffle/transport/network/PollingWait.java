@@ -9,7 +9,7 @@ import java.time.Duration;
  * instead of reading a clock, so a pause of this process is not blamed on the peer.
  */
 record PollingWait(StallPolicy policy) {
-  static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  static final Duration POLL_INTERVAL = StallPolicy.CHECK_INTERVAL;
 
   /** Blocks for at most {@link #POLL_INTERVAL}, then throws SocketTimeoutException. */
   interface Poll<T> {

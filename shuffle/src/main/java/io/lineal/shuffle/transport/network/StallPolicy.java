@@ -5,6 +5,9 @@ import java.time.Duration;
 
 /** Decides how long a reader waits for a silent peer. The answer may change while it waits. */
 public interface StallPolicy {
+  /** How often a waiting reader consults its policy, and repeats a failed request. */
+  Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
   /**
    * Returns the current timeout.
    *
