@@ -74,6 +74,32 @@ class StringPatternTest {
   }
 
   @Test
+  void changesNoStringOfARandomFormat() {
+    int restoredCount = 0;
+    int seedCount = Integer.getInteger("lineal.pattern.seeds", 300);
+    for (int seed = 0; seed < seedCount; seed++) {
+      Random random = new Random(seed * 7919L);
+      Function<Random, String> format = createRandomFormat(random);
+      Function<Random, String> otherFormat = createRandomFormat(random);
+      PatternFinder.Result result = PatternFinder.findPattern(createColumn(format, random));
+      if (result != null) {
+        Function<Random, String> mixture =
+            r -> {
+              String text = format.apply(r);
+              return switch (r.nextInt(6)) {
+                case 0 -> otherFormat.apply(r);
+                case 1 -> text.substring(0, r.nextInt(text.length() + 1));
+                case 2 -> text + (char) EDGE_BYTES[r.nextInt(EDGE_BYTES.length)];
+                default -> text;
+              };
+            };
+        restoredCount += countRestoredRows(result.pattern(), createColumn(mixture, random));
+      }
+    }
+    assertThat(restoredCount).isGreaterThan(seedCount * ROW_COUNT / 4);
+  }
+
+  @Test
   void findsNoPatternInLongOrUnevenText() {
     Random random = new Random(1);
     assertThat(PatternFinder.findPattern(createColumn(r -> createUuid(r).repeat(3), random)))
@@ -115,6 +141,27 @@ class StringPatternTest {
     formatter.writeStrings(pattern, fields, range, restored);
     assertThat(Arrays.copyOf(restored, expected.length)).isEqualTo(expected);
     return ROW_COUNT - mismatchCount;
+  }
+
+  /** Joins a few pieces, each with an alphabet and a range of lengths. */
+  private static Function<Random, String> createRandomFormat(Random random) {
+    List<String> alphabets =
+        List.of("0123456789", "0123456789", "0123456789abcdef", "09AF", "/", ".", "\0", "xyü");
+    Function<Random, String> format = _ -> "";
+    for (int count = random.nextInt(1, 6); count > 0; count--) {
+      String alphabet = alphabets.get(random.nextInt(alphabets.size()));
+      int maxLength = random.nextInt(1, 21);
+      int minLength = random.nextBoolean() ? maxLength : random.nextInt(maxLength);
+      Function<Random, String> prefix = format;
+      format =
+          r -> {
+            StringBuilder text = new StringBuilder(prefix.apply(r));
+            r.ints(r.nextInt(minLength, maxLength + 1), 0, alphabet.length())
+                .forEach(index -> text.append(alphabet.charAt(index)));
+            return text.toString();
+          };
+    }
+    return format;
   }
 
   private static String createUuid(Random random) {
