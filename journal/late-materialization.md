@@ -61,6 +61,31 @@ That is the likely cause, but the shuffled plan was not run there.
   training on the main job between the same two commits, and the two effects were not separated.
 - G1 regions of 4 MiB, so that a page of URLs is not a humongous array, moved the page faults into the collector: 166 CPU s against 162.
 
+## Looking up the keys of a deduplication
+
+The deduplication still shuffled `click_id`, `visitor_id` and `click_ts`, because later operators read them: 58 bytes per row, which it hashed, copied
+into its table and shuffled again. Now the digest covers all keys, the aggregation emits only row ids, and a first lookup restores those three columns.
+The random stage is that lookup, so the identifiers cross one shuffle.
+
+26 million clicks, seed 101, two workers of two cores on a loaded machine, alternating. CPU seconds are those of the scan, the deduplication and the random stage.
+
+| Build | Output lookup only, CPU s | With the key lookup | Shuffle written, MB | Shuffle read, MB |
+| --- | --- | --- | --- | --- |
+| Before the vectorized identifier packing and the one-pass digest | 37.7, 39.0 | 39.6, 39.3 | 2,815 to 1,871 | 3,622 to 2,678 |
+| After them | 31.6, 32.7, 32.1 | 34.4, 33.0, 30.5 | 2,726 to 1,809 | 3,525 to 2,608 |
+| 8 million clicks with `BIGINT` identifiers, first build, one run | 8.3 | 10.9 | 589 to 424 | 716 to 557 |
+
+- **The estimated gain of 8 CPU s did not appear.** The third scan, the longer digest and a further shuffle of row ids cost what the strings' shuffle did.
+  The rule stays for its bytes. The cost model now prices a sort per value as well as per row, and so rejects it for `BIGINT` identifiers. Short string identifiers are near the threshold.
+- **The third scan reads a third of the table's bytes again,** from the worker's cache where the table is remote.
+- **A digest alone needs a bound per job, not per pair.** No exact key limits the compared pairs any more, so the number of hashes follows the row count.
+- Shuffling only the ids of duplicates would save the second narrow shuffle, about 1 s. A partial aggregation could not reduce a frequent row then, so it was not built.
+- Three candidate plans read an Iceberg table's manifests three times. The table now keeps its file list per predicate.
+
+**Co-partitioning was not built, and these figures are arithmetic.** Deduplicating by visitor would send 58 bytes per row, and then 15% of 41 bytes to each of two joins: 70 in all.
+This plan sends 23 + 2 x 41 = 105, or 59 with the [shared filter](shared-plan-reduction.md). So co-partitioning would still win where the orders exceed the filter's capacity.
+It needs a split of one partition by row hash, because the hottest visitors would otherwise be deduplicated on one core each, and the scheduler splits only by segment.
+
 ## What remains
 
 One profile of 162 CPU s at `28efe8cb`, on a loaded machine. The floor is an estimate for this plan.

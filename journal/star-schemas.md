@@ -62,6 +62,33 @@ A probe costs about 45 ns more than one of an exact integer filter, so exact key
 
 A five-way self-join of an aggregation over 218 MB planned 60,000 tasks, because each join on columns of different tables multiplies the error of its estimate. The plan is fixed at submit, so the count cannot follow the shuffle's measured size without a change to the scheduler. It is instead limited by the scans' sizes from file metadata, with a factor of 2 for growth: 252 tasks. The estimates themselves remain wrong, and can still prevent a broadcast.
 
+**Counts from measured sizes were not built, because batches already merge small tasks.** The main job on 38 million simple clicks, two workers of two cores, two runs each:
+
+| `shuffle.partitions` | Batches of the deduplication | Stage CPU s | Spilled MB |
+| --- | --- | --- | --- |
+| 8 | 8 | 62.9, 62.1 | 1,700 |
+| 64 | 22, 23 | 34.6, 41.6 | 0 |
+| Planned: 1,589 and 299 | 40, 32 | 34.2, 38.4 | 0 |
+| 4,000 | 37, 33 | 36.7, 35.0 | 0 |
+
+Between 64 and 4,000 the count is lost in the noise. Too few partitions do cost, and a measured size would help only where the estimate is more than 25 times too low.
+
+## Short queries at a larger scale
+
+The four short queries were repeated with each fact file linked 32 times (960 million rows), on one warm worker with 4 cores of a loaded machine, alternating with DuckDB 1.5.1.
+Cells are the wall seconds of the second and third run.
+
+| Query | Planned file order | Interleaved files | DuckDB |
+| --- | --- | --- | --- |
+| `partition_subquery` | 2.57, 2.54 | 1.56, 1.41 | 0.97, 0.91 |
+| `latest_partition` | 1.22, 1.13 | 0.82, 0.72 | 0.53, 0.54 |
+| `four_dimensions` | 4.14, 3.49 | Not run | 2.51, 2.99 |
+| `date_dimension` | 1.03, 1.18 | No change | 0.55, 0.68 |
+
+The first two used about as much CPU time as DuckDB, but under two cores: the remaining files were adjacent, and fell into one to three batches. Below an aggregation no write
+sees the file order, so there the planner now orders the files by their bit-reversed indexes. `date_dimension` spends about a third of its CPU time on parsing and collecting
+the footers of 7,800 row groups, of which it reads 4%.
+
 ## What remains
 
 `clicks_of_buyers` and `large_dimension` decode every column of every fact row before the join drops 97% or more of them. Applying the join's keys inside the Parquet reader is the next step.

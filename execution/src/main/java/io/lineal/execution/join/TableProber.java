@@ -116,12 +116,13 @@ final class TableProber {
     boolean isListed = false;
     for (int key : layout.strictKeys) {
       Column column = keys.getColumn(key);
-      if (column.mayHaveNulls()) {
+      boolean[] nulls = Column.getBase(column).nulls();
+      if (nulls != null) {
         int keptCount = 0;
         for (int i = 0; i < count; i++) {
           int row = isListed ? rows[i] : i;
           rows[keptCount] = row;
-          keptCount += column.isNull(row) ? 0 : 1;
+          keptCount += nulls[Column.getBaseRow(column, row)] ? 0 : 1;
         }
         count = keptCount;
         isListed = true;

@@ -26,8 +26,9 @@ public final class HashOrTaskPartitioner implements Partitioner {
     hashPartitioner.assignPartitions(taskIndex, page, partitions);
     int taskPartition = (int) ((long) taskIndex * partitioning.partitionCount() / taskCount);
     Column key = page.getColumn(partitioning.nullColumn());
-    for (int row = 0; row < page.rowCount(); row++) {
-      partitions[row] = key.isNull(row) ? taskPartition : partitions[row];
+    boolean[] nulls = Column.getBase(key).nulls();
+    for (int row = 0; nulls != null && row < page.rowCount(); row++) {
+      partitions[row] = nulls[Column.getBaseRow(key, row)] ? taskPartition : partitions[row];
     }
   }
 

@@ -12,6 +12,7 @@ import io.lineal.format.FileSample;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,10 @@ public final class IcebergTable implements Catalog.Table {
   private final Manifests manifests;
   private final List<ManifestFile> liveManifests;
   private final FilePruner pruner;
+
+  /** The planner compares several plans, whose scans would each read the manifests again. */
+  private final Map<@Nullable Expression, List<InputFile>> filesByPredicate = new HashMap<>();
+
   private @Nullable Long rowCount;
   private @Nullable FileSample sample;
 
@@ -125,14 +130,7 @@ public final class IcebergTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    List<ManifestFile> matchingManifests =
-        liveManifests.stream()
-            .filter(manifest -> pruner.mayMatchManifest(pruningPredicate, manifest))
-            .toList();
-    List<InputFile> files =
-        manifests.mapDataFiles(
-            matchingManifests,
-            file -> pruner.mayMatchFile(pruningPredicate, file) ? convertFile(file) : null);
+    List<InputFile> files = filesByPredicate.computeIfAbsent(pruningPredicate, this::listFiles);
     return new TableScan(
         name,
         Uris.normalizeUri(metadata.location()),
@@ -144,6 +142,16 @@ public final class IcebergTable implements Catalog.Table {
         files,
         columns,
         pruningPredicate);
+  }
+
+  private List<InputFile> listFiles(@Nullable Expression pruningPredicate) {
+    List<ManifestFile> matchingManifests =
+        liveManifests.stream()
+            .filter(manifest -> pruner.mayMatchManifest(pruningPredicate, manifest))
+            .toList();
+    return manifests.mapDataFiles(
+        matchingManifests,
+        file -> pruner.mayMatchFile(pruningPredicate, file) ? convertFile(file) : null);
   }
 
   private static Map<String, String> createScanOptions(Schema schema) {
