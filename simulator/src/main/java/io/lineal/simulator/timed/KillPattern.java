@@ -6,9 +6,7 @@ public enum KillPattern {
   /** 5% of the workers at once, every 10 minutes. */
   BURSTS,
   /** 5% of the workers every 10 minutes, at even intervals. */
-  SPREAD,
-  /** 3% of the workers per hour, at even intervals. */
-  HOURLY;
+  SPREAD;
 
   KillSchedule createSchedule(int workerCount) {
     int killCount = this == BURSTS ? Math.ceilDiv(workerCount, 20) : 1;
@@ -20,7 +18,6 @@ public enum KillPattern {
       case NONE -> Long.MAX_VALUE / 2;
       case BURSTS -> 600_000;
       case SPREAD -> 600_000L * 20 / workerCount;
-      case HOURLY -> (long) (3_600_000 / 0.03 / workerCount);
     };
   }
 }

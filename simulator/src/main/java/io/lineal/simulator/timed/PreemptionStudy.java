@@ -23,6 +23,8 @@ public final class PreemptionStudy {
   /** A run that takes this multiple of the fastest failure-free time is stopped. */
   private static final int MAX_SLOWDOWN = 3;
 
+  private static final String ROW_FORMAT = "%-32s %8s %10s %10s %10s%n";
+
   private static final List<Cluster> CLUSTERS =
       List.of(
           new Cluster("links 1.25 GB/s, store 400 GB/s", 1.25e9, 400e9, Hardware.Disk.LOCAL_SSD),
@@ -35,35 +37,43 @@ public final class PreemptionStudy {
 
   /**
    * Prints the median and the worst slowdown over {@code seedCount} runs with the settings. The
-   * base is the time without faults or checkpoints.
+   * base is the time without faults or checkpoints. Without kills, one run is enough.
    */
   public static void printStudy(int seedCount, Map<String, String> settings) {
-    System.out.printf("%-32s %8s", "Simulated", "base, s");
-    for (KillPattern kills : KillPattern.values()) {
-      System.out.printf(" %10s", kills);
-    }
-    System.out.println();
-    for (Cluster cluster : CLUSTERS) {
-      double baseSeconds =
-          runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE);
-      System.out.printf(Locale.ROOT, "%-32s %8.0f", cluster.name(), baseSeconds);
-      long timeoutMillis = (long) (1000 * MAX_SLOWDOWN * baseSeconds);
-      for (KillPattern kills : KillPattern.values()) {
-        double[] slowdowns =
-            IntStream.range(0, seedCount)
-                .parallel()
-                .mapToDouble(
-                    seed -> runJob(cluster, settings, kills, seed, timeoutMillis) / baseSeconds)
-                .sorted()
-                .toArray();
-        System.out.printf(
-            " %10s",
-            String.format(
-                    Locale.ROOT, "%.2f/%.2f", slowdowns[seedCount / 2], slowdowns[seedCount - 1])
-                .replace("Infinity", "miss"));
-      }
-      System.out.println();
-    }
+    System.out.printf(ROW_FORMAT, "Simulated", "base, s", "NONE", "BURSTS", "SPREAD");
+    CLUSTERS.parallelStream()
+        .map(cluster -> formatRow(cluster, seedCount, settings))
+        .forEachOrdered(System.out::print);
+  }
+
+  private static String formatRow(Cluster cluster, int seedCount, Map<String, String> settings) {
+    double baseSeconds =
+        runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE);
+    return ROW_FORMAT.formatted(
+        cluster.name(),
+        Math.round(baseSeconds),
+        formatSlowdowns(cluster, settings, KillPattern.NONE, 1, baseSeconds),
+        formatSlowdowns(cluster, settings, KillPattern.BURSTS, seedCount, baseSeconds),
+        formatSlowdowns(cluster, settings, KillPattern.SPREAD, seedCount, baseSeconds));
+  }
+
+  private static String formatSlowdowns(
+      Cluster cluster,
+      Map<String, String> settings,
+      KillPattern kills,
+      int seedCount,
+      double baseSeconds) {
+    long timeoutMillis = (long) (1000 * MAX_SLOWDOWN * baseSeconds);
+    double[] slowdowns =
+        IntStream.range(0, seedCount)
+            .parallel()
+            .mapToDouble(
+                seed -> runJob(cluster, settings, kills, seed, timeoutMillis) / baseSeconds)
+            .sorted()
+            .toArray();
+    return String.format(
+            Locale.ROOT, "%.2f/%.2f", slowdowns[seedCount / 2], slowdowns[seedCount - 1])
+        .replace("Infinity", "miss");
   }
 
   /** Returns the job's seconds, or infinity if it does not succeed. */
