@@ -4,63 +4,101 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
 
-/** The stages of the attribution job, with their costs for 100 million clicks. */
+/**
+ * A plan of the attribution job, with each stage's costs for 100 million clicks. They are from the
+ * runs in journal/checkpoint-policy.md and journal/recovery-on-vms.md.
+ */
 public enum JobShape {
-  /** Rows of 35 bytes, from a measured run that journal/checkpoint-policy.md lists. */
-  SHORT_ROWS,
+  /** Rows of 35 bytes, which every shuffle carries whole. */
+  SHORT_ROWS(
+      2,
+      new StageCost(36.0, 3507e6, 0, 0, 3178e6),
+      new StageCost(34.4, 0, 0, 3415e6, 3179e6, 1),
+      new StageCost(1.5, 246e6, 0, 0, 210e6),
+      new StageCost(9.5, 0, 0, 2199e6, 262e6, 2, 3),
+      new StageCost(1.7, 0, 0, 261e6, 154e6, 4),
+      new StageCost(43.3, 0, 0, 3330e6, 2636e6, 2, 5)),
+
+  /** Rows of 137 bytes. The last stage scans the clicks again, and there is no input cache. */
+  REALISTIC_ROWS(
+      2,
+      new StageCost(91, 13_700e6, 0, 0, 5720e6),
+      new StageCost(56, 0, 0, 5960e6, 4180e6, 1),
+      new StageCost(3.5, 140e6, 0, 0, 162e6),
+      new StageCost(25, 0, 0, 3710e6, 209e6, 2, 3),
+      new StageCost(3.5, 0, 0, 208e6, 134e6, 4),
+      new StageCost(29, 0, 0, 3930e6, 568e6, 2, 5),
+      new StageCost(184, 13_700e6, 0, 588e6, 11_850e6, 6)),
+
+  /** The default plan for the same rows: the random and the last stage look the clicks up. */
+  CACHED_LOOKUPS(
+      3,
+      new StageCost(62, 13_700e6, 0, 0, 2140e6),
+      new StageCost(9, 0, 0, 2280e6, 480e6, 1),
+      new StageCost(38, 0, 3300e6, 550e6, 3920e6, 2),
+      new StageCost(3.2, 140e6, 0, 0, 160e6),
+      new StageCost(23, 0, 0, 3740e6, 228e6, 3, 4),
+      new StageCost(3.2, 0, 0, 227e6, 134e6, 5),
+      new StageCost(20, 0, 0, 3900e6, 555e6, 3, 6),
+      new StageCost(168, 0, 13_700e6, 610e6, 11_850e6, 7));
 
   /**
-   * Rows of 137 bytes with late materialization: the last stage scans the clicks again. The costs
-   * are from a run on one-core VMs that journal/recovery-on-vms.md lists.
+   * The costs of one stage. A consumer reads only its columns, so inputs differ from outputs.
+   *
+   * @param lookupBytes of the first stage's table, which the input cache may hold
    */
-  REALISTIC_ROWS;
-
-  /** The costs of one stage. A consumer reads only its columns, so inputs differ from outputs. */
   record StageCost(
-      double cpuSeconds, double scanBytes, double shuffleReadBytes, double outputBytes) {}
-
-  static final int RANDOM_STAGE_ID = 2;
-
-  private static final List<StageCost> SHORT_ROW_COSTS =
-      List.of(
-          new StageCost(36.0, 3507e6, 0, 3178e6),
-          new StageCost(34.4, 0, 3415e6, 3179e6),
-          new StageCost(1.5, 246e6, 0, 210e6),
-          new StageCost(9.5, 0, 2199e6, 262e6),
-          new StageCost(1.7, 0, 261e6, 154e6),
-          new StageCost(43.3, 0, 3330e6, 2636e6));
-
-  private static final List<StageCost> REALISTIC_ROW_COSTS =
-      List.of(
-          new StageCost(91, 13_700e6, 0, 5720e6),
-          new StageCost(56, 0, 5960e6, 4180e6),
-          new StageCost(3.5, 140e6, 0, 162e6),
-          new StageCost(25, 0, 3710e6, 209e6),
-          new StageCost(3.5, 0, 208e6, 134e6),
-          new StageCost(29, 0, 3930e6, 568e6),
-          new StageCost(184, 13_700e6, 588e6, 11_850e6));
-
-  List<StageCost> getCosts() {
-    return this == SHORT_ROWS ? SHORT_ROW_COSTS : REALISTIC_ROW_COSTS;
+      double cpuSeconds,
+      double scanBytes,
+      double lookupBytes,
+      double shuffleReadBytes,
+      double outputBytes,
+      List<Integer> producerIds) {
+    StageCost(
+        double cpuSeconds,
+        double scanBytes,
+        double lookupBytes,
+        double shuffleReadBytes,
+        double outputBytes,
+        Integer... producerIds) {
+      this(cpuSeconds, scanBytes, lookupBytes, shuffleReadBytes, outputBytes, List.of(producerIds));
+    }
   }
 
-  /** Returns the bytes of the input tables, which stages 1 and 3 scan. */
+  private final int randomStageId;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
+  private final List<StageCost> costs;
+
+  JobShape(int randomStageId, StageCost... costs) {
+    this.randomStageId = randomStageId;
+    this.costs = List.of(costs);
+  }
+
+  int getRandomStageId() {
+    return randomStageId;
+  }
+
+  List<StageCost> getCosts() {
+    return costs;
+  }
+
+  /** Returns the bytes of the input tables: the clicks of stage 1, and the orders. */
   double getInputBytes() {
-    return getCosts().get(0).scanBytes() + getCosts().get(2).scanBytes();
+    return costs.stream()
+        .filter(cost -> cost.producerIds().isEmpty())
+        .mapToDouble(StageCost::scanBytes)
+        .sum();
   }
 
   PlanBuilder createBuilder(int taskCount) {
-    if (this == SHORT_ROWS) {
-      return PlanBuilder.createAttributionJob(taskCount);
-    }
     PlanBuilder builder = new PlanBuilder(taskCount);
-    builder.addStage(Determinism.DETERMINISTIC);
-    builder.addStage(Determinism.RANDOM, 1);
-    builder.addStage(Determinism.DETERMINISTIC);
-    builder.addStage(Determinism.DETERMINISTIC, 2, 3);
-    builder.addStage(Determinism.DETERMINISTIC, 4);
-    builder.addStage(Determinism.DETERMINISTIC, 2, 5);
-    builder.addStage(Determinism.DETERMINISTIC, 6).writeTable("attributed_clicks", 0);
+    for (int stageId = 1; stageId <= costs.size(); stageId++) {
+      builder.addStage(
+          stageId == randomStageId ? Determinism.RANDOM : Determinism.DETERMINISTIC,
+          costs.get(stageId - 1).producerIds().stream().mapToInt(Integer::intValue).toArray());
+    }
+    builder.getStage(costs.size()).writeTable("attributed_clicks", 0);
     return builder;
   }
 }

@@ -71,9 +71,15 @@ final class Machine {
     }
   }
 
-  /** Adds a transfer that lasts until it is cancelled. */
-  void addCutTransfer(Operation operation) {
-    operation.addRequest(cutLink, 1);
+  /**
+   * Adds a transfer from all healthy workers. They serve each other equally, so a healthy reader's
+   * own uplink and disk stand for theirs.
+   */
+  void addTransferFromPeers(Operation operation, double byteCount, double readCount) {
+    operation.addRequest(cutOutbound ? cutLink : ingress, byteCount);
+    if (!impaired) {
+      addDiskAccess(operation.addRequest(egress, byteCount), byteCount, readCount);
+    }
   }
 
   void stopForever() {

@@ -18,7 +18,7 @@ public final class PreemptionStudy {
   }
 
   private static final Workload WORKLOAD =
-      Workload.createForInput(JobShape.REALISTIC_ROWS, 30e12, 60_000);
+      Workload.createForInput(JobShape.CACHED_LOOKUPS, 30e12, 60_000);
 
   /** A run that takes this multiple of the fastest failure-free time is stopped. */
   private static final int MAX_SLOWDOWN = 3;

@@ -1,14 +1,19 @@
 package io.lineal.simulator.timed;
 
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.task.TaskRange;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.SegmentLocation;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -45,37 +50,87 @@ final class SharedSegmentLists {
   record Sources(
       int segmentCount, Part healthy, Part store, Map<String, Part> impaired, boolean hasLoss) {}
 
-  private final Map<StageAttempt, SegmentList> lists = new HashMap<>();
-  private final Map<StageAttempt, Sources> sources = new HashMap<>();
+  /** The list of one stage attempt, with the summaries that were computed since its last change. */
+  private static final class StageList {
+    final SegmentList list = new SegmentList();
+    final BitSet listedTasks = new BitSet();
+
+    /** For each update that listed tasks for the first time, those tasks. */
+    final List<List<TaskRange>> increments = new ArrayList<>();
+
+    final Map<Integer, Sources> sourcesByIncrement = new HashMap<>();
+    boolean sealed;
+  }
+
+  private static final int ALL_INCREMENTS = -1;
+
+  private final Map<StageAttempt, StageList> lists = new HashMap<>();
   private final Set<CoordinatorMessage> appliedLists =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<String> impairedWorkerIds = new HashSet<>();
 
   void applyUpdate(CoordinatorMessage.UpdateSegments update) {
-    if (!update.complete() || appliedLists.add(update)) {
-      lists.computeIfAbsent(update.stage(), _ -> new SegmentList()).applyUpdate(update);
-      sources.remove(update.stage());
+    if (update.complete() && !appliedLists.add(update)) {
+      return;
+    }
+    StageList stage = lists.computeIfAbsent(update.stage(), _ -> new StageList());
+    stage.list.applyUpdate(update);
+    stage.sourcesByIncrement.clear();
+    List<TaskRange> increment =
+        update.sources().stream()
+            .flatMap(source -> source.segments().stream())
+            .map(SegmentSource.Segment::tasks)
+            .filter(tasks -> !stage.listedTasks.get(tasks.start()))
+            .toList();
+    if (!increment.isEmpty()) {
+      increment.forEach(tasks -> stage.listedTasks.set(tasks.start(), tasks.end()));
+      stage.increments.add(increment);
+      stage.sealed = stage.listedTasks.cardinality() == update.taskCount();
     }
   }
 
   void markImpaired(String workerId) {
     impairedWorkerIds.add(workerId);
-    sources.clear();
+    lists.values().forEach(stage -> stage.sourcesByIncrement.clear());
+  }
+
+  boolean isSealed(StageAttempt attempt) {
+    return getList(attempt).sealed;
+  }
+
+  int getIncrementCount(StageAttempt attempt) {
+    return getList(attempt).increments.size();
   }
 
   Sources getSources(StageAttempt attempt) {
-    return sources.computeIfAbsent(attempt, this::computeSources);
+    return getSources(attempt, ALL_INCREMENTS);
   }
 
-  private Sources computeSources(StageAttempt attempt) {
-    SegmentList list = Objects.requireNonNull(lists.get(attempt));
+  Sources getSources(StageAttempt attempt, int incrementIndex) {
+    StageList stage = getList(attempt);
+    return stage.sourcesByIncrement.computeIfAbsent(
+        incrementIndex,
+        index ->
+            computeSources(
+                stage.list,
+                index == ALL_INCREMENTS
+                    ? List.of(stage.list.getAllTasks())
+                    : stage.increments.get(index)));
+  }
+
+  private StageList getList(StageAttempt attempt) {
+    return Objects.requireNonNull(lists.get(attempt));
+  }
+
+  private Sources computeSources(SegmentList list, List<TaskRange> ranges) {
     double taskCount = list.getAllTasks().getTaskCount();
     int segmentCount = 0;
     Part healthy = Part.EMPTY;
     Part store = Part.EMPTY;
     Map<String, Part> impaired = new LinkedHashMap<>();
     boolean hasLoss = false;
-    for (SegmentLocation entry : list.listSegments(list.getAllTasks())) {
+    for (SegmentLocation entry :
+        ranges.stream().flatMap(tasks -> list.listSegments(tasks).stream()).toList()) {
       segmentCount++;
       Part part = new Part(entry.id().tasks().getTaskCount() / taskCount, 1);
       if (entry.worker() == null) {

@@ -9,7 +9,10 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.TaskResults;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,22 +31,33 @@ final class TimedBatch {
   private final Runnable listener;
   private final long startMillis;
   private final List<TimedInput> inputs = new ArrayList<>();
+  private final Map<StageAttempt, TimedPrefetch> prefetches = new LinkedHashMap<>();
   private final double cpuSeconds;
   private @Nullable Operation computation;
 
   TimedBatch(
-      TimedCluster cluster, Machine machine, CoordinatorMessage.RunBatch run, Runnable listener) {
+      TimedCluster cluster,
+      Machine machine,
+      CoordinatorMessage.RunBatch run,
+      Map<StageAttempt, TimedPrefetch> workerPrefetches,
+      Runnable listener) {
     this.cluster = cluster;
     this.machine = machine;
     this.run = run;
     this.cost = cluster.workload.getBatchCost(run.batch());
     this.listener = listener;
     this.startMillis = cluster.loop.getNowMillis();
+    int segmentCount = 0;
     for (StageAttempt input : run.inputs()) {
-      double byteCount = cluster.workload.getInputBytes(run, input);
-      inputs.add(new TimedInput(cluster, machine, input, byteCount, this::startComputation));
+      segmentCount += cluster.segmentLists.getSources(input).segmentCount();
+      TimedPrefetch prefetch = workerPrefetches.get(input);
+      if (prefetch != null && prefetch.covers(run.getPartitions())) {
+        prefetches.put(input, prefetch);
+        startInput(input, prefetch::getSkippedSources);
+      } else {
+        startInput(input, () -> cluster.segmentLists.getSources(input));
+      }
     }
-    int segmentCount = inputs.stream().mapToInt(TimedInput::getSegmentCount).sum();
     this.cpuSeconds =
         cost.cpuSeconds() * StrictMath.exp(CPU_TIME_SIGMA * cluster.random.nextGaussian())
             + SECONDS_PER_SLICE * segmentCount
@@ -51,22 +65,48 @@ final class TimedBatch {
     startComputation();
   }
 
-  private void startComputation() {
-    if (inputs.stream().allMatch(TimedInput::isComplete)) {
+  private void startInput(StageAttempt input, Supplier<SharedSegmentLists.Sources> sources) {
+    inputs.add(
+        new TimedInput(
+            cluster,
+            machine,
+            input,
+            sources,
+            cluster.workload.getInputBytes(run, input),
+            this::startComputation));
+  }
+
+  /** Fetches the input itself if it was waiting for that prefetch. */
+  void dropPrefetch(StageAttempt input) {
+    if (prefetches.remove(input) != null && computation == null) {
+      startInput(input, () -> cluster.segmentLists.getSources(input));
+    }
+  }
+
+  /** Does nothing unless the inputs have just become complete. */
+  void startComputation() {
+    if (computation == null
+        && inputs.stream().allMatch(TimedInput::isComplete)
+        && prefetches.values().stream().allMatch(TimedPrefetch::isComplete)) {
       double tableBytes = run.outputDirectory() == null ? 0 : cost.outputBytes();
+      double hitShare = run.immediate() ? 0 : cluster.getCacheHitShare();
+      double readBytes = cost.scanBytes() + (1 - hitShare) * cost.lookupBytes();
+      double cacheBytes = hitShare * cost.lookupBytes() + (hitShare > 0 ? cost.scanBytes() : 0);
       computation =
           new Operation(cluster.loop, listener)
               .addRequest(machine.processor, cpuSeconds)
-              .addRequest(machine.ingress, cost.scanBytes())
+              .addRequest(machine.ingress, readBytes)
               .addRequest(machine.egress, tableBytes)
-              .addRequest(cluster.store.bytes, cost.scanBytes() + tableBytes);
-      machine.addDiskAccess(computation, cost.outputBytes() - tableBytes, 0);
+              .addRequest(cluster.store.bytes, readBytes + tableBytes);
+      machine.addDiskAccess(computation, cost.outputBytes() - tableBytes + cacheBytes, 0);
     }
   }
 
   /** Follows the leader's lists, and returns false if an unread segment is lost. */
   boolean updateSources() {
-    return inputs.stream().allMatch(TimedInput::updateSources);
+    return computation != null
+        || (inputs.stream().allMatch(TimedInput::updateSources)
+            && prefetches.values().stream().allMatch(TimedPrefetch::updateSources));
   }
 
   void cancelBatch() {
@@ -79,12 +119,13 @@ final class TimedBatch {
   BatchProgress getProgress(long intervalMillis) {
     List<BatchProgress.SourceWait> waits = new ArrayList<>();
     inputs.forEach(input -> input.reportWaits(intervalMillis, waits::add));
+    prefetches.values().forEach(prefetch -> prefetch.reportWaits(intervalMillis, waits::add));
     double share = computation == null ? 0 : 1 - computation.getRemainingShare();
     return new BatchProgress(
         run.batch().executionId(),
         (long) (getCpuNanos() * share),
         (long) (STEPS_PER_CPU_SECOND * cpuSeconds * share),
-        waits);
+        waits.stream().distinct().toList());
   }
 
   private double getCpuNanos() {
@@ -104,7 +145,7 @@ final class TimedBatch {
             cpuNanos,
             cpuNanos,
             0,
-            (long) cost.scanBytes(),
+            (long) (cost.scanBytes() + cost.lookupBytes()),
             (long) cost.shuffleReadBytes(),
             (long) cost.outputBytes(),
             0,

@@ -56,6 +56,7 @@ public final class TimedCluster {
   private final List<TimedWorker> liveWorkers = new ArrayList<>();
   private final List<GrayFailure> pendingFailures = new ArrayList<>();
   private Runnable commitListener = () -> {};
+  private int killCount;
   private long recordCount;
   private long batchCount;
   private long deliveryCount;
@@ -116,6 +117,21 @@ public final class TimedCluster {
     worker.startProcess(config.heartbeatIntervalMillis());
   }
 
+  /**
+   * Returns the share of a lookup that the input cache serves. The cache needs a disk twice as fast
+   * as the store, and what a killed worker had cached is read from the store.
+   */
+  double getCacheHitShare() {
+    double storeBytesPerSecond =
+        Math.min(
+            hardware.linkBytesPerSecond(), hardware.storeBytesPerSecond() / hardware.workerCount());
+    boolean hasLookups =
+        workload.shape().getCosts().stream().anyMatch(cost -> cost.lookupBytes() > 0);
+    return !hasLookups || hardware.disk().bytesPerSecond() < 2 * storeBytesPerSecond
+        ? 0
+        : Math.max(0, 1 - (double) killCount / hardware.workerCount());
+  }
+
   TimedWorker getWorker(String workerId) {
     return workersByConnection.get(Integer.parseInt(workerId));
   }
@@ -133,6 +149,7 @@ public final class TimedCluster {
     for (int index = 0; index < kills.killCount(); index++) {
       TimedWorker killedWorker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
       killedWorker.killProcess();
+      killCount++;
       segmentLists.markImpaired(killedWorker.getId());
       loop.scheduleAction(kills.replacementMillis(), this::addWorker);
       if (kills.resetsConnection()) {
@@ -185,7 +202,8 @@ public final class TimedCluster {
     deliveryCount += send.connectionIds().size();
     if (send.message() instanceof CoordinatorMessage.UpdateSegments update) {
       segmentLists.applyUpdate(update);
-      if (update.stage().stageId() == JobShape.RANDOM_STAGE_ID) {
+      if (update.stage().stageId() == workload.shape().getRandomStageId()
+          && segmentLists.isSealed(update.stage())) {
         injectFailures(_ -> true);
       }
       return;

@@ -7,14 +7,14 @@ import io.lineal.simulator.timed.SharedSegmentLists.Sources;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One batch's fetch of one shuffle input. Healthy workers serve each other equally, so one transfer
- * through the reader's own uplink and disk stands for all of them. Each impaired source has its own
- * transfer, which moves when the leader lists another source.
+ * A fetch of some partitions of one shuffle. One transfer stands for all healthy workers. Each
+ * impaired source has its own transfer, which moves when the leader lists another source.
  */
 final class TimedInput {
   private static final int MAX_REPORTED_WAIT_COUNT = 8;
@@ -36,6 +36,7 @@ final class TimedInput {
   private final TimedCluster cluster;
   private final Machine reader;
   private final StageAttempt attempt;
+  private final Supplier<Sources> sourceList;
   private final double byteCount;
   private final Runnable listener;
   private final List<Transfer> transfers = new ArrayList<>();
@@ -46,21 +47,19 @@ final class TimedInput {
       TimedCluster cluster,
       Machine reader,
       StageAttempt attempt,
+      Supplier<Sources> sourceList,
       double byteCount,
       Runnable listener) {
     this.cluster = cluster;
     this.reader = reader;
     this.attempt = attempt;
+    this.sourceList = sourceList;
     this.byteCount = byteCount;
     this.listener = listener;
-    this.sources = cluster.segmentLists.getSources(attempt);
+    this.sources = sourceList.get();
     cluster.newReaderRequestCount += TimedStore.REQUESTS_PER_SLICE * sources.store().segmentCount();
     this.firstTransfer = startTransfer(sources.healthy(), sources.store());
     sources.impaired().forEach(this::startTransfer);
-  }
-
-  int getSegmentCount() {
-    return sources.segmentCount();
   }
 
   boolean isComplete() {
@@ -69,11 +68,11 @@ final class TimedInput {
 
   /** Follows the leader's list, and returns false if an unread segment is lost. */
   boolean updateSources() {
-    Sources previous = sources;
-    sources = cluster.segmentLists.getSources(attempt);
-    if (isComplete() || sources.hasLoss()) {
+    if (isComplete() || sourceList.get().hasLoss()) {
       return isComplete();
     }
+    Sources previous = sources;
+    sources = sourceList.get();
     if (!sources.equals(previous)) {
       moveTransfers(previous);
       double unreadShare = firstTransfer.operation.getRemainingShare();
@@ -119,14 +118,9 @@ final class TimedInput {
   private Transfer startTransfer(Part fromPeers, Part fromStore) {
     Transfer transfer = new Transfer(null, fromPeers.add(fromStore));
     Operation operation = transfer.operation;
-    operation.addRequest(reader.ingress, byteCount * transfer.part.share());
+    reader.addTransferFromPeers(operation, byteCount * fromPeers.share(), fromPeers.segmentCount());
+    operation.addRequest(reader.ingress, byteCount * fromStore.share());
     cluster.store.addSliceReads(operation, byteCount * fromStore.share(), fromStore.segmentCount());
-    if (!reader.isImpaired()) {
-      operation.addRequest(reader.egress, byteCount * fromPeers.share());
-      reader.addDiskAccess(operation, byteCount * fromPeers.share(), fromPeers.segmentCount());
-    } else if (!reader.canReachPeers() && fromPeers.share() > 0) {
-      reader.addCutTransfer(operation);
-    }
     return transfer;
   }
 

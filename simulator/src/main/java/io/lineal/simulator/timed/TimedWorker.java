@@ -5,6 +5,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.api.Event;
@@ -28,6 +29,7 @@ final class TimedWorker {
   private final Map<BatchId, CoordinatorMessage.RunBatch> assignments = new LinkedHashMap<>();
 
   private final Map<BatchId, TimedBatch> runningBatches = new LinkedHashMap<>();
+  private final Map<StageAttempt, TimedPrefetch> prefetches = new LinkedHashMap<>();
 
   TimedWorker(TimedCluster cluster, long connectionId) {
     this.cluster = cluster;
@@ -64,6 +66,7 @@ final class TimedWorker {
   /** Readers follow the segment lists at this interval too. */
   private void sendHeartbeat(long intervalMillis) {
     List<BatchProgress> progress = new ArrayList<>();
+    prefetches.values().forEach(TimedPrefetch::updateSources);
     List.copyOf(runningBatches.keySet()).forEach(this::updateSources);
     runningBatches.values().forEach(batch -> progress.add(batch.getProgress(intervalMillis)));
     sendMessage(new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, progress));
@@ -84,6 +87,7 @@ final class TimedWorker {
           cancelBatches(id -> id.stage().equals(drop.stage()));
       case CoordinatorMessage.CheckpointSegments request -> copies.uploadSegments(request);
       case CoordinatorMessage.CopySegment request -> copies.downloadSegment(request);
+      case CoordinatorMessage.PrefetchPartitions command -> replacePrefetch(command);
       default -> {}
     }
   }
@@ -97,10 +101,32 @@ final class TimedWorker {
         runningBatches.put(
             id,
             new TimedBatch(
-                cluster, machine, run, () -> machine.process.runAction(() -> finishBatch(id))));
+                cluster,
+                machine,
+                run,
+                prefetches,
+                () -> machine.process.runAction(() -> finishBatch(id))));
         machine.process.scheduleAction(0, () -> updateSources(id));
       }
     }
+  }
+
+  private void replacePrefetch(CoordinatorMessage.PrefetchPartitions command) {
+    StageAttempt stage = command.stage();
+    TimedPrefetch previous = prefetches.remove(stage);
+    if (previous != null) {
+      previous.cancelTransfers();
+      runningBatches.values().forEach(batch -> batch.dropPrefetch(stage));
+    }
+    if (command.partitions().getTaskCount() > 0) {
+      prefetches.put(
+          stage, new TimedPrefetch(cluster, machine, command, () -> finishPrefetch(stage)));
+    }
+  }
+
+  private void finishPrefetch(StageAttempt stage) {
+    runningBatches.values().forEach(TimedBatch::startComputation);
+    sendMessage(new WorkerMessage.PartitionsPrefetched(stage));
   }
 
   private void updateSources(BatchId id) {

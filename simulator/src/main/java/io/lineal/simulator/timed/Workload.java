@@ -3,6 +3,7 @@ package io.lineal.simulator.timed;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.task.TaskRange;
 import io.lineal.simulator.plan.PlanBuilder;
 import io.lineal.simulator.plan.SimulatedPlan;
 import io.lineal.simulator.timed.JobShape.StageCost;
@@ -30,8 +31,10 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
     return new StageCost(
         share * cpuFactor * cost.cpuSeconds(),
         share * cost.scanBytes(),
+        share * cost.lookupBytes(),
         share * cost.shuffleReadBytes(),
-        share * cost.outputBytes());
+        share * cost.outputBytes(),
+        cost.producerIds());
   }
 
   /** Divides a batch's shuffle input between its producers, in the ratio of their outputs. */
@@ -39,6 +42,11 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
     return getBatchCost(run.batch()).shuffleReadBytes()
         * getOutputBytes(input)
         / run.inputs().stream().mapToDouble(this::getOutputBytes).sum();
+  }
+
+  /** Returns the size of some partitions with all their columns. */
+  double getPartitionBytes(StageAttempt attempt, TaskRange partitions) {
+    return scale * getOutputBytes(attempt) * partitions.getTaskCount() / taskCount;
   }
 
   private double getOutputBytes(StageAttempt attempt) {
@@ -53,7 +61,9 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
       // The planner estimates uncompressed bytes, about three times the stored ones.
       builder
           .getStage(stageId)
-          .setEstimatedBytes((long) (3 * scale * (cost.scanBytes() + cost.shuffleReadBytes())));
+          .setEstimatedBytes(
+              (long)
+                  (3 * scale * (cost.scanBytes() + cost.lookupBytes() + cost.shuffleReadBytes())));
     }
     return builder.buildPlan();
   }
