@@ -18,7 +18,7 @@ total, so a change is judged by the methods that it touches.
 
 So the codec was the main cause. The text after a number of varying length shifted, which made its bits variable, and each URL took five more words
 to pack. Page sizes and alignment did not appear in the profile, also with 20,000 partitions. The realistic profile had a second surprise: 3.6 s of the
-whole job went to `BitSet` calls for the outer join's columns, which are 96% NULL.
+whole job went to `BitSet` calls for the outer join's columns, which are NULL in at least 95% of the rows.
 
 ## What a loop costs
 
@@ -59,6 +59,8 @@ It includes other changes to the scan, the writer and the transport. It shuffles
 
 All nine runs together take 2% longer. That is within the spread of 0.2.0, so the runs show neither a regression nor its absence. What remains in the profile is
 compilation, about 0.25 s more per JVM, and patterns, about 0.4 s per third of the input.
+
+TPC-H at scale factor 2 on four loaded cores had geometric means of 0.58 and 0.50 s before these changes, and 0.54 and 0.52 s after them, in alternating runs.
 
 ## What did not help
 
