@@ -23,13 +23,13 @@ took 16 of 68 s. Semi-join reduction could not help, because it stops at a share
 | Version | CPU s, without | CPU s, with | Shuffle written, MB | Shuffle read, MB |
 | --- | --- | --- | --- | --- |
 | The filter from generic bit functions | 19.4, 16.5 | 26.5, 23.8 | 1,810 to 1,256 | 2,608 to 1,616 |
-| A vectorized `&` and `bloom_mask`; joins look up only non-NULL keys | 17.7 | 21.6 | The same | The same |
+| A vectorized `&` and `bloom_mask`; joins look up only non-NULL keys | 17.7, 20.0, 19.8 | 21.6, 22.4, 21.6 | The same | The same |
 
 **The wrong guess was that it would also save CPU time,** by an estimated 3 s. Packing an identifier had meanwhile become so cheap that the writer's cost is
 mostly per row, and it stayed at 3.1 s. The probe adds a hash (0.6 s), a join (1.0 s) and three `CASE` expressions (1.0 s).
 
-4 CPU s for 1 GB pays below 250 MB/s of network per core, and the design target has 80 MB/s at best. So preserved rows are filtered where the coordinator
-accepts remote workers, and not on one host.
+At worst 4 CPU s for 1 GB pays below 250 MB/s of network per core, and the design target has 80 MB/s at best. So preserved rows are filtered where the coordinator
+accepts remote workers, and not on one host. That choice follows from this arithmetic, and was not compared on VMs.
 
 ## Limits
 

@@ -62,7 +62,7 @@ A probe costs about 45 ns more than one of an exact integer filter, so exact key
 
 A five-way self-join of an aggregation over 218 MB planned 60,000 tasks, because each join on columns of different tables multiplies the error of its estimate. The plan is fixed at submit, so the count cannot follow the shuffle's measured size without a change to the scheduler. It is instead limited by the scans' sizes from file metadata, with a factor of 2 for growth: 252 tasks. The estimates themselves remain wrong, and can still prevent a broadcast.
 
-**Counts from measured sizes were not built, because batches already merge small tasks.** The main job on 38 million simple clicks, two workers of two cores, two runs each:
+**Counts from measured sizes were not built, because batches already merge small tasks.** The main job on 37.5 million simple clicks, two workers of two cores, two runs each:
 
 | `shuffle.partitions` | Batches of the deduplication | Stage CPU s | Spilled MB |
 | --- | --- | --- | --- |
@@ -80,14 +80,17 @@ Cells are the wall seconds of the second and third run.
 
 | Query | Planned file order | Interleaved files | DuckDB |
 | --- | --- | --- | --- |
-| `partition_subquery` | 2.57, 2.54 | 1.56, 1.41 | 0.97, 0.91 |
-| `latest_partition` | 1.22, 1.13 | 0.82, 0.72 | 0.53, 0.54 |
-| `four_dimensions` | 4.14, 3.49 | Not run | 2.51, 2.99 |
-| `date_dimension` | 1.03, 1.18 | No change | 0.55, 0.68 |
+| `partition_subquery` | 2.57, 2.54 | 1.56, 1.41 | 1.01, 0.97; then 0.97, 0.91 |
+| `latest_partition` | 1.22, 1.13 | 0.82, 0.72 | 0.50, 0.55; then 0.53, 0.54 |
+| `four_dimensions` | 4.14, 3.49 | 4.72, 4.14 | 2.51, 2.99; then 3.02, 2.91 |
+| `date_dimension` | 1.03, 1.18 | Run only under a profiler | 0.55, 0.68 |
 
 The first two used about as much CPU time as DuckDB, but under two cores: the remaining files were adjacent, and fell into one to three batches. Below an aggregation no write
 sees the file order, so there the planner now orders the files by their bit-reversed indexes. `date_dimension` spends about a third of its CPU time on parsing and collecting
 the footers of 7,800 row groups, of which it reads 4%.
+
+On the same worker, `large_dimension` at scale factor 5 took 1.34, 1.73 and 1.61 s against DuckDB's 0.90, 1.03 and 1.07 s, and zstd is half of its CPU time. `regexp_extract`
+on 26 million non-ASCII URLs took 6.80, 6.61 and 6.16 s against 6.33, 6.25 and 6.78 s, so its earlier miss was the warm-up of a short run.
 
 ## What remains
 
