@@ -9,11 +9,13 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.RelayGroup;
 import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.routing.PrefetchRoute;
 import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
 import io.lineal.shuffle.transport.fetch.PrefetchThrottle;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
@@ -142,6 +144,41 @@ class PartitionPrefetchTest {
     assertThat(completion.getCount()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fetchesThroughARelayOrElseDirectly(boolean relayAlive) throws InterruptedException {
+    writeOtherSegments();
+    budget = new MemoryBudget(1 << 30);
+    ShuffleNode relay = fixture.startNode();
+    RelayGroup group = new RelayGroup(List.of(relay.address), new TaskRange(3, 35), 1);
+    try (PartitionPrefetch groupPrefetch =
+        createPrefetch(
+            relay,
+            new Selection(group.partitions(), PREFETCHED_COLUMNS),
+            new PrefetchRoute.ForGroup(group, relay.address),
+            () -> {})) {
+      relay.server.addRelay(ShuffleFixture.STAGE, groupPrefetch);
+      if (!relayAlive) {
+        relay.server.close();
+      }
+      prefetch =
+          createPrefetch(
+              owner,
+              new Selection(OWNED_PARTITIONS, PREFETCHED_COLUMNS),
+              new PrefetchRoute.FromGroup(group),
+              completion::countDown);
+      if (relayAlive) {
+        assertThat(completion.await(1, TimeUnit.MINUTES)).isTrue();
+        loseWriter();
+      }
+
+      checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+
+      assertThat(completion.getCount()).isEqualTo(relayAlive ? 0 : 1);
+      assertThat(owner.failures).isEmpty();
+    }
+  }
+
   private void prefetchAllSegments() throws InterruptedException {
     startPrefetch(1 << 30);
     writeOtherSegments();
@@ -154,14 +191,14 @@ class PartitionPrefetchTest {
 
   private void startPrefetch(long budgetBytes, Selection selection) {
     budget = new MemoryBudget(budgetBytes);
-    prefetch =
-        new PartitionPrefetch(
-            owner.environment,
-            new PrefetchThrottle(budget, fixture.transferCost),
-            fixture.segmentList,
-            selection,
-            1,
-            completion::countDown);
+    prefetch = createPrefetch(owner, selection, new PrefetchRoute.Direct(), completion::countDown);
+  }
+
+  private PartitionPrefetch createPrefetch(
+      ShuffleNode node, Selection selection, PrefetchRoute route, Runnable listener) {
+    PrefetchThrottle throttle = new PrefetchThrottle(budget, fixture.transferCost);
+    return new PartitionPrefetch(
+        node.environment, throttle, fixture.segmentList, selection, route, 1, listener);
   }
 
   private void writeOtherSegments() {

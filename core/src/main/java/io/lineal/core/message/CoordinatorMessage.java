@@ -50,8 +50,13 @@ public sealed interface CoordinatorMessage {
    * does the end of the connection.
    *
    * @param estimatedBytes the size of those partitions when the attempt is sealed
+   * @param relayGroup null to fetch from the sources directly
    */
-  record PrefetchPartitions(StageAttempt stage, TaskRange partitions, long estimatedBytes)
+  record PrefetchPartitions(
+      StageAttempt stage,
+      TaskRange partitions,
+      long estimatedBytes,
+      @Nullable RelayGroup relayGroup)
       implements CoordinatorMessage {}
 
   /**

@@ -80,6 +80,14 @@ public record Settings(Map<String, String> values) {
           "auto",
           value -> PrefetchMode.valueOf(value.toUpperCase(Locale.ROOT)),
           "Whether each worker owns a range of partitions and fetches it while the producer stage runs: always, never, or auto, for shuffles above 8 MiB that fit in a quarter of the heaps.");
+  // Relays trade a second transfer of each byte for fewer requests. That should pay below about 64k
+  // on several hundred workers, but is off until measured there. See journal/owner-prefetch.md.
+  public static final Key<Long> RELAY_THRESHOLD =
+      defineKey(
+          "shuffle.relay_threshold",
+          "0",
+          Settings::parseSize,
+          "Size of the prefetched data between two workers below which it passes through a relay, so that N workers each ask about 2 x sqrt(N) peers; 0 disables relays.");
   public static final Key<Integer> SCAN_TASKS =
       defineKey(
           "scan.tasks",

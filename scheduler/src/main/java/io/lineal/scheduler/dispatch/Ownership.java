@@ -1,6 +1,8 @@
 package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.RelayGroup;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -13,6 +15,7 @@ import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -116,7 +119,7 @@ final class Ownership {
     if (prefetch != null && !producer.isNeeded()) {
       job.channel.multicastMessage(
           new LinkedHashSet<>(prefetch.partitions().keySet()),
-          new CoordinatorMessage.PrefetchPartitions(producer.getId(), NO_PARTITIONS, 0));
+          new CoordinatorMessage.PrefetchPartitions(producer.getId(), NO_PARTITIONS, 0, null));
       prefetches.remove(producer);
     } else if (prefetch == null && producer.isNeeded() && OwnerPlanner.isSampled(producer.stage)) {
       List<OwnedRange> plan = findConsumerPlan(producer);
@@ -166,6 +169,11 @@ final class Ownership {
         }
       }
     }
+    long pairCount = Math.max(1, (long) rangeBytes.size() * rangeBytes.size());
+    Map<Worker, RelayGroup> groups =
+        totalBytes / pairCount < job.state.getSetting(Settings.RELAY_THRESHOLD)
+            ? createRelayGroups(prefetch.partitions(), bytes)
+            : Map.of();
     prefetch
         .partitions()
         .forEach(
@@ -175,8 +183,35 @@ final class Ownership {
               job.channel.sendMessage(
                   owner,
                   new CoordinatorMessage.PrefetchPartitions(
-                      producer.getId(), partitions, rangeBytes.getOrDefault(owner, 0L)));
+                      producer.getId(),
+                      partitions,
+                      rangeBytes.getOrDefault(owner, 0L),
+                      groups.get(owner)));
             });
     return prefetch;
+  }
+
+  private static Map<Worker, RelayGroup> createRelayGroups(
+      Map<Worker, TaskRange> partitions, long[] bytes) {
+    List<Map.Entry<Worker, TaskRange>> owners =
+        partitions.entrySet().stream()
+            .sorted(Comparator.comparingInt(entry -> entry.getValue().start()))
+            .toList();
+    int groupCount = (int) Math.sqrt(owners.size());
+    Map<Worker, RelayGroup> groups = new HashMap<>();
+    for (int index = 0; index < groupCount; index++) {
+      List<Map.Entry<Worker, TaskRange>> members =
+          owners.subList(
+              index * owners.size() / groupCount, (index + 1) * owners.size() / groupCount);
+      TaskRange range =
+          new TaskRange(members.getFirst().getValue().start(), members.getLast().getValue().end());
+      RelayGroup group =
+          new RelayGroup(
+              members.stream().map(member -> member.getKey().getAddress()).toList(),
+              range,
+              Arrays.stream(bytes, range.start(), range.end()).sum());
+      members.forEach(member -> groups.put(member.getKey(), group));
+    }
+    return groups;
   }
 }

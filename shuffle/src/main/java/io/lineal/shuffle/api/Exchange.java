@@ -59,7 +59,7 @@ public final class Exchange implements AutoCloseable {
   final PeerCopies downloads;
   private final Config config;
   private final Store store;
-  private final ShuffleServer server;
+  final ShuffleServer server;
 
   /** Starts the server. The caller owns {@code store}. */
   public Exchange(Config config, Store store) {

@@ -2,10 +2,12 @@ package io.lineal.shuffle.api;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.RelayGroup;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.routing.PrefetchRoute;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
@@ -21,6 +23,7 @@ public final class StageExchange {
   private final SegmentList segmentList = new SegmentList();
   private final Map<BatchId, SegmentIndex> checkpointIndexes = new ConcurrentHashMap<>();
   private volatile @Nullable PartitionPrefetch prefetch;
+  private @Nullable PartitionPrefetch groupPrefetch;
 
   StageExchange(JobExchange job) {
     this.job = job;
@@ -42,6 +45,19 @@ public final class StageExchange {
       List<Integer> columns,
       Runnable completionListener) {
     stopPrefetching();
+    RelayGroup group = command.relayGroup();
+    if (group != null) {
+      groupPrefetch =
+          new PartitionPrefetch(
+              job.environment,
+              job.exchange.prefetchThrottle,
+              segmentList,
+              new Selection(group.partitions(), columns),
+              new PrefetchRoute.ForGroup(group, job.environment.self()),
+              group.estimatedBytes(),
+              () -> {});
+      job.exchange.server.addRelay(command.stage(), groupPrefetch);
+    }
     if (command.partitions().getTaskCount() > 0) {
       prefetch =
           new PartitionPrefetch(
@@ -49,6 +65,7 @@ public final class StageExchange {
               job.exchange.prefetchThrottle,
               segmentList,
               new Selection(command.partitions(), columns),
+              group == null ? new PrefetchRoute.Direct() : new PrefetchRoute.FromGroup(group),
               command.estimatedBytes(),
               completionListener);
     }
@@ -58,6 +75,11 @@ public final class StageExchange {
     if (prefetch != null) {
       prefetch.close();
       prefetch = null;
+    }
+    if (groupPrefetch != null) {
+      job.exchange.server.removeRelay(groupPrefetch);
+      groupPrefetch.close();
+      groupPrefetch = null;
     }
   }
 

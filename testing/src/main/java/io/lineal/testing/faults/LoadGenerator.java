@@ -144,6 +144,7 @@ final class LoadGenerator {
     if (marker % 2 == 0) {
       // These shuffles are too small for the default to prefetch them.
       settings.put("shuffle.prefetch", "always");
+      settings.put("shuffle.relay_threshold", marker % 8 == 0 ? "1g" : "0");
     }
     settings.putAll(workload.getSettings());
     List<ExpectedOutput> outputs = data.getExpectedOutputs(workload, clientIndex);

@@ -5,12 +5,16 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.routing.FetchPlanner;
+import io.lineal.shuffle.routing.PrefetchRoute;
 import io.lineal.shuffle.routing.PrefetchedSegments;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.SegmentLocation;
+import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.network.ShuffleRequest;
 import io.lineal.shuffle.transport.network.ShuffleResponse;
+import io.lineal.shuffle.transport.network.SliceRelay;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -36,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * while that stage still runs. It reports no failure and repeats no request: a batch fetches
  * whatever is missing by itself. See journal/owner-prefetch.md. Thread-safe.
  */
-public final class PartitionPrefetch implements AutoCloseable {
+public final class PartitionPrefetch implements SliceRelay, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(PartitionPrefetch.class.getName());
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -64,6 +69,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   private final PrefetchThrottle throttle;
   private final SegmentList segmentList;
   private final Selection selection;
+  private final PrefetchRoute route;
   private final long estimatedBytes;
   private final SliceCache cache;
   private final Map<WorkerAddress, Request> requests = new HashMap<>();
@@ -82,12 +88,14 @@ public final class PartitionPrefetch implements AutoCloseable {
       PrefetchThrottle throttle,
       SegmentList segmentList,
       Selection selection,
+      PrefetchRoute route,
       long estimatedBytes,
       Runnable completionListener) {
     this.environment = environment;
     this.throttle = throttle;
     this.segmentList = segmentList;
     this.selection = selection;
+    this.route = route;
     this.estimatedBytes = estimatedBytes;
     cache = new SliceCache(environment.pool(), throttle.budget);
     Thread.ofVirtual().name("prefetch").start(() -> followSegmentList(completionListener));
@@ -107,9 +115,45 @@ public final class PartitionPrefetch implements AutoCloseable {
    * necessary. Returns null if the prefetch will get no more of them from {@code source}.
    */
   synchronized @Nullable Request demandSegments(WorkerAddress source, List<BatchId> ids) {
-    Request request = startRequest(source, ids);
-    stopped |= request == null && ids.stream().anyMatch(id -> isMissing(source, id));
+    WorkerAddress peer = route.findPeer(source);
+    if (peer == null || ids.stream().noneMatch(id -> isMissing(peer, id))) {
+      return null;
+    }
+    boolean widened = isRelayed() && !requests.containsKey(peer);
+    Request request =
+        startRequest(
+            peer, widened ? groupByPeer(listMissingSegments()).getOrDefault(peer, ids) : ids);
+    stopped |= request == null && ids.stream().anyMatch(id -> isMissing(peer, id));
     return request;
+  }
+
+  /** A relay may be waiting for any of its sources, so a wait says nothing about one worker. */
+  boolean isRelayed() {
+    return route instanceof PrefetchRoute.FromGroup;
+  }
+
+  @Override
+  public boolean requestSegments(List<BatchId> ids) {
+    List<@Nullable SegmentLocation> listed =
+        ids.stream().map(id -> segmentList.findSegment(id.tasks().start())).toList();
+    boolean pending = listed.stream().anyMatch(Objects::isNull);
+    for (Map.Entry<WorkerAddress, List<BatchId>> peer :
+        groupByPeer(listed.stream().filter(Objects::nonNull).toList()).entrySet()) {
+      pending |= demandSegments(peer.getKey(), peer.getValue()) != null;
+    }
+    return pending;
+  }
+
+  @Override
+  public boolean tryReadSlices(BatchId id, Selection part, SliceSink sink) throws IOException {
+    for (PrefetchedSegments.Entry<CachedSegment> entry :
+        divideSegments(List.of(new SegmentLocation(id, null, false))).prefetched()) {
+      if (entry.id().equals(id) && covers(part)) {
+        entry.slices().readSlices(part, sink);
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -142,17 +186,9 @@ public final class PartitionPrefetch implements AutoCloseable {
   /** Returns true if nothing is missing. */
   private boolean requestMissingSegments() throws InterruptedException {
     boolean sealed = segmentList.isSealed();
-    List<SegmentLocation> missing =
-        cache.divideSegments(segmentList.listAcceptedSegments()).remaining().stream()
-            .filter(location -> environment.segments().findSegment(location.id()) == null)
-            .toList();
-    Map<WorkerAddress, List<BatchId>> idsBySource = new LinkedHashMap<>();
-    for (SegmentLocation location : missing) {
-      if (location.worker() != null) {
-        idsBySource.computeIfAbsent(location.worker(), _ -> new ArrayList<>()).add(location.id());
-      }
-    }
-    List<Map.Entry<WorkerAddress, List<BatchId>>> sources = new ArrayList<>(idsBySource.entrySet());
+    List<SegmentLocation> missing = listMissingSegments();
+    List<Map.Entry<WorkerAddress, List<BatchId>>> sources =
+        new ArrayList<>(groupByPeer(missing).entrySet());
     // In list order, all owners would load the same worker at the same time.
     Collections.shuffle(sources, ThreadLocalRandom.current());
     for (Map.Entry<WorkerAddress, List<BatchId>> source : sources) {
@@ -163,6 +199,28 @@ public final class PartitionPrefetch implements AutoCloseable {
       }
     }
     return sealed && missing.isEmpty();
+  }
+
+  private List<SegmentLocation> listMissingSegments() {
+    return cache.divideSegments(segmentList.listAcceptedSegments()).remaining().stream()
+        .filter(location -> environment.segments().findSegment(location.id()) == null)
+        .toList();
+  }
+
+  private Map<WorkerAddress, List<BatchId>> groupByPeer(List<SegmentLocation> locations) {
+    Map<WorkerAddress, List<BatchId>> idsByPeer = new LinkedHashMap<>();
+    for (SegmentLocation location : locations) {
+      WorkerAddress peer = findPeer(location);
+      if (peer != null) {
+        idsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(location.id());
+      }
+    }
+    return idsByPeer;
+  }
+
+  private @Nullable WorkerAddress findPeer(SegmentLocation location) {
+    WorkerAddress source = location.worker();
+    return source == null || source.equals(environment.self()) ? null : route.findPeer(source);
   }
 
   /** Returns the request in flight to {@code source}, or null if there is none and none starts. */
@@ -178,6 +236,7 @@ public final class PartitionPrefetch implements AutoCloseable {
     Transfer transfer =
         new Transfer(
             source,
+            isRelayed() ? SliceRelay.TIMEOUT.multipliedBy(2) : ShuffleClient.CONNECTION_TIMEOUT,
             () -> cache.isOpen() && remaining.stream().allMatch(id -> isListed(source, id)));
     Request request = new Request(transfer, new CountDownLatch(1));
     requests.put(source, request);
@@ -195,8 +254,11 @@ public final class PartitionPrefetch implements AutoCloseable {
           .sendRequest(
               source,
               () ->
-                  new ShuffleRequest.ReadSlices(
-                      source.workerId(), List.copyOf(remaining), selection),
+                  isRelayed()
+                      ? new ShuffleRequest.RelaySlices(
+                          source.workerId(), List.copyOf(remaining), selection)
+                      : new ShuffleRequest.ReadSlices(
+                          source.workerId(), List.copyOf(remaining), selection),
               request.transfer(),
               response -> receiveSegments(source, remaining, response, byteCount));
     } catch (IOException | RuntimeException e) {
@@ -232,15 +294,14 @@ public final class PartitionPrefetch implements AutoCloseable {
   }
 
   private boolean isMissing(WorkerAddress source, BatchId id) {
-    return !source.equals(environment.self())
-        && !cache.overlaps(id.tasks())
+    return !cache.overlaps(id.tasks())
         && !failedReplicas.contains(new FetchPlanner.Replica(id, source))
         && isListed(source, id);
   }
 
   private boolean isListed(WorkerAddress source, BatchId id) {
     SegmentLocation location = segmentList.findSegment(id.tasks().start());
-    return location != null && location.id().equals(id) && source.equals(location.worker());
+    return location != null && location.id().equals(id) && source.equals(findPeer(location));
   }
 
   private long estimateBytes(Collection<BatchId> ids) {

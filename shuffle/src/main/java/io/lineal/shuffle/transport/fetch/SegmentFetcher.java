@@ -183,7 +183,9 @@ final class SegmentFetcher {
     if (pending == null) {
       return !current.divideSegments(findCurrentLocations(ids)).prefetched().isEmpty();
     }
-    transfers.add(pending.transfer());
+    if (!current.isRelayed()) {
+      transfers.add(pending.transfer());
+    }
     try {
       pending.awaitEnd(() -> isListed(worker, ids));
     } finally {

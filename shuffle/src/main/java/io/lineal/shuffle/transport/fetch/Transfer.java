@@ -14,11 +14,17 @@ final class Transfer implements StallPolicy {
   final WorkerAddress source;
   final long startNanos = System.nanoTime();
   private final BooleanSupplier isListed;
+  private final Duration timeout;
   private long checkNanos = startNanos;
   private volatile long arrivalNanos = startNanos;
 
   /** {@code isListed} says whether the source is still listed for all segments yet to arrive. */
   Transfer(WorkerAddress source, BooleanSupplier isListed) {
+    this(source, ShuffleClient.CONNECTION_TIMEOUT, isListed);
+  }
+
+  Transfer(WorkerAddress source, Duration timeout, BooleanSupplier isListed) {
+    this.timeout = timeout;
     this.source = source;
     this.isListed = isListed;
   }
@@ -33,7 +39,7 @@ final class Transfer implements StallPolicy {
 
   @Override
   public Duration getTimeout() {
-    return isListed() ? ShuffleClient.CONNECTION_TIMEOUT : Duration.ZERO;
+    return isListed() ? timeout : Duration.ZERO;
   }
 
   @Override

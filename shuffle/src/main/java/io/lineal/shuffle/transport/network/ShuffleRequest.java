@@ -17,6 +17,10 @@ public sealed interface ShuffleRequest {
   record ReadSlices(String workerId, List<BatchId> segments, Selection selection)
       implements ShuffleRequest {}
 
+  /** Asks a member of a relay group for slices of other workers' segments. */
+  record RelaySlices(String workerId, List<BatchId> segments, Selection selection)
+      implements ShuffleRequest {}
+
   /**
    * Asks for whole files, which the requester keeps and serves.
    *

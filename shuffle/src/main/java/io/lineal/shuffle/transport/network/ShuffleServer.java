@@ -10,6 +10,7 @@ import io.lineal.protocol.Listener;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SegmentIndex;
+import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.format.SliceReader;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.shuffle.transport.store.LocalSegments;
@@ -17,7 +18,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,7 @@ public final class ShuffleServer implements Closeable {
   private final String workerId;
   private final LocalSegments segments;
   private final RelayTree relayTree = new RelayTree();
+  private final Map<StageAttempt, SliceRelay> sliceRelays = new ConcurrentHashMap<>();
   private final Listener listener;
 
   public ShuffleServer(
@@ -54,6 +59,14 @@ public final class ShuffleServer implements Closeable {
 
   public int getPort() {
     return listener.getAddress().getPort();
+  }
+
+  public void addRelay(StageAttempt stage, SliceRelay relay) {
+    sliceRelays.put(stage, relay);
+  }
+
+  public void removeRelay(SliceRelay relay) {
+    sliceRelays.values().remove(relay);
   }
 
   public void removeStages(Predicate<StageAttempt> filter) {
@@ -74,20 +87,40 @@ public final class ShuffleServer implements Closeable {
         return;
       }
       switch (request) {
-        case ShuffleRequest.ReadSlices read -> sendSlices(read, connection);
+        case ShuffleRequest.ReadSlices read ->
+            sendSlices(read.segments(), read.selection(), null, connection);
+        case ShuffleRequest.RelaySlices read ->
+            sendSlices(read.segments(), read.selection(), awaitRelay(read.segments()), connection);
         case ShuffleRequest.CopySegments copy -> sendFiles(copy, connection);
       }
       connection.getOutput().flush();
     }
   }
 
-  private void sendSlices(ShuffleRequest.ReadSlices request, Connection connection)
+  /** The requester may have had the leader's command and segment list before this worker. */
+  private @Nullable SliceRelay awaitRelay(List<BatchId> ids) throws InterruptedException {
+    SliceRelay relay = null;
+    for (long count = SliceRelay.TIMEOUT.dividedBy(PENDING_INTERVAL); count > 0; count--) {
+      relay = sliceRelays.get(ids.getFirst().stage());
+      if (relay != null && !relay.requestSegments(ids)) {
+        break;
+      }
+      Thread.sleep(PENDING_INTERVAL);
+    }
+    return relay;
+  }
+
+  private void sendSlices(
+      List<BatchId> ids, Selection selection, @Nullable SliceRelay relay, Connection connection)
       throws IOException {
     try (SliceSender sender = new SliceSender(connection);
-        SliceReader reader = new SliceReader(request.selection())) {
-      for (BatchId id : request.segments()) {
+        SliceReader reader = new SliceReader(selection)) {
+      for (BatchId id : ids) {
         LocalSegment segment = segments.findSegment(id);
-        sender.endSegment(segment != null && sendSegment(segment, reader, sender));
+        sender.endSegment(
+            segment != null
+                ? sendSegment(segment, reader, sender)
+                : relay != null && relay.tryReadSlices(id, selection, sender));
       }
       sender.flushBuffer();
     }
