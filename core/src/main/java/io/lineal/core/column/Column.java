@@ -2,7 +2,8 @@ package io.lineal.core.column;
 
 /**
  * An immutable vector of values. Its arrays may be longer than its row count, and are never
- * modified once the column exists, so columns share them freely.
+ * modified once the column exists, so columns share them freely. The exception is a column that its
+ * reader has declared transient; see {@code TaskInput.setTransientColumns}.
  */
 public sealed interface Column permits FlatColumn, DictionaryColumn, ConstantColumn {
   int rowCount();

@@ -8,7 +8,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A sequence of non-empty pages, which the reader may retain. */
+/**
+ * A sequence of non-empty pages, which the reader may retain except for their transient columns.
+ */
 public interface PageSource {
   PageSource EMPTY = () -> null;
 
