@@ -5,11 +5,10 @@ package io.lineal.scheduler.policy;
  * machines, and decays to its configured value. One late worker is a fault, and does not raise it.
  */
 public final class ReactionTime {
-  private static final double HALF_LIFE_MILLIS = 30_000;
 
   private record Peak(String workerId, double gapMillis, long timeMillis) {
     double getDecayedMillis(long nowMillis) {
-      return gapMillis * StrictMath.pow(0.5, Math.abs(nowMillis - timeMillis) / HALF_LIFE_MILLIS);
+      return gapMillis * Decay.computeWeight((double) Math.abs(nowMillis - timeMillis));
     }
   }
 

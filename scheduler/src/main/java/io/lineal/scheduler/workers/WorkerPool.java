@@ -3,6 +3,7 @@ package io.lineal.scheduler.workers;
 import io.lineal.client.ClusterStatus;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.policy.BreakEvenRule;
+import io.lineal.scheduler.policy.Decay;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,8 +28,6 @@ public final class WorkerPool {
     }
   }
 
-  /** An idle slow worker is not measured, so its slowdown decays until it is tried again. */
-  private static final double SLOWDOWN_HALF_LIFE_MILLIS = 15_000;
 
   private final LongSupplier clock;
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
@@ -241,8 +240,9 @@ public final class WorkerPool {
     }
   }
 
-  public void decaySlowdowns(long intervalMillis) {
-    double decay = StrictMath.pow(0.5, intervalMillis / SLOWDOWN_HALF_LIFE_MILLIS);
+  /** An idle slow worker is not measured, so its slowdown decays until it is tried again. */
+ public void decaySlowdowns(long intervalMillis) {
+    double decay = Decay.computeWeight((double) intervalMillis);
     connectedWorkers
         .values()
         .forEach(worker -> worker.slowdown = 1 + (worker.slowdown - 1) * decay);

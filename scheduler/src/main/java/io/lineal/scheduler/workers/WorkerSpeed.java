@@ -1,5 +1,7 @@
 package io.lineal.scheduler.workers;
 
+import io.lineal.scheduler.policy.Decay;
+
 /**
  * The throughput of one slot of a worker, relative to the mean slot in the same stages. It includes
  * the time that the worker spends on transfers beside its batches.
@@ -8,8 +10,6 @@ public final class WorkerSpeed {
   /** Each worker starts with this much work at the mean speed, so that short stages are noise. */
   private static final double PRIOR_NANOS = 0.5e9;
 
-  /** A measurement loses half its weight after this much later time of each slot. */
-  private static final double HALF_LIFE_NANOS = 20e9;
 
   /** Larger differences come from the rows, or are faults, which the slowdown covers. */
   private static final double MAX_RATIO = 3;
@@ -19,7 +19,7 @@ public final class WorkerSpeed {
 
   /** Both times are per slot of the worker. */
   public void addMeasurement(double expected, double actual) {
-    double decay = StrictMath.pow(0.5, actual / HALF_LIFE_NANOS);
+    double decay = Decay.computeWeight(actual / 1e6);
     expectedNanos = expectedNanos * decay + expected;
     actualNanos = actualNanos * decay + actual;
   }

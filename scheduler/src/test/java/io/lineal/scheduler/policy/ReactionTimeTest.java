@@ -20,7 +20,7 @@ class ReactionTimeTest {
     reactionTime.observeGap("w1", 4000, 0);
     reactionTime.observeGap("w2", 1000, 0);
     assertThat(reactionTime.getMillis(0)).isEqualTo(2000);
-    assertThat(reactionTime.getMillis(30_000)).isEqualTo(1000);
+    assertThat(reactionTime.getMillis(20_000)).isEqualTo(1000);
 
     reactionTime.observeGap("w3", 9000, 0);
 
