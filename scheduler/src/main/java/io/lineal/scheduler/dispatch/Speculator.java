@@ -160,7 +160,7 @@ public final class Speculator {
     return serving == null ? claim.executions().getLast() : serving;
   }
 
-  /** A batch that waits for its copy is delayed only while its worker finishes no upload at all. */
+  /** A batch that waits for its copy is delayed only while its worker finishes no copy at all. */
   private double getDelayMillis(StageRun run, Execution execution) {
     long nowMillis = timers.getNowMillis();
     if (execution.findReport() != null) {
@@ -168,7 +168,7 @@ public final class Speculator {
           (nowMillis
               - Math.max(
                   execution.getReportTimeMillis(),
-                  replicas.getLastUploadMillis(execution.getWorker())));
+                  replicas.getLastCopyMillis(execution.getWorker())));
     }
     return execution.getAgeMillis(nowMillis)
         - run.estimateComputationMillis(execution, execution.getCpuNanos());

@@ -10,9 +10,18 @@ public final class StageReplication {
   /** Whether the last batches of a nondeterministic stage are accepted before their copies. */
   public boolean acceptsEarly;
 
-  /** The share of the segments that go to peers. */
+  /** Whether a nondeterministic segment that goes to peers gets two copies there. */
+  public boolean copiedTwice;
+
+  /** Whether one segment was given to a peer, to measure the cost of a copy there. */
+  public boolean peersProbed;
+
+  /** Whether uploads would delay the stage's scan and copies on peers would not. */
+  public boolean prefersPeers;
+
+  /** The share of the segments that the store cannot take while the stage runs. */
   public double peerShare;
 
-  /** The sum of {@link #peerShare} over the segments so far, less those that went to peers. */
+  /** The sum of the peers' share over the segments so far, less those that went to peers. */
   public double peerCredit;
 }

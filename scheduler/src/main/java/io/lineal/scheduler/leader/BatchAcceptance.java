@@ -121,8 +121,8 @@ final class BatchAcceptance {
   /** Copies that keep up with the stage end within the time of one batch. */
   private boolean hasWaitedForBacklog(StageRun run) {
     long lastReportMillis =
-        run.claims.listExecutions().stream()
-            .mapToLong(Execution::getReportTimeMillis)
+        run.claims.getClaims().stream()
+            .mapToLong(claim -> claim.executions().getFirst().getReportTimeMillis())
             .max()
             .orElse(timers.getNowMillis());
     double batchMillis =

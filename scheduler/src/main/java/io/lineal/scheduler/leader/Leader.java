@@ -82,7 +82,7 @@ public final class Leader {
     CopySpeeds copySpeeds = new CopySpeeds(nowMillis);
     jobs = new RunningJobs(config, outbox, timers, workers);
     replicas = new ReplicaMap(timers, jobs);
-    peerCopies = new PeerCopies(workers, jobs, replicas);
+    peerCopies = new PeerCopies(timers, workers, jobs, replicas);
     scopes = new CheckpointScopes(config, timers, workers, jobs, replicas, copySpeeds);
     reports = new ReplicaReports(config, outbox, timers, jobs, replicas, scopes, copySpeeds);
     replicaReconciler =

@@ -7,10 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the store's throughput, and the time of each stage's uploads. An upload's time runs from
- * its request, so it includes every queue.
+ * Measures the store's throughput, and the time of each stage's copies. A copy's time runs from its
+ * request, so it includes every queue.
  */
 public final class CopySpeeds {
   /** Jobs that are bound by the CPU do not show how fast the store is. */
@@ -26,6 +27,7 @@ public final class CopySpeeds {
 
   private final Map<BatchId, Upload> uploads = new LinkedHashMap<>();
   private final Map<StageAttempt, Totals> finishedUploads = new HashMap<>();
+  private final Map<StageAttempt, Totals> finishedPeerCopies = new HashMap<>();
   private long pendingBytes;
   private long idleTimeMillis;
   private long bytesSinceIdle;
@@ -54,10 +56,15 @@ public final class CopySpeeds {
     }
   }
 
+  public void addPeerCopy(StageAttempt stage, long byteCount, long millis) {
+    finishedPeerCopies.merge(stage, new Totals(byteCount, millis), Totals::add);
+  }
+
   /** Forgets the abandoned uploads, and the stage attempts that are no longer current. */
   public void reviewUploads(Predicate<BatchId> isInFlight, Predicate<StageAttempt> isCurrent) {
     uploads.keySet().removeIf(isInFlight.negate());
     finishedUploads.keySet().removeIf(isCurrent.negate());
+    finishedPeerCopies.keySet().removeIf(isCurrent.negate());
     pendingBytes = uploads.values().stream().mapToLong(Upload::byteCount).sum();
   }
 
@@ -68,7 +75,14 @@ public final class CopySpeeds {
 
   /** Returns the time of one upload of {@code byteCount}, once the stage has finished one. */
   public OptionalDouble estimateUploadMillis(StageAttempt stage, double byteCount) {
-    Totals totals = finishedUploads.get(stage);
+    return estimateMillis(finishedUploads.get(stage), byteCount);
+  }
+
+  public OptionalDouble estimatePeerCopyMillis(StageAttempt stage, double byteCount) {
+    return estimateMillis(finishedPeerCopies.get(stage), byteCount);
+  }
+
+  private static OptionalDouble estimateMillis(@Nullable Totals totals, double byteCount) {
     return totals == null
         ? OptionalDouble.empty()
         : OptionalDouble.of(byteCount * (double) totals.millis() / Math.max(1, totals.byteCount()));

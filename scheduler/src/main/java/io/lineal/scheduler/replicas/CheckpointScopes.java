@@ -1,6 +1,7 @@
 package io.lineal.scheduler.replicas;
 
 import io.lineal.client.TimelineEvent;
+import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.LogRecord;
@@ -8,6 +9,7 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
+import io.lineal.scheduler.jobs.StageReplication;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.policy.CopySpeeds;
@@ -151,6 +153,9 @@ public final class CheckpointScopes {
         || policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())) {
       run.replication.peerShare = policy.computePeerShare(stageId);
     }
+    if (run.stage.isDeterministic()) {
+      comparePeersWithStore(run);
+    }
     // Either the suspected holder returns and was no outage, or the rollback follows anyway.
     if (!run.stage.isDeterministic() && replicas.getStage(run).hasUnreadableSegments()) {
       return;
@@ -158,9 +163,36 @@ public final class CheckpointScopes {
     if (!isCheckpointed(run)) {
       compareCopy(policy, run);
     }
+    if (isRequiredBeforeAcceptance(run)
+        && !run.replication.copiedTwice
+        && policy.isSecondPeerCopyCheaper(stageId, workers.getConnectedWorkerCount())) {
+      run.replication.copiedTwice = true;
+      markSegmentsChanged(run);
+    }
     run.replication.acceptsEarly =
         isRequiredBeforeAcceptance(run)
             && !policy.shouldAwaitCopies(stageId, (double) copySpeeds.getPendingBytes());
+  }
+
+  /**
+   * If the store limits a scan, its uploads are about as slow as its reads, and each uploaded byte
+   * delays it. One copy to a peer then shows whether the workers' links have more capacity to
+   * spare.
+   */
+  private void comparePeersWithStore(StageRun run) {
+    BatchMetrics metrics = run.attempt.getMetrics();
+    double byteCount = (double) metrics.scanBytes();
+    double uploadMillis = copySpeeds.estimateUploadMillis(run.getId(), byteCount).orElse(0);
+    boolean storeBound = 2 * uploadMillis > metrics.wallNanos() / 1e6;
+    StageReplication replication = run.replication;
+    if (storeBound && !replication.peersProbed) {
+      replication.peersProbed = true;
+      replication.peerCredit++;
+    }
+    replication.prefersPeers =
+        storeBound
+            && copySpeeds.estimatePeerCopyMillis(run.getId(), byteCount).stream()
+                .anyMatch(millis -> 2 * millis < metrics.wallNanos() / 1e6);
   }
 
   private void compareCopy(ReplicationPolicy policy, StageRun run) {

@@ -61,7 +61,9 @@ final class CheckpointTargets {
     if (!mayUsePeers(run)) {
       return 0;
     }
-    return run.stage.isDeterministic() ? 1 : PeerPlacement.COPYSET_SIZE - 1;
+    boolean twice =
+        run.replication.copiedTwice || run.job.checkpointTarget == Settings.CheckpointTarget.PEER;
+    return twice && !run.stage.isDeterministic() ? PeerPlacement.COPYSET_SIZE - 1 : 1;
   }
 
   /** Returns whether the stage's next segment goes to peers. */
@@ -73,19 +75,20 @@ final class CheckpointTargets {
       return true;
     }
     StageReplication replication = run.replication;
-    replication.peerCredit += replication.peerShare;
+    double peerShare = replication.prefersPeers ? 1 : replication.peerShare;
+    replication.peerCredit += peerShare;
     if (replication.peerCredit < 1) {
       return false;
     }
     replication.peerCredit--;
-    if (run.tryMarkPeersAnnounced()) {
+    if (peerShare > 0 && run.tryMarkPeersAnnounced()) {
       run.job.addTimelineEvent(
           TimelineKind.SLOW_STORE,
           run.stage.getId(),
           String.format(
               Locale.ROOT,
               "Copying %.0f%% of the segments to peers, because the store cannot take them while the stage runs.",
-              100 * replication.peerShare));
+              100 * peerShare));
     }
     return true;
   }

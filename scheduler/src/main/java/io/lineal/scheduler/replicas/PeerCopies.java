@@ -2,6 +2,7 @@ package io.lineal.scheduler.replicas;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.workers.PeerPlacement;
@@ -17,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 /** The copies of segments onto workers that are in flight, from a peer or from the store. */
 public final class PeerCopies {
   /** {@code source} is null for a copy from the checkpoint. */
-  public record Copy(BatchId segment, @Nullable Worker source, Worker target) {}
+  public record Copy(BatchId segment, @Nullable Worker source, Worker target, long startMillis) {}
 
+  private final Timers timers;
   private final WorkerPool workers;
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final Map<BatchId, Copy> copies = new LinkedHashMap<>();
 
-  public PeerCopies(WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
+  public PeerCopies(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
+    this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
     this.replicas = replicas;
@@ -49,7 +52,7 @@ public final class PeerCopies {
     if (target == null) {
       return false;
     }
-    startCopy(run, new Copy(segment, source, target));
+    startCopy(run, new Copy(segment, source, target, timers.getNowMillis()));
 
     return true;
   }
@@ -60,7 +63,7 @@ public final class PeerCopies {
   void startRelay(StageRun run, BatchId segment, Worker source, Predicate<Worker> filter) {
     Worker target = workers.getPlacement().findNextWorker(filter);
     if (target != null) {
-      startCopy(run, new Copy(segment, source, target));
+      startCopy(run, new Copy(segment, source, target, timers.getNowMillis()));
     }
   }
 
@@ -68,7 +71,7 @@ public final class PeerCopies {
   void startRestore(StageRun run, BatchId segment) {
     Worker target = workers.getPlacement().findNextWorker(worker -> !workers.isSlow(worker));
     if (target != null && !isInFlight(segment)) {
-      startCopy(run, new Copy(segment, null, target));
+      startCopy(run, new Copy(segment, null, target, timers.getNowMillis()));
       replicas.getStage(run).changeRestoreCount(1);
     }
   }

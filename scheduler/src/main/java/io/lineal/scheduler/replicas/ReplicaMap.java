@@ -77,8 +77,9 @@ public final class ReplicaMap {
     return Collections.unmodifiableSet(getWorker(worker).uploads.keySet());
   }
 
-  public long getLastUploadMillis(Worker worker) {
-    return getWorker(worker).lastUploadMillis;
+  /** Returns when one of the worker's segments last reached the store or a peer. */
+  public long getLastCopyMillis(Worker worker) {
+    return Math.max(getWorker(worker).lastUploadMillis, getWorker(worker).lastPeerCopyMillis);
   }
 
   /** Returns whether a consumer can read all of the attempt's output now. */

@@ -55,7 +55,7 @@ public final class ReplicaReconciler {
     this.copySpeeds = copySpeeds;
     this.peerCopies = peerCopies;
     this.scopes = scopes;
-    this.hedges = new UploadHedges(timers, jobs, peerCopies);
+    this.hedges = new UploadHedges(timers, workers, jobs, peerCopies);
     this.relays = new UploadRelays(config, timers, workers, jobs, replicas, peerCopies);
   }
 

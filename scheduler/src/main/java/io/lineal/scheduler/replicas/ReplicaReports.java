@@ -96,11 +96,18 @@ public final class ReplicaReports {
 
   /** Records the target as a holder, or its file as obsolete if the segment is not accepted. */
   public void recordPeerCopy(StageRun run, PeerCopies.Copy copy) {
+    if (copy.source() != null) {
+      replicas.getWorker(copy.source()).lastPeerCopyMillis = timers.getNowMillis();
+    }
     Segment segment = run.findAcceptedSegment(copy.segment());
     if (segment == null) {
       replicas.addObsoleteFile(run.job, copy.target(), copy.segment());
     } else {
       replicas.getStage(run).addHolder(segment, copy.target());
+      if (copy.source() != null) {
+        copySpeeds.addPeerCopy(
+            run.getId(), segment.sizes().sumBytes(), timers.getNowMillis() - copy.startMillis());
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,15 +37,17 @@ final class UploadHedges {
   }
 
   private final Timers timers;
+  private final WorkerPool workers;
   private final RunningJobs jobs;
   private final PeerCopies peerCopies;
 
   /** In the order of their requests. */
   private final SequencedMap<BatchId, Upload> uploads = new LinkedHashMap<>();
 
-  UploadHedges(Timers timers, RunningJobs jobs, PeerCopies peerCopies) {
+  UploadHedges(Timers timers, WorkerPool workers, RunningJobs jobs, PeerCopies peerCopies) {
     this.timers = timers;
 
+    this.workers = workers;
     this.jobs = jobs;
     this.peerCopies = peerCopies;
   }
@@ -88,6 +91,7 @@ final class UploadHedges {
     StageRun run = jobs.findCurrentRun(id.stage());
     return run != null
         && source.isServing()
+        && !workers.isSlow(source)
         && !peerCopies.isInFlight(id)
         && rule.shouldStartAlternative(
             (double) (timers.getNowMillis() - oldestRequestMillis), 0, run.estimatePendingMillis())

@@ -28,6 +28,9 @@ final class WorkerReplicas {
   /** When an upload last succeeded, or the first of several was required. */
   long lastUploadMillis;
 
+  /** When a peer last finished a copy from it. */
+  long lastPeerCopyMillis;
+
   void removeSegment(BatchId id) {
     segments.remove(id);
     uploads.remove(id);

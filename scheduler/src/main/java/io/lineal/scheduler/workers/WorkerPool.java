@@ -28,7 +28,6 @@ public final class WorkerPool {
     }
   }
 
-
   private final LongSupplier clock;
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
   private final Map<Long, Worker> workersByConnection = new HashMap<>();
@@ -241,7 +240,7 @@ public final class WorkerPool {
   }
 
   /** An idle slow worker is not measured, so its slowdown decays until it is tried again. */
- public void decaySlowdowns(long intervalMillis) {
+  public void decaySlowdowns(long intervalMillis) {
     double decay = Decay.computeWeight((double) intervalMillis);
     connectedWorkers
         .values()

@@ -10,7 +10,6 @@ public final class WorkerSpeed {
   /** Each worker starts with this much work at the mean speed, so that short stages are noise. */
   private static final double PRIOR_NANOS = 0.5e9;
 
-
   /** Larger differences come from the rows, or are faults, which the slowdown covers. */
   private static final double MAX_RATIO = 3;
 

@@ -149,4 +149,13 @@ class ReplicationPolicyTest {
                 .shouldAwaitCopies(RANDOM_ID, 5e9))
         .isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"20, false", "400, true"})
+  void makesASecondPeerCopyOnlyIfOutagesTakeSeveralWorkers(int workerCount, boolean expected) {
+    assertThat(
+            createPolicy(1 / 100.0, STORE_BYTES_PER_SECOND, Set.of())
+                .isSecondPeerCopyCheaper(RANDOM_ID, workerCount))
+        .isEqualTo(expected);
+  }
 }
