@@ -38,12 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class DataFileWriter implements PageSink, AutoCloseable {
   private static final long TARGET_FILE_BYTES = 128 << 20;
 
-  /**
-   * The servers of a sharded bucket idle until the first file is finished, and cannot make up for
-   * it later. So a batch starts with this size there, and doubles it; see journal/store-traffic.md.
-   */
-  private static final long FIRST_SHARDED_FILE_BYTES = 32 << 20;
-
   /** A smaller budget is exceeded, because it would give only tiny files. */
   private static final long MIN_BUFFER_BYTES = 16 << 20;
 
@@ -61,7 +55,6 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private Set<List<Expression.Literal>> previousSlicePartitions = Set.of();
   private final List<CompletableFuture<DataFile>> storedFiles = new ArrayList<>();
   private long openFileBytes;
-  private long targetFileBytes;
 
   private DataFileWriter(
       Store store,
@@ -76,8 +69,6 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.schema = schema;
     this.splitter = splitter;
     this.uriPrefix = Uris.resolveUri(directoryUri, execution.toString());
-    targetFileBytes =
-        store.getServerCount(uriPrefix) > 1 ? FIRST_SHARDED_FILE_BYTES : TARGET_FILE_BYTES;
     this.budget = budget;
     this.bufferLimitBytes = Math.max(budget.getLimitBytes(), MIN_BUFFER_BYTES);
   }
@@ -165,9 +156,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
             partition, _ -> new ParquetWriter(schema, compressor, bufferLimitBytes));
     writer.addPage(page);
     adjustReservation(writer.getRetainedBytes() - previousBytes);
-    if (writer.getFileBytes() >= targetFileBytes) {
+    if (writer.getFileBytes() >= TARGET_FILE_BYTES) {
       storeFile(partition);
-      targetFileBytes = Math.min(2 * targetFileBytes, TARGET_FILE_BYTES);
     }
 
     while (openFileBytes > bufferLimitBytes) {

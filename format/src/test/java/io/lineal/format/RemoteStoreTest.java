@@ -23,7 +23,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -185,43 +184,6 @@ class RemoteStoreTest {
       assertFailure(writer::finish, ErrorCode.STORE_UNAVAILABLE, "PUT failed");
     }
     assertThat(budget.getReservedBytes()).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1,1", "2,2"})
-  void onlyAShardedBucketGetsASmallerFirstFile(int serverCount, int expectedFileCount) {
-    Store store =
-        new RecordingStore() {
-          @Override
-          public void putObject(String uri, List<ByteBuffer> content) {}
-
-          @Override
-          public int getServerCount(String uri) {
-            return serverCount;
-          }
-
-          @Override
-          public int getServerIndex(String uri) {
-            return Math.floorMod(uri.hashCode(), serverCount);
-          }
-        };
-    Random random = new Random(1);
-
-    try (DataFileWriter writer =
-        DataFileWriter.createForResult(
-            store,
-            TypeParser.parseSchema("id BIGINT"),
-            "s3://bucket/result",
-            new ExecutionId(1, 1),
-            new MemoryBudget(1 << 30))) {
-      for (int mebibyte = 0; mebibyte < 80; mebibyte++) {
-        long[] values = random.longs(1 << 17).toArray();
-        Column[] columns = {new LongColumn(values.length, values, null)};
-        writer.addPage(new Page(values.length, columns), null);
-      }
-
-      assertThat(writer.finish()).hasSize(expectedFileCount);
-    }
   }
 
   private Path writeNumbers(String format, int rowCount) {
