@@ -3,7 +3,7 @@ package io.lineal.worker;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.task.MemoryBudget;
-import io.lineal.shuffle.routing.SlotLoad;
+import io.lineal.shuffle.api.Exchange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -53,9 +53,9 @@ final class SlotPool {
     return List.copyOf(batches.keySet());
   }
 
-  SlotLoad getLoad() {
+  void reportLoad(Exchange exchange) {
     List<BatchExecution> running = List.copyOf(slotHolders);
-    return new SlotLoad(
+    exchange.setLoad(
         running.size() < slotCount,
         !queue.isEmpty(),
         batches.values().stream().anyMatch(BatchExecution::isImmediate),

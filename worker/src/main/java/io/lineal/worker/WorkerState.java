@@ -179,7 +179,7 @@ final class WorkerState {
   }
 
   private void updateLoad() {
-    resources.exchange().setLoad(slots.getLoad());
+    slots.reportLoad(resources.exchange());
   }
 
   private synchronized void releaseSlot(BatchExecution batch) {

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -98,8 +99,13 @@ public final class Exchange implements AutoCloseable {
   }
 
   /** Tells the prefetch what else the worker is doing, so that it yields to that. */
-  public void setLoad(SlotLoad load) {
-    prefetchThrottle.setLoad(load);
+  public void setLoad(
+      boolean hasFreeSlot,
+      boolean hasQueuedBatch,
+      boolean hasImmediateBatch,
+      BooleanSupplier hasWaitingBatch) {
+    prefetchThrottle.setLoad(
+        new SlotLoad(hasFreeSlot, hasQueuedBatch, hasImmediateBatch, hasWaitingBatch));
   }
 
   /** Returns the segments that this worker wrote or has adopted. */
