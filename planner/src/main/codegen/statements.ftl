@@ -40,6 +40,9 @@ void AddStatement(List<Statement> statements) :
     |
         <CREATE> statement = Create()
     |
+        LOOKAHEAD({ ScriptParser.isRowChange(getToken(1)) })
+        ( withList = WithList() | { withList = null; } ) statement = ChangeRows(withList)
+    |
         LOOKAHEAD({ ScriptParser.isInsertAfterWith(getToken(1)) })
         withList = WithList() <INSERT> statement = Insert(withList)
     |

@@ -19,6 +19,7 @@ import io.lineal.functions.expression.LambdaNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.PrefilterNode;
 import io.lineal.functions.expression.SharedNode;
+import io.lineal.functions.expression.SingleMatchNode;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.CompilationContext;
 import java.util.ArrayList;
@@ -142,6 +143,10 @@ final class ExpressionCompiler {
     }
     if (call.function().equals("bloom_mask")) {
       return compileArguments(call, false, NO_COLUMN, site -> new BloomMaskNode(site.getNode(0)));
+    }
+    if (call.function().equals("single_match")) {
+      return compileArguments(
+          call, false, NO_COLUMN, site -> new SingleMatchNode(site.getNode(0), site.getNode(1)));
     }
     if (call.function().equals("recheck")) {
       return compileExpression(call.arguments().getFirst());

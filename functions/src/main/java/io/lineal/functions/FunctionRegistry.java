@@ -26,7 +26,15 @@ import org.jspecify.annotations.Nullable;
 public final class FunctionRegistry implements Functions, AutoCloseable {
   /** The calls that {@link ExpressionCompiler} implements without an overload. */
   private static final Set<String> SPECIAL_FORMS =
-      Set.of("cast", "try_cast", "let", "prefilter", "recheck", "keyed_hash", "bloom_mask");
+      Set.of(
+          "cast",
+          "try_cast",
+          "let",
+          "prefilter",
+          "recheck",
+          "keyed_hash",
+          "bloom_mask",
+          "single_match");
 
   private final Map<String, SqlFunction> userFunctions;
   private final @Nullable URLClassLoader classLoader;

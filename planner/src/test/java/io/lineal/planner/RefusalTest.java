@@ -39,7 +39,7 @@ class RefusalTest {
           DROP TABLE t; CREATE TABLE u AS SELECT 1          | SQL_UNSUPPORTED | 1  | directly before CREATE TABLE
           DROP VIEW v; SELECT 1                             | SQL_INVALID     | 11 | does not exist
           SELEC 1                                           | SQL_SYNTAX      | 1  | a statement is a query
-          DELETE FROM t                                     | SQL_UNSUPPORTED | 1  | A statement other than
+          ANALYZE TABLE t                                   | SQL_UNSUPPORTED | 1  | A statement other than
           SELECT a FROM t WHERE                             | SQL_SYNTAX      | 21 | end of input
           SELECT a,, b FROM t                               | SQL_SYNTAX      | 10 | Unexpected ','
           SELECT 'open                                      | SQL_SYNTAX      | 8  | not closed

@@ -5,17 +5,22 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE_PARTITIONS;
 import static io.lineal.core.table.TableTarget.WriteMode.REPLACE;
+import static io.lineal.core.table.TableTarget.WriteMode.REWRITE;
 import static io.lineal.table.TestWarehouse.SCHEMA;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static io.lineal.table.TestWarehouse.createComparison;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.InputFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -30,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behavior of commits in every kind of catalog. */
 abstract class CommitContract {
@@ -115,6 +121,54 @@ abstract class CommitContract {
         .forEach(commit -> assertThat(commit.rowCount()).isEqualTo(1));
 
     assertThat(warehouse.readIds()).isEqualTo(LongStream.range(0, 13).boxed().toList());
+  }
+
+  /** Plans a rewrite that replaces the file with the id 1 by one with the id 9. */
+  private CommitRequest planRewrite() {
+    WarehouseCatalog catalog = warehouse.createCatalog();
+    TableScan scan =
+        catalog
+            .findTable("t", null)
+            .planScan(List.of(0), createComparison("=", 0, DataType.BIGINT, "1"));
+    InputFile file =
+        scan.files()
+            .getFirst()
+            .addPartitionValue(RowAddresses.FILE_KEY.name(), new Literal("5", DataType.BIGINT));
+    TableTarget target = catalog.planWrite("t", REWRITE, SCHEMA, null, true);
+    return new CommitRequest(
+        "rewrite",
+        target,
+        List.of(DataFile.createRemoval(5), warehouse.stageFile(target, "rewrite", 9)),
+        List.of(scan.withFiles(List.of(file))),
+        Map.of());
+  }
+
+  @Test
+  void rewriteRemovesOnlyTheReportedFiles() {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(APPEND, "b", 2);
+    CommitIntent intent = warehouse.committer.prepareCommit(planRewrite());
+
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(warehouse.readIds()).containsExactly(2L, 9L);
+  }
+
+  /** A snapshot of the same job passes ConflictChecker, so only Iceberg's validation finds it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "rewrite"})
+  void rewriteNeverLosesAConcurrentChange(String concurrentJobId) {
+    warehouse.commitRow(CREATE, "a", 1);
+    CommitRequest request = planRewrite();
+    CommitIntent intent = warehouse.committer.prepareCommit(request);
+    warehouse.commitRow(APPEND, concurrentJobId, 2);
+
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT,
+        "Cannot commit to table t",
+        () -> warehouse.committer.prepareCommit(request));
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 
   @Test

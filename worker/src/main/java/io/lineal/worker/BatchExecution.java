@@ -13,6 +13,7 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.task.ExecutionId;
@@ -23,6 +24,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.execution.runtime.SpillFile;
 import io.lineal.format.DataFileWriter;
+import io.lineal.format.output.RemovalSink;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.ExchangeSource;
@@ -32,6 +34,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -191,8 +194,14 @@ final class BatchExecution {
 
   private BatchOutcome writeFiles(DataFileWriter writer, Runnable slotRelease) {
     try (writer) {
-      TaskResults results = executeTasks(writer);
-      List<DataFile> files = finishFiles(writer, slotRelease);
+      List<DataFile> files = new ArrayList<>();
+      TaskResults results =
+          executeTasks(
+              stage.getPlan().output() instanceof StageOutput.TableWrite(TableTarget target)
+                      && target.mode() == TableTarget.WriteMode.REWRITE
+                  ? new RemovalSink(writer, target.schema().size(), files::add)
+                  : writer);
+      files.addAll(finishFiles(writer, slotRelease));
       BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
       return new BatchOutcome(
           new WorkerMessage.BatchSucceeded(getId(), results, files, PartitionSizes.NONE, metrics),

@@ -1,6 +1,7 @@
 package io.lineal.core.table;
 
 import io.lineal.core.plan.Expression;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,4 +15,11 @@ public record InputFile(
     String uri,
     long size,
     @Nullable String version,
-    Map<String, Expression.Literal> partitionValues) {}
+    Map<String, Expression.Literal> partitionValues) {
+
+  public InputFile addPartitionValue(String column, Expression.Literal value) {
+    Map<String, Expression.Literal> values = new HashMap<>(partitionValues);
+    values.put(column, value);
+    return new InputFile(uri, size, version, Map.copyOf(values));
+  }
+}

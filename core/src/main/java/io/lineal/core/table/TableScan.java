@@ -77,6 +77,21 @@ public record TableScan(
         newPairedColumns);
   }
 
+  public TableScan withSchema(List<Field> newSchema, List<Integer> newColumns) {
+    return new TableScan(
+        tableName,
+        location,
+        snapshotId,
+        format,
+        options,
+        newSchema,
+        fieldIds,
+        files,
+        newColumns,
+        pruningPredicate,
+        pairedColumns);
+  }
+
   public TableScan withFiles(List<InputFile> newFiles) {
     return new TableScan(
         tableName,

@@ -41,7 +41,12 @@ public record TableTarget(
     OVERWRITE,
     OVERWRITE_PARTITIONS,
     /** Replaces the rows and the definition. */
-    REPLACE;
+    REPLACE,
+    /**
+     * Adds files and removes others. The stage's rows have a column after those of the schema; a
+     * row with a value in it is no data, but the key of a file to remove.
+     */
+    REWRITE;
 
     /** Returns whether the statement, and not an existing table, gives the definition. */
     public boolean definesTable() {
@@ -49,7 +54,7 @@ public record TableTarget(
     }
 
     public boolean keepsRows() {
-      return this == APPEND || this == OVERWRITE_PARTITIONS;
+      return this == APPEND || this == OVERWRITE_PARTITIONS || this == REWRITE;
     }
   }
 

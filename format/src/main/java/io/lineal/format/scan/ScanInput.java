@@ -9,11 +9,13 @@ import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.RowIds;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.storage.RangeReader;
 import java.util.HashMap;
@@ -64,6 +66,9 @@ public final class ScanInput implements TaskInput {
   /** The partition value of each scanned column of the open file; null for a stored column. */
   private final @Nullable FlatColumn[] partitionValues;
 
+  /** The index of the row address among the scanned columns, or -1. */
+  private final int addressIndex;
+
   public ScanInput(
       RangeReader store,
       TableScan scan,
@@ -80,6 +85,7 @@ public final class ScanInput implements TaskInput {
     this.batchStart = getTaskStart(tasks.start());
     this.batchEnd = getTaskStart(tasks.end());
     this.partitionValues = new FlatColumn[scan.columns().size()];
+    this.addressIndex = scan.columns().indexOf(scan.schema().indexOf(RowAddresses.ADDRESS));
     while (batchStart < batchEnd && fileStart + scan.files().get(fileIndex).size() <= batchStart) {
       advanceFile();
     }
@@ -105,7 +111,7 @@ public final class ScanInput implements TaskInput {
         }
         Page page = reader.readPage(start, end);
         if (page != null) {
-          page = addPartitionValues(page);
+          page = addAddresses(addPartitionValues(page), reader.getNextRow());
           return scan.hasRowIds() ? addRowIds(page, fileRowId + reader.getNextRow()) : page;
         }
         if (scan.hasRowIds()) {
@@ -261,7 +267,10 @@ public final class ScanInput implements TaskInput {
   }
 
   private Expression.@Nullable Literal findPartitionValue(InputFile file, int column) {
-    return file.partitionValues().get(scan.schema().get(column).name());
+    Field field = scan.schema().get(column);
+    // An address starts as the file key, and addAddresses completes it.
+    return file.partitionValues()
+        .get((field.equals(RowAddresses.ADDRESS) ? RowAddresses.FILE_KEY : field).name());
   }
 
   private void prefetchSmallFiles() {
@@ -277,13 +286,28 @@ public final class ScanInput implements TaskInput {
     }
   }
 
+  /** {@code endPosition} is the position in the file of the row after {@code page}. */
+  private Page addAddresses(Page page, long endPosition) {
+    if (addressIndex < 0 || !(partitionValues[addressIndex] instanceof LongColumn fileKey)) {
+      return page;
+    }
+    long endAddress = (fileKey.values()[0] << RowAddresses.POSITION_BITS) + endPosition;
+    Column[] columns = page.columns().clone();
+    columns[addressIndex] = createSequence(page.rowCount(), endAddress);
+    return new Page(page.rowCount(), columns);
+  }
+
   private static Page addRowIds(Page page, long endRowId) {
-    long[] rowIds = new long[page.rowCount()];
+    return page.appendColumns(createSequence(page.rowCount(), endRowId));
+  }
+
+  private static LongColumn createSequence(int rowCount, long endRowId) {
+    long[] rowIds = new long[rowCount];
     long firstRowId = endRowId - rowIds.length;
     for (int row = 0; row < rowIds.length; row++) {
       rowIds[row] = firstRowId + row;
     }
-    return page.appendColumns(new LongColumn(rowIds.length, rowIds, null));
+    return new LongColumn(rowCount, rowIds, null);
   }
 
   private Page addPartitionValues(Page page) {

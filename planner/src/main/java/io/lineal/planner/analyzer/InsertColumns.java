@@ -96,7 +96,7 @@ final class InsertColumns {
         query.plan(), Lists.select(names, order), Lists.select(query.getColumns(), order));
   }
 
-  private static boolean hasSameFieldNames(DataType source, DataType target) {
+  static boolean hasSameFieldNames(DataType source, DataType target) {
     return IntStream.range(0, Math.min(source.children().size(), target.children().size()))
         .allMatch(
             i -> {

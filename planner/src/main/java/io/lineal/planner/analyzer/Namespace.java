@@ -187,10 +187,17 @@ final class Namespace {
     if (written != null) {
       return written.createRead(registry);
     }
-    return pinnedTables
-        .computeIfAbsent(getKey(name), _ -> Optional.ofNullable(pinTable(name, null)))
-        .map(table -> createScan(name, table, registry))
-        .orElse(null);
+    return findStoredTable(name).map(table -> createScan(name, table, registry)).orElse(null);
+  }
+
+  /** Returns the table as it was before the script's writes, or throws if it did not exist. */
+  Catalog.Table getStoredTable(SqlIdentifier name) {
+    return findStoredTable(name).orElseThrow(() -> createTableNotFoundError(name));
+  }
+
+  private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
+    return pinnedTables.computeIfAbsent(
+        getKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
   }
 
   Relation readSnapshot(SqlIdentifier name, long snapshotId, ColumnRegistry registry) {

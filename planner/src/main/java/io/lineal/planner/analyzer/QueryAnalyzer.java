@@ -37,7 +37,7 @@ final class QueryAnalyzer {
   private static Relation analyzeQuery(
       SqlNode body, Syntax.OrderedQuery clauses, QueryContext context) {
     if (body instanceof SqlWith with) {
-      return analyzeQuery(with.body, clauses, addCommonTables(with, context));
+      return analyzeQuery(with.body, clauses, addCommonTables(with.withList, context));
     }
     if (Syntax.unwrap(body) instanceof Syntax.EmptyRelation(List<Field> fields)) {
       List<ColumnReference> columns =
@@ -66,10 +66,10 @@ final class QueryAnalyzer {
     return relation.withPlan(builder.getPlan());
   }
 
-  private static QueryContext addCommonTables(SqlWith with, QueryContext enclosing) {
+  static QueryContext addCommonTables(List<SqlNode> withList, QueryContext enclosing) {
     QueryContext context = enclosing;
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (SqlNode node : with.withList) {
+    for (SqlNode node : withList) {
       SqlWithItem item = (SqlWithItem) node;
       String name = item.name.getSimple();
       if (item.recursive.booleanValue()) {

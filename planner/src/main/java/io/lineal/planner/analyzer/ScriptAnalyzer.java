@@ -42,6 +42,7 @@ public final class ScriptAnalyzer {
         case Statement.DropView drop -> namespace.dropView(drop);
         case Statement.CheckExists check -> namespace.checkExists(check.name(), registry);
         case Statement.Write write -> writes.addWrite(write, commitGroup);
+        case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
         case Statement.SetOverwriteMode set -> writes.setOverwriteMode(set.mode());
         case Statement.Commit _ -> commitGroup += writes.hasWrite(commitGroup) ? 1 : 0;
         case Statement.Query(SqlNode query) -> {
@@ -59,7 +60,11 @@ public final class ScriptAnalyzer {
       }
     }
     if (statements.stream()
-        .noneMatch(item -> item instanceof Statement.Write || item instanceof Statement.Query)) {
+        .noneMatch(
+            item ->
+                item instanceof Statement.Write
+                    || item instanceof Statement.ChangeRows
+                    || item instanceof Statement.Query)) {
       throw new LinealException(
           ErrorCode.SQL_INVALID, "The script has no query, INSERT or CREATE TABLE");
     }

@@ -50,7 +50,7 @@ final class StoreAssignment {
     return Relation.create(Plans.addColumns(query.plan(), assignments), names, columns);
   }
 
-  private static boolean canAssign(DataType source, DataType target) {
+  static boolean canAssign(DataType source, DataType target) {
     if (source.kind() == TypeKind.NULL) {
       return true;
     }
@@ -67,7 +67,7 @@ final class StoreAssignment {
         || (TypeCoercion.isDateTime(source) && TypeCoercion.isDateTime(target));
   }
 
-  private static Expression convertValue(
+  static Expression convertValue(
       Expression value, Field field, TableTarget target, ExpressionFactory factory) {
     ColumnDeclaration declaration = target.getDeclaration(field.name());
     Expression description =

@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings.PartitionOverwriteMode;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -35,8 +37,15 @@ import org.jspecify.annotations.Nullable;
  * writes it, and several writes of one table between two commits become one atomic write.
  */
 final class WriteAnalyzer {
+  /**
+   * {@code rewritten} is null unless the mode is REWRITE, in which {@code rows} are the new rows.
+   */
   private record PendingWrite(
-      String key, int commitGroup, TableTarget target, SharedRelation rows) {}
+      String key,
+      int commitGroup,
+      TableTarget target,
+      SharedRelation rows,
+      @Nullable RewrittenTable rewritten) {}
 
   private final Catalog catalog;
   private final QueryContext context;
@@ -59,10 +68,7 @@ final class WriteAnalyzer {
 
   void addWrite(Statement.Write statement, int commitGroup) {
     SqlIdentifier name = statement.table();
-    if (context.namespace().isView(name)) {
-      throw SqlErrors.createInvalid(
-          name, "'" + Namespace.getKey(name) + "' is a view, not a table");
-    }
+    checkNotView(name);
     Relation query = QueryAnalyzer.analyzeQuery(statement.query(), context);
     Relation content =
         needsContent(statement) ? context.namespace().findTable(name, context.registry()) : null;
@@ -102,12 +108,103 @@ final class WriteAnalyzer {
               .withClearedPartitions(
                   Lists.concat(earlier.target().clearedPartitions(), target.clearedPartitions()));
     }
-    writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows));
+    RewrittenTable rewritten =
+        earlier != null && target.mode() == WriteMode.REWRITE ? earlier.rewritten() : null;
+    writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows, rewritten));
+  }
+
+  /** Applies DELETE, UPDATE or MERGE to the stored rows and to those of the pending write. */
+  void addChange(Statement.ChangeRows statement, int commitGroup) {
+    SqlIdentifier name = statement.table();
+    checkNotView(name);
+    String key = Namespace.getKey(name);
+    QueryContext statementContext =
+        statement.withList() == null
+            ? context
+            : QueryAnalyzer.addCommonTables(statement.withList(), context);
+    if (statementContext.commonTables().containsKey(key)) {
+      throw SqlErrors.createInvalid(name, "'" + key + "' is a CTE, not a table");
+    }
+    Relation source =
+        statement.source() == null
+            ? null
+            : new FromAnalyzer(statementContext, Set.of()).analyzeRelation(statement.source());
+    PendingWrite earlier = findLastWrite(key);
+    RewrittenTable stored = findStoredRows(name, earlier, commitGroup);
+    TableTarget target = earlier != null ? earlier.target() : planRewrite(name);
+    ChangedTable changed =
+        new ChangedTable(stored, earlier == null ? null : earlier.rows())
+            .applyStatement(statement, target, source, statementContext);
+    context.namespace().setTableContent(name, changed.readRows(context));
+    writes.remove(earlier);
+    writes.add(
+        new PendingWrite(
+            key,
+            commitGroup,
+            stored == null ? target : target.withMode(WriteMode.REWRITE, true),
+            Objects.requireNonNull(changed.newRows()),
+            changed.stored()));
+  }
+
+  /** Returns null if the pending write {@code earlier} replaces all stored rows. */
+  private @Nullable RewrittenTable findStoredRows(
+      SqlIdentifier name, @Nullable PendingWrite earlier, int commitGroup) {
+    String key = Namespace.getKey(name);
+    if (earlier != null
+        && earlier.commitGroup() == commitGroup
+        && !earlier.target().mode().keepsRows()) {
+      return null;
+    }
+    // The files of such a write are unknown when the job is planned.
+    if (writes.stream()
+        .anyMatch(write -> write.key().equals(key) && write.commitGroup() < commitGroup)) {
+      throw SqlErrors.createUnsupported(
+          name, "DELETE, UPDATE or MERGE on a table that an earlier COMMIT of the script writes");
+    }
+    if (earlier != null && earlier.target().mode() == WriteMode.OVERWRITE_PARTITIONS) {
+      throw SqlErrors.createUnsupported(
+          name, "DELETE, UPDATE or MERGE after a partition overwrite of its table in one script");
+    }
+    return earlier != null && earlier.rewritten() != null
+        ? earlier.rewritten()
+        : RewrittenTable.create(key, new AddressedTable(context.namespace().getStoredTable(name)));
+  }
+
+  private TableTarget planRewrite(SqlIdentifier name) {
+    TableScan scan =
+        context.namespace().getStoredTable(name).planScan(List.of(), Expressions.FALSE);
+    if (scan.fieldIds().isEmpty()) {
+      throw SqlErrors.createUnsupported(
+          name, "DELETE, UPDATE or MERGE on plain files, which are not an Iceberg table,");
+    }
+    TableTarget target =
+        SqlErrors.callAt(
+            name,
+            () ->
+                catalog.planWrite(
+                    String.join(".", name.names), WriteMode.REWRITE, scan.schema(), null, true));
+    if (!scan.schema().equals(target.schema())) {
+      throw SqlErrors.createUnsupported(
+          name, "DELETE, UPDATE or MERGE on a table with the option exclude_columns");
+    }
+    return target;
+  }
+
+  private void checkNotView(SqlIdentifier name) {
+    if (context.namespace().isView(name)) {
+      throw SqlErrors.createInvalid(
+          name, "'" + Namespace.getKey(name) + "' is a view, not a table");
+    }
+  }
+
+  private Relation createInput(PendingWrite write) {
+    Relation rows = write.rows().createRead(context.registry());
+    return write.rewritten() == null ? rows : write.rewritten().createOutput(rows, context);
   }
 
   /** Returns the writes in statement order; {@code results} are the script's other outputs. */
   List<QueryOutput> createOutputs(List<QueryOutput> results) {
-    List<Relation> reads = Lists.map(writes, write -> write.rows().createRead(context.registry()));
+    List<Relation> reads = Lists.map(writes, this::createInput);
     List<LogicalNode> roots =
         Lists.concat(Lists.map(reads, Relation::plan), Lists.map(results, QueryOutput::plan));
     List<LogicalNode> nodes =
@@ -117,7 +214,9 @@ final class WriteAnalyzer {
     List<QueryOutput> outputs = new ArrayList<>();
     for (int i = 0; i < writes.size(); i++) {
       PendingWrite write = writes.get(i);
-      boolean readByJob = context.namespace().readsLocation(nodes, write.target().location());
+      boolean readByJob =
+          write.rewritten() != null
+              || context.namespace().readsLocation(nodes, write.target().location());
       StageOutput destination =
           new StageOutput.TableWrite(write.target().withMode(write.target().mode(), readByJob));
       outputs.add(
@@ -294,10 +393,11 @@ final class WriteAnalyzer {
     if (!second.keepsRows()) {
       return second;
     }
-    if (!first.keepsRows()) {
+    if (!first.keepsRows() || (first == WriteMode.REWRITE && second == WriteMode.APPEND)) {
       return first;
     }
     throw SqlErrors.createUnsupported(
-        node, "An append and a partition overwrite of one table without a COMMIT between them");
+        node,
+        "An append or a row-level statement and a partition overwrite of one table without a COMMIT between them");
   }
 }

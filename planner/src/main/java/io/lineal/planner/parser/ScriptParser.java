@@ -185,7 +185,7 @@ public final class ScriptParser {
   static LinealException createStatementError(Token token) {
     return createSyntaxError(
         token,
-        "a statement is a query, INSERT, CREATE TABLE, CREATE TEMPORARY VIEW, DROP VIEW or COMMIT");
+        "a statement is a query, INSERT, DELETE, UPDATE, MERGE, CREATE TABLE, CREATE TEMPORARY VIEW, DROP VIEW or COMMIT");
   }
 
   static LinealException createError(ErrorCode code, Token token, String message) {
@@ -217,6 +217,27 @@ public final class ScriptParser {
   static SqlBinaryOperator withPrecedence(SqlBinaryOperator operator, int precedence) {
     return new SqlBinaryOperator(
         operator.getName(), operator.getKind(), precedence, true, null, null, null);
+  }
+
+  /** Returns whether DELETE, UPDATE or MERGE starts at {@code first}, possibly after WITH. */
+  static boolean isRowChange(Token first) {
+    if (first.kind != SparkGrammarConstants.WITH) {
+      return isWord(first, "DELETE") || isWord(first, "UPDATE") || isWord(first, "MERGE");
+    }
+    int depth = 0;
+    for (Token token = first;
+        token.kind != SparkGrammarConstants.EOF && token.kind != SparkGrammarConstants.SEMICOLON;
+        token = token.next) {
+      depth += token.kind == SparkGrammarConstants.LPAREN ? 1 : 0;
+      // The WITH clause ends at a parenthesis that closes a definition and precedes no other.
+      if (token.kind == SparkGrammarConstants.RPAREN
+          && --depth == 0
+          && token.next.kind != SparkGrammarConstants.COMMA
+          && token.next.kind != SparkGrammarConstants.AS) {
+        return token.next.kind != SparkGrammarConstants.WITH && isRowChange(token.next);
+      }
+    }
+    return false;
   }
 
   /** Returns whether the statement that starts at {@code first} is {@code WITH ... INSERT}. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a script. */
@@ -33,6 +34,22 @@ public sealed interface Statement {
       Map<String, ColumnDeclaration> declarations,
       boolean usesParquet,
       SqlNode query)
+      implements Statement {}
+
+  /**
+   * DELETE, UPDATE or MERGE.
+   *
+   * @param withList the statement's WITH clause
+   * @param source null except in MERGE
+   * @param condition of WHERE or ON
+   */
+  record ChangeRows(
+      @Nullable SqlNodeList withList,
+      SqlIdentifier table,
+      String alias,
+      @Nullable SqlNode source,
+      @Nullable SqlNode condition,
+      List<RowChange> clauses)
       implements Statement {}
 
   record CreateView(SqlIdentifier name, List<String> columns, boolean replace, SqlNode query)

@@ -22,18 +22,20 @@ final class UnsupportedSyntax {
   private static final List<Construct> CONSTRUCTS =
       List.of(
           new Construct(
-              "A statement other than a query, INSERT, CREATE TABLE, CREATE TEMPORARY VIEW, CACHE TABLE, DROP, SET or COMMIT",
-              "^(ADD|ALTER|ANALYZE|BEGIN|CALL|CLEAR|COMMENT|DECLARE|DELETE|DESC|DESCRIBE|EXECUTE|EXPLAIN|LIST|LOAD|MERGE|MSCK|REFRESH|REPAIR|REPLACE|RESET|SHOW|TRUNCATE|UPDATE|USE)"
+              "A statement other than a query, INSERT, DELETE, UPDATE, MERGE, CREATE TABLE, CREATE TEMPORARY VIEW, CACHE TABLE, DROP, SET or COMMIT",
+              "^(ADD|ALTER|ANALYZE|BEGIN|CALL|CLEAR|COMMENT|DECLARE|DESC|DESCRIBE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH|REPAIR|REPLACE|RESET|SHOW|TRUNCATE|USE)"
                   + "|^(CREATE (OR REPLACE )?(TEMP |TEMPORARY )?|DROP (TEMPORARY )?)(DATABASE|EXTERNAL|FUNCTION|GLOBAL|INDEX|MATERIALIZED|NAMESPACE|SCHEMA|VARIABLE)"),
           new Construct("A view that is not TEMPORARY", "^CREATE (OR REPLACE )?VIEW"),
           new Construct("A query that starts with FROM", "^FROM"),
           new Construct("INSERT to a directory", "OVERWRITE (LOCAL )?DIRECTORY"),
+          new Construct("MERGE WITH SCHEMA EVOLUTION", "MERGE WITH SCHEMA"),
           new Construct("REPLACE WHERE", "REPLACE WHERE"),
           new Construct(
               "A table option other than USING and PARTITIONED BY",
               "(TBLPROPERTIES|OPTIONS) \\(|LOCATION '|STORED (AS|BY)|ROW FORMAT|(CLUSTERED|SKEWED) BY"),
           new Construct(
-              "A table format other than parquet or iceberg", "USING (?!PARQUET|ICEBERG)\\w+"),
+              "A table format other than parquet or iceberg",
+              "USING (?!PARQUET|ICEBERG|.* WHEN (NOT )?MATCHED )\\w+"),
           new Construct("A partition transform", "PARTITIONED BY \\( (\\w+ , )*+\\w+ \\("),
           new Construct(
               "A column constraint or default",

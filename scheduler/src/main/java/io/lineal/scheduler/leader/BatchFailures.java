@@ -36,6 +36,7 @@ final class BatchFailures {
           ErrorCode.DIVIDE_BY_ZERO,
           ErrorCode.INVALID_CAST,
           ErrorCode.INVALID_FUNCTION_ARGUMENT,
+          ErrorCode.MERGE_CARDINALITY_VIOLATION,
           ErrorCode.SUBQUERY_MULTIPLE_ROWS);
 
   private final WorkerPool workers;

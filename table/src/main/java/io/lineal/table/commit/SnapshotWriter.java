@@ -33,6 +33,7 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.NaNUtil;
@@ -107,7 +108,14 @@ public final class SnapshotWriter {
       update.scanManifestsWith(new InlineExecutor());
       update.writeManifestsWith(new InlineExecutor(), 1);
     }
-    return update.apply();
+    try {
+      return update.apply();
+    } catch (ValidationException e) {
+      if (target.mode() != WriteMode.REWRITE) {
+        throw e;
+      }
+      throw ConflictChecker.createConflictException(target, String.valueOf(e.getMessage()));
+    }
   }
 
   private SnapshotUpdate<?> createUpdate(TableMetadata metadata, long snapshotId) {
@@ -116,6 +124,11 @@ public final class SnapshotWriter {
             store, addWriterDefaults(metadata), metadataDirectory, snapshotId);
     Stream<org.apache.iceberg.DataFile> files =
         request.files().stream().map(new DataFileConverter(target.name(), metadata)::convertFile);
+    if (!request.listRemovals().isEmpty()) {
+      OverwriteFiles overwrite = FileRewrite.createUpdate(store, table, metadata, request);
+      files.forEach(overwrite::addFile);
+      return overwrite;
+    }
     boolean replacesPartitions = target.mode() == WriteMode.OVERWRITE_PARTITIONS;
     if (target.mode() == WriteMode.OVERWRITE
         || target.mode() == WriteMode.REPLACE

@@ -46,8 +46,12 @@ public final class LinealWarehouse implements AutoCloseable {
 
   /** Throws the job's error if it is refused or fails; {@code tables} maps names to paths. */
   public JobStatus runJob(String sql, Map<String, String> tables) {
+    return runJob(new JobRequest(sql, tables, uri));
+  }
+
+  public JobStatus runJob(JobRequest request) {
     JobService service = engine.getJobService();
-    String jobId = service.submitJob(new JobRequest(sql, tables, uri)).jobId();
+    String jobId = service.submitJob(request).jobId();
     JobStatus status = service.followJob(jobId, Duration.ofSeconds(1), _ -> {});
     if (status.state() != JobState.SUCCEEDED) {
       throw new LinealException(

@@ -6,6 +6,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.RowAddresses;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.pruning.ColumnBounds;
@@ -354,6 +355,9 @@ public final class ParquetReader implements FileReader {
     Expression.Literal partitionValue = request.partitionValues().get(column.name());
     if (partitionValue != null) {
       return ColumnBounds.createConstant(partitionValue);
+    }
+    if (column.equals(RowAddresses.ADDRESS)) {
+      return ColumnBounds.UNKNOWN;
     }
     FileField field = binder.findColumn(column);
     return field == null

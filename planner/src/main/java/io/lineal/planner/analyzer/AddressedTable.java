@@ -1,0 +1,86 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.RowAddresses;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.Field;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A table whose schema ends with the two columns of {@link RowAddresses}. */
+final class AddressedTable implements Catalog.Table {
+  private final Catalog.Table table;
+  private final Map<String, Integer> fileKeysByUri;
+  private final @Nullable Expression filePredicate;
+
+  AddressedTable(Catalog.Table table) {
+    this(table, new HashMap<>(), null);
+  }
+
+  private AddressedTable(
+      Catalog.Table table, Map<String, Integer> fileKeysByUri, @Nullable Expression filePredicate) {
+    this.table = table;
+    this.fileKeysByUri = fileKeysByUri;
+    this.filePredicate = filePredicate;
+  }
+
+  /** Returns all rows, with the same addresses, of the files that may match {@code predicate}. */
+  AddressedTable selectFiles(Expression predicate) {
+    return new AddressedTable(table, fileKeysByUri, predicate);
+  }
+
+  @Override
+  public List<Field> getSchema() {
+    return Lists.concat(table.getSchema(), List.of(RowAddresses.FILE_KEY, RowAddresses.ADDRESS));
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return table.estimateRowCount();
+  }
+
+  @Override
+  public Catalog.ColumnStatistics estimateStatistics(int column) {
+    return column < table.getSchema().size()
+        ? table.estimateStatistics(column)
+        : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
+  }
+
+  @Override
+  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+    TableScan scan = table.planScan(List.of(), removeAddressTests(pruningPredicate));
+    List<InputFile> files =
+        filePredicate == null ? scan.files() : table.planScan(List.of(), filePredicate).files();
+    return scan.withSchema(getSchema(), columns).withFiles(Lists.map(files, this::addFileKey));
+  }
+
+  private @Nullable Expression removeAddressTests(@Nullable Expression predicate) {
+    return predicate == null
+        ? null
+        : Expressions.combineConjuncts(
+            Lists.filter(
+                Expressions.splitConjuncts(predicate),
+                conjunct ->
+                    Expressions.getColumns(conjunct).stream()
+                        .allMatch(column -> column.index() < table.getSchema().size())));
+  }
+
+  private InputFile addFileKey(InputFile file) {
+    int key = fileKeysByUri.computeIfAbsent(file.uri(), _ -> fileKeysByUri.size());
+    if (key >= RowAddresses.MAX_FILE_COUNT) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "DELETE, UPDATE and MERGE can read at most %d files; add a condition on the partition columns"
+              .formatted(RowAddresses.MAX_FILE_COUNT));
+    }
+    return file.addPartitionValue(RowAddresses.FILE_KEY.name(), Expressions.createBigint(key));
+  }
+}

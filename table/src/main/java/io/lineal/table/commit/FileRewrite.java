@@ -1,0 +1,75 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.RowAddresses;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.iceberg.Manifests;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.expressions.Expressions;
+
+/** Removes the files whose rows DELETE, UPDATE or MERGE has written again or dropped. */
+final class FileRewrite {
+  private FileRewrite() {}
+
+  /** Returns an update that removes the files, and that Iceberg checks for concurrent changes. */
+  static OverwriteFiles createUpdate(
+      Store store, Table table, TableMetadata metadata, CommitRequest request) {
+    TableTarget target = request.target();
+    Set<String> uris = findRemovedUris(request);
+    Manifests manifests = new Manifests(store, metadata);
+    List<org.apache.iceberg.DataFile> files =
+        manifests.mapDataFiles(
+            manifests.listLiveManifests(metadata.currentSnapshot()).stream()
+                .filter(manifest -> manifest.content() == ManifestContent.DATA)
+                .toList(),
+            file ->
+                uris.contains(Uris.normalizeUri(file.location())) ? file.copyWithoutStats() : null);
+    if (files.size() < uris.size()) {
+      throw ConflictChecker.createConflictException(
+          target, "another write has removed a file that this one rewrites");
+    }
+    OverwriteFiles overwrite =
+        table
+            .newOverwrite()
+            .validateFromSnapshot(Objects.requireNonNull(target.baseSnapshotId()))
+            .conflictDetectionFilter(Expressions.alwaysTrue())
+            .validateNoConflictingData()
+            .validateNoConflictingDeletes();
+    files.forEach(overwrite::deleteFile);
+    return overwrite;
+  }
+
+  /** Tasks report file keys, which the job's scans of the target define. */
+  private static Set<String> findRemovedUris(CommitRequest request) {
+    Map<String, String> urisByKey = new HashMap<>();
+    for (TableScan scan : request.inputs()) {
+      if (scan.tableName().equalsIgnoreCase(request.target().name())) {
+        for (InputFile file : scan.files()) {
+          Literal key = file.partitionValues().get(RowAddresses.FILE_KEY.name());
+          if (key != null) {
+            urisByKey.put(key.value(), file.uri());
+          }
+        }
+      }
+    }
+    return request.listRemovals().stream()
+        .map(DataFile::removedFileKey)
+        .map(key -> Objects.requireNonNull(urisByKey.get(String.valueOf(key)), "file key " + key))
+        .collect(Collectors.toSet());
+  }
+}
