@@ -89,7 +89,7 @@ public final class Leader {
         new ReplicaReconciler(
             config, timers, workers, jobs, replicas, copySpeeds, peerCopies, scopes);
     slowSources =
-        new SlowSources(config, timers, workers, detector, jobs, replicas, scopes, copySpeeds);
+        new SlowSources(config, timers, workers, detector, jobs, replicas, scopes, copySpeeds, peerCopies);
     cleanup = new Cleanup(config, jobTable, outbox, timers, ids);
     lifecycle =
         new JobLifecycle(

@@ -149,8 +149,7 @@ public final class CheckpointScopes {
   /** A decision to copy is final for the attempt, because a partial copy prevents no rollback. */
   private void evaluateStage(ReplicationPolicy policy, StageRun run) {
     int stageId = run.stage.getId();
-    if (run.replication.peerShare > 0
-        || policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())) {
+     if (run.replication.peerShare > 0 || policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())) {
       run.replication.peerShare = policy.computePeerShare(stageId);
     }
     if (run.stage.isDeterministic()) {
@@ -164,13 +163,13 @@ public final class CheckpointScopes {
       compareCopy(policy, run);
     }
     if (isRequiredBeforeAcceptance(run)
-        && !run.replication.copiedTwice
+         && !run.replication.copiedTwice
         && policy.isSecondPeerCopyCheaper(stageId, workers.getConnectedWorkerCount())) {
       run.replication.copiedTwice = true;
       markSegmentsChanged(run);
     }
-    run.replication.acceptsEarly =
-        isRequiredBeforeAcceptance(run)
+    // Copies that peers take are limited by the links, which the consumers need too.
+ run.replication.acceptsEarly = !CheckpointTargets.mayUsePeers(run) && isRequiredBeforeAcceptance(run)
             && !policy.shouldAwaitCopies(stageId, (double) copySpeeds.getPendingBytes());
   }
 
@@ -206,7 +205,7 @@ public final class CheckpointScopes {
             copySpeeds.estimateUploadMillis(run.getId(), bytesPerSlot).stream()
                 .map(millis -> millis / 1000)
                 .findFirst());
-    if (comparison.isCopyCheaper()) {
+    if (comparison.isCopyCheaper() ) {
       run.replication.copied = true;
       run.job.addTimelineEvent(TimelineKind.CHECKPOINT, stageId, describeDecision(comparison));
       markSegmentsChanged(run);

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.replicas;
 
+import java.util.Objects;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Timers;
@@ -51,6 +52,7 @@ public final class SlowSources {
   private final ReplicaMap replicas;
   private final CheckpointScopes scopes;
   private final CopySpeeds copySpeeds;
+ private final PeerCopies peerCopies;
   private final Map<JobRun, Map<Worker, SourceDelay>> delaysByJob = new LinkedHashMap<>();
 
   /** When all batches of a consumer began to wait for silent sources. */
@@ -64,7 +66,7 @@ public final class SlowSources {
       RunningJobs jobs,
       ReplicaMap replicas,
       CheckpointScopes scopes,
-      CopySpeeds copySpeeds) {
+      CopySpeeds copySpeeds, PeerCopies peerCopies) {
     this.config = config;
     this.timers = timers;
     this.workers = workers;
@@ -73,6 +75,7 @@ public final class SlowSources {
     this.replicas = replicas;
     this.scopes = scopes;
     this.copySpeeds = copySpeeds;
+ this.peerCopies = peerCopies;
   }
 
   /**
@@ -179,9 +182,10 @@ public final class SlowSources {
     Map<Worker, Boolean> verdicts = new HashMap<>();
     replicas
         .getStage(producer)
-        .withholdUploadingSegments(
-            holder ->
+        .withholdSegments(
+            (id, holder) ->
                 readRepeatedly
+                    && (peerCopies.isInFlight(id) || replicas.getWorker(holder).isUploading(id))
                     && verdicts.computeIfAbsent(holder, _ -> isUploadFaster(producer, holder)));
   }
 
@@ -205,7 +209,6 @@ public final class SlowSources {
             .mapToDouble(segment -> (double) segment.sizes().sumBytes())
             .sum();
     return delay != null
-        && replicas.getWorker(holder).isUploading()
         && detector
             .getRule()
             .shouldStartAlternative(
@@ -283,8 +286,9 @@ public final class SlowSources {
     stage.setRepairPossible(repairPossible);
     for (Segment segment : segments) {
       stage.bypassHolder(segment, source);
-      if (!repairPossible) {
-        replicas.requireUpload(producer, segment, source);
+      // A copy to a peer that is in flight already crosses the slow link.
+      if (!repairPossible && !peerCopies.isInFlight(segment.id())) {
+        replicas.requireUpload(producer, segment, Objects.requireNonNull(stage.findHolder(segment)));
       }
     }
     producer.job.addTimelineEvent(

@@ -20,7 +20,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ public final class StageReplicas {
    */
   private final Map<BatchId, Set<Worker>> bypassedHolders = new LinkedHashMap<>();
 
-  /** The segments that readers must not fetch until their slow holder has uploaded them. */
+  /** The segments that readers must not fetch until their slow holder has copied them. */
   private final Set<BatchId> withheldSegments = new LinkedHashSet<>();
 
   private boolean repairPossible;
@@ -126,8 +126,8 @@ public final class StageReplicas {
     }
   }
 
-  /** Withholds the segments that a bypassed holder in {@code holderFilter} is uploading. */
-  void withholdUploadingSegments(Predicate<Worker> holderFilter) {
+  /** Withholds exactly the segments that pass {@code filter} with one of their bypassed holders. */
+  void withholdSegments(BiPredicate<BatchId, Worker> filter) {
     Set<BatchId> ids = new LinkedHashSet<>(bypassedHolders.keySet());
     ids.addAll(withheldSegments);
     for (BatchId id : ids) {
@@ -135,7 +135,7 @@ public final class StageReplicas {
           bypassedHolders.getOrDefault(id, Set.of()).stream()
               .anyMatch(
                   holder ->
-                      map.getPendingUploads(holder).contains(id) && holderFilter.test(holder));
+                      filter.test(id, holder));
       if (withheld ? withheldSegments.add(id) : withheldSegments.remove(id)) {
         updateAvailability(Objects.requireNonNull(attempt.findSegment(id.tasks().start())));
       }

@@ -41,7 +41,11 @@ final class WorkerReplicas {
     return uploads.values().stream().anyMatch(upload -> upload.lastError != null);
   }
 
-  boolean isUploading() {
+  boolean isUploading(BatchId id) {
+ return uploads.containsKey(id) && !hasFailedUpload();
+ }
+
+ boolean isUploading() {
     return !uploads.isEmpty() && !hasFailedUpload();
   }
 }
