@@ -182,12 +182,14 @@ public final class Speculator {
     }
     double millis = Math.max(run.estimateMillis(execution.getBatch().tasks()), computationMillis);
     WorkerMessage.BatchSucceeded report = execution.findReport();
-    return report == null
-        ? millis
-        : millis
-            + copySpeeds
-                .estimateUploadMillis(run.getId(), (double) report.partitionSizes().sumBytes())
-                .orElse(0);
+    if (report == null) {
+      return millis;
+    }
+    double byteCount = (double) report.partitionSizes().sumBytes();
+    return millis
+        + Math.max(
+            copySpeeds.estimateUploadMillis(run.getId(), byteCount).orElse(0),
+            copySpeeds.estimatePeerCopyMillis(run.getId(), byteCount).orElse(0));
   }
 
   /**
