@@ -14,8 +14,8 @@ import java.util.Set;
  * @param minSliceBytes the intended least size of what one batch reads from one segment, which
  *     bounds the number of batches of a stage
  * @param minSkewSplitBytes the size below which a partition is never split
- * @param minRestoreSlotCount the cluster size from which a lost worker's checkpoints are restored
- *     onto other workers, because direct reads would exceed the store's request rate
+ * @param restoresCheckpoints whether a lost worker's checkpoints are restored onto other workers.
+ *     False only in a test that shows what direct reads cost
  * @param disabledProtections empty, except in tests
  */
 public record SchedulerConfig(
@@ -27,29 +27,28 @@ public record SchedulerConfig(
     long resultRetentionMillis,
     long minSliceBytes,
     long minSkewSplitBytes,
-    int minRestoreSlotCount,
+    boolean restoresCheckpoints,
     Set<Protection> disabledProtections) {
   public static final long TICK_INTERVAL_MILLIS = 50;
 
   public static final SchedulerConfig DEFAULT =
       new SchedulerConfig(
-          250, 750, 10_000, 1_000, 3_000, 600_000, 16 << 10, 16 << 20, 64, Set.of());
+          250, 750, 10_000, 1_000, 3_000, 600_000, 16 << 10, 16 << 20, true, Set.of());
 
   /** Returns this configuration without some protections, for tests. */
   public SchedulerConfig disableProtections(Set<Protection> protections) {
-    return copyWith(minSliceBytes, minRestoreSlotCount, protections);
+    return copyWith(minSliceBytes, restoresCheckpoints, protections);
   }
 
   public SchedulerConfig withMinSliceBytes(long bytes) {
-    return copyWith(bytes, minRestoreSlotCount, disabledProtections);
+    return copyWith(bytes, restoresCheckpoints, disabledProtections);
   }
 
-  public SchedulerConfig withMinRestoreSlotCount(int slotCount) {
-    return copyWith(minSliceBytes, slotCount, disabledProtections);
+  public SchedulerConfig disableRestores() {
+    return copyWith(minSliceBytes, false, disabledProtections);
   }
 
-  private SchedulerConfig copyWith(
-      long sliceBytes, int restoreSlotCount, Set<Protection> protections) {
+  private SchedulerConfig copyWith(long sliceBytes, boolean restores, Set<Protection> protections) {
     return new SchedulerConfig(
         heartbeatIntervalMillis,
         reactionMillis,
@@ -59,7 +58,7 @@ public record SchedulerConfig(
         resultRetentionMillis,
         sliceBytes,
         minSkewSplitBytes,
-        restoreSlotCount,
+        restores,
         Set.copyOf(protections));
   }
 

@@ -55,7 +55,7 @@ final class Drains {
           && replicas.getSegments(worker).stream().allMatch(this::isCheckpointed)) {
         drainingWorkers.remove(worker);
         workers.setCondition(worker, Worker.Condition.DRAINED, true);
-        replicas.markAbandoned(worker);
+
         replicas.removeReplicas(worker);
         timers.scheduleAction(
             SHUTDOWN_DELAY_MILLIS,

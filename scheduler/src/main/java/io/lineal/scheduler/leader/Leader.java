@@ -89,7 +89,8 @@ public final class Leader {
         new ReplicaReconciler(
             config, timers, workers, jobs, replicas, copySpeeds, peerCopies, scopes);
     slowSources =
-        new SlowSources(config, timers, workers, detector, jobs, replicas, scopes, copySpeeds, peerCopies);
+        new SlowSources(
+            config, timers, workers, detector, jobs, replicas, scopes, copySpeeds, peerCopies);
     cleanup = new Cleanup(config, jobTable, outbox, timers, ids);
     lifecycle =
         new JobLifecycle(
@@ -195,6 +196,7 @@ public final class Leader {
     timers.runDueActions();
     membership.checkTimeouts();
     drains.finishDrains();
+    replicaReconciler.restoreSegments();
     reconcileState();
     List.copyOf(jobs.getJobs()).forEach(acceptance::acceptLastHeldBatches);
     reconcileState();

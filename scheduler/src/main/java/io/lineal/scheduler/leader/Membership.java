@@ -112,7 +112,7 @@ final class Membership {
    * restores.
    */
   private void cancelDirectReaders(long lastContactMillis) {
-    reconciler.reconcileReplicas();
+    reconciler.restoreSegments();
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.runnableStages) {
         if (replicas.isWaitingForRestores(run)) {

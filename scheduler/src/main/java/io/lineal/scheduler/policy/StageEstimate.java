@@ -29,7 +29,10 @@ public record StageEstimate(
     double measuredBytes = 1;
     for (StageState stage : job.getStages()) {
       AttemptState attempt = stage.findAttempt();
-      if (attempt != null && attempt.getAcceptedTaskCount() > 0) {
+      // The time of a stage that cannot use all slots is mostly latency.
+      if (attempt != null
+          && attempt.getAcceptedTaskCount() > 0
+          && attempt.getTaskCount() >= slotCount) {
         measuredSeconds += projectAttempt(attempt, slotCount).seconds();
         measuredBytes += (double) stage.getPlan().estimatedBytes();
       }

@@ -117,7 +117,21 @@ public final class CheckpointScopes {
     for (StageRun run : job.getRuns()) {
       if (run.stage.isShuffle() && run.isNeeded() && run.attempt.getAcceptedTaskCount() > 0) {
         evaluateStage(policy, run);
+      } else if (run.stage.isShuffle() && run.isNeeded() && !run.stage.isDeterministic()) {
+        protectFirstBatches(policy, run);
       }
+    }
+  }
+
+  /** The comparison needs an accepted batch, whose loss would already be a rollback. */
+  private void protectFirstBatches(ReplicationPolicy policy, StageRun run) {
+    int stageId = run.stage.getId();
+    if (!isCheckpointed(run) && !lossRate.isEmpty() && policy.shouldAwaitCopies(stageId, 0)) {
+      run.replication.copied = true;
+      run.job.addTimelineEvent(
+          TimelineKind.CHECKPOINT,
+          stageId,
+          "Copying the stage, because outages come faster than it could be rolled back.");
     }
   }
 
@@ -149,7 +163,8 @@ public final class CheckpointScopes {
   /** A decision to copy is final for the attempt, because a partial copy prevents no rollback. */
   private void evaluateStage(ReplicationPolicy policy, StageRun run) {
     int stageId = run.stage.getId();
-     if (run.replication.peerShare > 0 || policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())) {
+    if (run.replication.peerShare > 0
+        || policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())) {
       run.replication.peerShare = policy.computePeerShare(stageId);
     }
     if (run.stage.isDeterministic()) {
@@ -163,13 +178,15 @@ public final class CheckpointScopes {
       compareCopy(policy, run);
     }
     if (isRequiredBeforeAcceptance(run)
-         && !run.replication.copiedTwice
+        && !run.replication.copiedTwice
         && policy.isSecondPeerCopyCheaper(stageId, workers.getConnectedWorkerCount())) {
       run.replication.copiedTwice = true;
       markSegmentsChanged(run);
     }
     // Copies that peers take are limited by the links, which the consumers need too.
- run.replication.acceptsEarly = !CheckpointTargets.mayUsePeers(run) && isRequiredBeforeAcceptance(run)
+    run.replication.acceptsEarly =
+        !CheckpointTargets.mayUsePeers(run)
+            && isRequiredBeforeAcceptance(run)
             && !policy.shouldAwaitCopies(stageId, (double) copySpeeds.getPendingBytes());
   }
 
@@ -205,7 +222,7 @@ public final class CheckpointScopes {
             copySpeeds.estimateUploadMillis(run.getId(), bytesPerSlot).stream()
                 .map(millis -> millis / 1000)
                 .findFirst());
-    if (comparison.isCopyCheaper() ) {
+    if (comparison.isCopyCheaper()) {
       run.replication.copied = true;
       run.job.addTimelineEvent(TimelineKind.CHECKPOINT, stageId, describeDecision(comparison));
       markSegmentsChanged(run);

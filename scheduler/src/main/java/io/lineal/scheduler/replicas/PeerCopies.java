@@ -33,6 +33,11 @@ public final class PeerCopies {
     this.replicas = replicas;
   }
 
+  @Nullable Worker findTarget(BatchId segment) {
+    Copy copy = copies.get(segment);
+    return copy == null ? null : copy.target();
+  }
+
   boolean isInFlight(BatchId segment) {
     return copies.containsKey(segment);
   }
@@ -68,11 +73,10 @@ public final class PeerCopies {
   }
 
   /** Has a checkpoint downloaded by the next worker in turn, so that all links share the work. */
-  void startRestore(StageRun run, BatchId segment) {
-    Worker target = workers.getPlacement().findNextWorker(worker -> !workers.isSlow(worker));
-    if (target != null && !isInFlight(segment)) {
+  void startRestore(StageRun run, BatchId segment, Predicate<Worker> filter) {
+    Worker target = workers.getPlacement().findNextWorker(filter);
+    if (target != null) {
       startCopy(run, new Copy(segment, null, target, timers.getNowMillis()));
-      replicas.getStage(run).changeRestoreCount(1);
     }
   }
 
@@ -99,7 +103,7 @@ public final class PeerCopies {
     copies.remove(copy.segment());
     StageRun run = jobs.findCurrentRun(copy.segment().stage());
     if (run != null && copy.source() == null) {
-      replicas.getStage(run).changeRestoreCount(-1);
+
       replicas.getStage(run).getPublisher().markChanged(copy.segment().tasks().start(), true);
     }
   }

@@ -23,9 +23,6 @@ final class ReplicaChanges {
   /** The changed segments that were just accepted. */
   final Set<BatchId> newSegments = new HashSet<>();
 
-  /** The changed segments of which a holder has stopped serving. */
-  final Set<BatchId> abandonedSegments = new HashSet<>();
-
   /** The batches that wait for their first copy, each with whether a peer may take it. */
   final Map<Execution, Boolean> heldBatches = new LinkedHashMap<>();
 

@@ -104,7 +104,9 @@ public final class ReplicaMap {
   public boolean isWaitingForRestores(StageRun run) {
     int count = 0;
     for (StageAttempt input : run.attempt.getInputs()) {
-      count += getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).getRestoreCount();
+      count +=
+          getStage(Objects.requireNonNull(run.job.findRun(input.stageId())))
+              .getAwaitedRestoreCount();
     }
     return count > MAX_DIRECT_READ_COUNT;
   }
@@ -112,16 +114,6 @@ public final class ReplicaMap {
   /** Derives the availability of a worker's segments after it has stopped or resumed serving. */
   public void updateAvailability(Worker worker) {
     forEachSegment(worker, (run, segment) -> getStage(run).updateAvailability(segment));
-  }
-
-  /** Records that readers must do without the worker from now on. */
-  public void markAbandoned(Worker worker) {
-    getSegments(worker).forEach(this::markAbandoned);
-  }
-
-  void markAbandoned(BatchId segment) {
-    changes.abandonedSegments.add(segment);
-    markChanged(segment);
   }
 
   /**

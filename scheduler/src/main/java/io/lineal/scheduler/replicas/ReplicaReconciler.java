@@ -27,7 +27,6 @@ import java.util.Objects;
  * copies or frees a segment starts here.
  */
 public final class ReplicaReconciler {
-  private final SchedulerConfig config;
   private final Timers timers;
   private final WorkerPool workers;
   private final RunningJobs jobs;
@@ -36,6 +35,7 @@ public final class ReplicaReconciler {
   private final PeerCopies peerCopies;
   private final CheckpointScopes scopes;
   private final UploadRelays relays;
+  private final Restores restores;
   private final UploadHedges hedges;
 
   public ReplicaReconciler(
@@ -47,7 +47,7 @@ public final class ReplicaReconciler {
       CopySpeeds copySpeeds,
       PeerCopies peerCopies,
       CheckpointScopes scopes) {
-    this.config = config;
+    this.restores = new Restores(config, timers, workers, jobs, replicas, peerCopies);
     this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
@@ -79,8 +79,6 @@ public final class ReplicaReconciler {
         }
         if (!segment.checkpointed()) {
           copySegment(run, segment, changes.newSegments.contains(id));
-        } else if (changes.abandonedSegments.contains(id)) {
-          restoreSegment(run, segment);
         }
       }
     }
@@ -110,7 +108,7 @@ public final class ReplicaReconciler {
   private void freeUnlessNeeded(StageRun run, Segment segment, Worker holder) {
     // No stage counts as needed during a commit, although later statements may read it.
     if (segment.checkpointed() || (!run.isNeeded() && !run.job.state.isPublishing())) {
-      replicas.getStage(run).discardReplica(segment, holder);
+      replicas.getStage(run).freeReplica(segment, holder);
     }
   }
 
@@ -213,14 +211,8 @@ public final class ReplicaReconciler {
             && peerCopies.tryStartCopy(run, segment.id(), holder, holders));
   }
 
-  /** Until a checkpoint is restored, every reading batch sends its own requests to the store. */
-  private void restoreSegment(StageRun run, Segment segment) {
-    if (workers.getPlanningSlotCount() >= config.minRestoreSlotCount()
-        && run.isNeeded()
-        && replicas.getStage(run).getHolders(segment).stream()
-            .noneMatch(holder -> replicas.getStage(run).isPrompt(segment, holder))) {
-      peerCopies.startRestore(run, segment.id());
-    }
+  public void restoreSegments() {
+    restores.restoreSegments();
   }
 
   private static void sendUpload(StageRun run, BatchId segment, Worker holder) {

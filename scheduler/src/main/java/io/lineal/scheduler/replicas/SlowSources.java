@@ -1,6 +1,5 @@
 package io.lineal.scheduler.replicas;
 
-import java.util.Objects;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Timers;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -52,7 +52,7 @@ public final class SlowSources {
   private final ReplicaMap replicas;
   private final CheckpointScopes scopes;
   private final CopySpeeds copySpeeds;
- private final PeerCopies peerCopies;
+  private final PeerCopies peerCopies;
   private final Map<JobRun, Map<Worker, SourceDelay>> delaysByJob = new LinkedHashMap<>();
 
   /** When all batches of a consumer began to wait for silent sources. */
@@ -66,7 +66,8 @@ public final class SlowSources {
       RunningJobs jobs,
       ReplicaMap replicas,
       CheckpointScopes scopes,
-      CopySpeeds copySpeeds, PeerCopies peerCopies) {
+      CopySpeeds copySpeeds,
+      PeerCopies peerCopies) {
     this.config = config;
     this.timers = timers;
     this.workers = workers;
@@ -75,7 +76,7 @@ public final class SlowSources {
     this.replicas = replicas;
     this.scopes = scopes;
     this.copySpeeds = copySpeeds;
- this.peerCopies = peerCopies;
+    this.peerCopies = peerCopies;
   }
 
   /**
@@ -288,7 +289,8 @@ public final class SlowSources {
       stage.bypassHolder(segment, source);
       // A copy to a peer that is in flight already crosses the slow link.
       if (!repairPossible && !peerCopies.isInFlight(segment.id())) {
-        replicas.requireUpload(producer, segment, Objects.requireNonNull(stage.findHolder(segment)));
+        replicas.requireUpload(
+            producer, segment, Objects.requireNonNull(stage.findHolder(segment)));
       }
     }
     producer.job.addTimelineEvent(

@@ -10,6 +10,7 @@ import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Worker;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,7 +56,14 @@ public final class StageReplicas {
   private final Set<BatchId> withheldSegments = new LinkedHashSet<>();
 
   private boolean repairPossible;
-  private int restoreCount;
+
+  /** The segments that readers would fetch from the store, one request per batch and segment. */
+  private final Set<BatchId> storeOnlySegments = new LinkedHashSet<>();
+
+  /** The segments whose files were freed on purpose, and so are not restored. */
+  private final Set<BatchId> freedSegments = new HashSet<>();
+
+  private int awaitedRestoreCount;
 
   StageReplicas(Timers timers, ReplicaMap map, StageRun run) {
     this.map = map;
@@ -133,9 +141,7 @@ public final class StageReplicas {
     for (BatchId id : ids) {
       boolean withheld =
           bypassedHolders.getOrDefault(id, Set.of()).stream()
-              .anyMatch(
-                  holder ->
-                      filter.test(id, holder));
+              .anyMatch(holder -> filter.test(id, holder));
       if (withheld ? withheldSegments.add(id) : withheldSegments.remove(id)) {
         updateAvailability(Objects.requireNonNull(attempt.findSegment(id.tasks().start())));
       }
@@ -161,6 +167,12 @@ public final class StageReplicas {
   void discardReplica(Segment segment, Worker holder) {
     removeHolder(segment, holder);
     map.addObsoleteFile(job, holder, segment.id());
+  }
+
+  /** Discards a copy to save disk space. */
+  void freeReplica(Segment segment, Worker holder) {
+    freedSegments.add(segment.id());
+    discardReplica(segment, holder);
   }
 
   /** Follows the accepted recomputation of {@code tasks}, a part of an unreadable segment. */
@@ -196,6 +208,11 @@ public final class StageReplicas {
     boolean served = prompt || (holder != null && holder.isServing() && !replaceable);
     boolean unreadable = !segment.checkpointed() && !served;
     boolean lost = !segment.checkpointed() && holder == null;
+    if (segment.checkpointed() && !prompt && !freedSegments.contains(segment.id())) {
+      storeOnlySegments.add(segment.id());
+    } else {
+      storeOnlySegments.remove(segment.id());
+    }
     TaskRange tasks = segment.getTasks();
     if (lost ? lostSegments.add(tasks.start()) : lostSegments.remove(tasks.start())) {
       job.markChanged();
@@ -216,7 +233,7 @@ public final class StageReplicas {
         tasks.start(),
         !(prompt && segment.checkpointed() && !bypassedHolders.containsKey(segment.id())));
     if (holder != null && !prompt) {
-      map.markAbandoned(segment.id());
+      map.markChanged(segment.id());
     }
   }
 
@@ -247,13 +264,19 @@ public final class StageReplicas {
     return lostSegments.isEmpty() ? null : attempt.findSegment(lostSegments.first());
   }
 
-  int getRestoreCount() {
-    return restoreCount;
+  Set<BatchId> getStoreOnlySegments() {
+    return Collections.unmodifiableSet(storeOnlySegments);
   }
 
-  void changeRestoreCount(int change) {
-    restoreCount += change;
-    job.markChanged();
+  int getAwaitedRestoreCount() {
+    return awaitedRestoreCount;
+  }
+
+  void setAwaitedRestoreCount(int count) {
+    if (awaitedRestoreCount != count) {
+      awaitedRestoreCount = count;
+      job.markChanged();
+    }
   }
 
   boolean isUnreadable(Segment segment) {

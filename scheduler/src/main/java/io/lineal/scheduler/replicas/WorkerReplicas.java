@@ -42,10 +42,10 @@ final class WorkerReplicas {
   }
 
   boolean isUploading(BatchId id) {
- return uploads.containsKey(id) && !hasFailedUpload();
- }
+    return uploads.containsKey(id) && !hasFailedUpload();
+  }
 
- boolean isUploading() {
+  boolean isUploading() {
     return !uploads.isEmpty() && !hasFailedUpload();
   }
 }

@@ -60,7 +60,7 @@ public final class World {
             2_000,
             16 << 10,
             1,
-            6,
+            true,
             removedProtection.getSchedulerProtections());
     this.partitionBytes = random.nextInt(3) == 0 ? 10_000_000 : 100;
     this.warehouse = new Warehouse(this);

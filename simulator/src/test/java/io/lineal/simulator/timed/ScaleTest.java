@@ -61,8 +61,7 @@ class ScaleTest {
 
   @Test
   void restoringCheckpointsSparesTheStoresRequestRate() {
-    SchedulerConfig directReads =
-        SchedulerConfig.DEFAULT.withMinRestoreSlotCount(Integer.MAX_VALUE);
+    SchedulerConfig directReads = SchedulerConfig.DEFAULT.disableRestores();
 
     TimedCluster.Result restored =
         runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.SPREAD);
