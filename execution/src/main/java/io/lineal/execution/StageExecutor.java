@@ -1,5 +1,7 @@
 package io.lineal.execution;
 
+import io.lineal.execution.output.LaterHashPartitioner;
+import io.lineal.execution.output.FrequentKeys;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
@@ -38,6 +40,7 @@ public final class StageExecutor implements AutoCloseable {
   private final BroadcastTables broadcastTables;
   private final BypassPolicy bypassPolicy = new BypassPolicy();
   private final SharedValue<RangeBounds> rangeBounds = new SharedValue<>();
+  private final SharedValue<FrequentKeys> frequentKeys = new SharedValue<>();
 
   /**
    * @param broadcastBudget bounds the broadcast hash tables, which outlive a batch
@@ -85,6 +88,7 @@ public final class StageExecutor implements AutoCloseable {
       }
       boolean mergeTasks =
           partitioning instanceof Partitioning.Hash
+              || partitioning instanceof Partitioning.LaterHash
               || partitioning instanceof Partitioning.KeyRange;
       return runner.runPartialTasks(stage.root(), hasher, mergeTasks);
     }
@@ -125,6 +129,11 @@ public final class StageExecutor implements AutoCloseable {
       case Partitioning.HashOrTask hash ->
           new HashOrTaskPartitioner(
               hash, createKeyHasher(hash.columns(), fingerprintHasher), stage.taskCount());
+      case Partitioning.LaterHash hash ->
+          new LaterHashPartitioner(
+              hash,
+              createKeyHasher(hash.columns(), fingerprintHasher),
+              frequentKeys.getValue(() -> FrequentKeys.readKeys(resources, hash)));
       case Partitioning.ByTask byTask -> new TaskPartitioner(byTask.partitionCount());
       case Partitioning.ByRowId byRowId -> new RowIdPartitioner(byRowId);
       case Partitioning.RoundRobin roundRobin ->

@@ -61,7 +61,7 @@ public final class Planner {
               settings,
               () -> new LateMaterialization(registry, factory),
               new SharedPlanReduction(registry, factory, settings, context.hasRemoteWorkers()),
-              () -> new StagePlanner(source, registry, factory, settings, context.slotCount()));
+              () -> new StagePlanner(source, registry, factory, settings, context));
       return new JobPlan(sql, stages, settings, context.submitTimeMicros(), context.jarUris());
     } catch (StackOverflowError e) {
       // A chain of thousands of operators passes the parser's limit on parentheses.

@@ -31,4 +31,19 @@ public sealed interface Partitioning {
    */
   record KeyRange(List<SortKey> keys, PlanNode.BroadcastRead sample, int partitionCount)
       implements Partitioning {}
+
+  /**
+   * Like {@link Hash}, it gives rows that are equal in {@code columns} one partition. That is the
+   * partition of {@code laterKeys} in a later hash shuffle, unless those keys are frequent.
+   *
+   * @param laterKeys some of {@code columns}, and integer literals
+   * @param frequentKeys the values of the columns in {@code laterKeys} whose rows are partitioned by
+   *     the hash of {@code columns} instead
+   */
+  record LaterHash(
+      List<Integer> columns,
+      List<Expression> laterKeys,
+      PlanNode.BroadcastRead frequentKeys,
+      int partitionCount)
+      implements Partitioning {}
 }

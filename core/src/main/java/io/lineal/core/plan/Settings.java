@@ -31,6 +31,12 @@ public record Settings(Map<String, String> values) {
     NEVER
   }
 
+  public enum CopartitionMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
   public enum LateMaterialization {
     AUTO,
     ALWAYS,
@@ -88,6 +94,13 @@ public record Settings(Map<String, String> values) {
           "0",
           Settings::parseSize,
           "Size of the prefetched data between two workers below which it passes through a relay, so that N workers each ask about 2 x sqrt(N) peers; 0 disables relays.");
+  // AUTO needs workers on other hosts. See journal/copartitioning.md.
+  public static final Key<CopartitionMode> COPARTITION =
+      defineKey(
+          "shuffle.copartition",
+          "auto",
+          value -> CopartitionMode.valueOf(value.toUpperCase(Locale.ROOT)),
+          "Whether DISTINCT or an aggregation is partitioned like a later join, so that most rows stay on their worker: always, never, or auto, by estimated cost.");
   public static final Key<Integer> SCAN_TASKS =
       defineKey(
           "scan.tasks",

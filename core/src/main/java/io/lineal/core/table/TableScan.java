@@ -92,6 +92,11 @@ public record TableScan(
         pairedColumns);
   }
 
+  /** Returns a scan of {@code newColumns} without row ids. */
+  public TableScan withColumns(List<Integer> newColumns) {
+    return new TableScan(tableName, location, snapshotId, format, options, schema, fieldIds, files, newColumns, pruningPredicate);
+  }
+
   public TableScan withFiles(List<InputFile> newFiles) {
     return new TableScan(
         tableName,

@@ -52,6 +52,12 @@ final class OperatorFormatter {
       case Partitioning.HashOrTask hash ->
           "hash of %s, or by task where $%d is NULL"
               .formatted(formatColumns(hash.columns()), hash.nullColumn());
+      case Partitioning.LaterHash hash ->
+          "hash of %s, or of %s for the frequent keys of stage %d"
+              .formatted(
+                  formatExpressions(hash.laterKeys()),
+                  formatColumns(hash.columns()),
+                  hash.frequentKeys().stageId());
       case Partitioning.ByTask _ -> "by task";
       case Partitioning.ByRowId byRowId -> "by row id $" + byRowId.column();
       case Partitioning.RoundRobin _ -> "round-robin";

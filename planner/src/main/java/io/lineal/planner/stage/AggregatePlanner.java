@@ -53,7 +53,7 @@ record AggregatePlanner(StageContext context) {
       // A partial aggregation would not even halve the rows.
       result =
           addAggregate(
-              context.graph().shuffleByHash(input, keys, inputSize),
+              new CopartitionPlanner(context, aggregate).shuffleGroups(input, keys, inputSize),
               aggregate,
               PlanNode.Mode.COMPLETE);
     } else {
@@ -83,7 +83,7 @@ record AggregatePlanner(StageContext context) {
             context.estimateSize(aggregate.input()).rowCount(),
             groups.rowCount() * context.sizing().slotCount());
     Fragment shuffled =
-        context.graph().shuffleByHash(partial, keys, new Estimate(rowCount, groups.columns()));
+        new CopartitionPlanner(context, aggregate).shuffleGroups(partial, keys, new Estimate(rowCount, groups.columns()));
     List<AggregateCall> calls = new ArrayList<>();
     for (Aggregation call : aggregate.aggregations()) {
       calls.add(createCall(call, shuffled.getIndexes(states.get(calls.size())), null));

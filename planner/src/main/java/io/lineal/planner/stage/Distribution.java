@@ -13,12 +13,18 @@ import java.util.stream.IntStream;
  *
  * @param hashKeys for each key of the hash partitioning, the columns that have its value; empty if
  *     the rows are not partitioned by hash
+ * @param isPlainHash whether a hash shuffle of another input by equal keys has the same partitions
  */
-record Distribution(List<Set<ColumnReference>> hashKeys) {
-  static final Distribution ARBITRARY = new Distribution(List.of());
+record Distribution(List<Set<ColumnReference>> hashKeys, boolean isPlainHash) {
+  static final Distribution ARBITRARY = new Distribution(List.of(), true);
 
   static Distribution createHash(List<ColumnReference> keys) {
-    return new Distribution(Lists.map(keys, Set::of));
+    return new Distribution(Lists.map(keys, Set::of), true);
+  }
+
+  /** Returns a distribution that guarantees only that equal {@code keys} share a task. */
+  static Distribution createGrouping(List<ColumnReference> keys) {
+    return new Distribution(Lists.map(keys, Set::of), false);
   }
 
   /** Returns the index in {@code keys} of each hash key; empty unless all are among them. */
@@ -36,7 +42,7 @@ record Distribution(List<Set<ColumnReference>> hashKeys) {
 
   /** Returns whether the rows are partitioned by exactly {@code keys}, in this order. */
   boolean isHashedBy(List<ColumnReference> keys) {
-    return keys.size() == hashKeys.size()
+    return isPlainHash && keys.size() == hashKeys.size()
         && IntStream.range(0, keys.size()).allMatch(i -> hashKeys.get(i).contains(keys.get(i)));
   }
 
@@ -49,11 +55,11 @@ record Distribution(List<Set<ColumnReference>> hashKeys) {
                 Set.copyOf(
                     Lists.concat(
                         members,
-                        Lists.select(columns, Lists.findIndexes(sources, members::contains))))));
+                        Lists.select(columns, Lists.findIndexes(sources, members::contains))))), isPlainHash);
   }
 
   Distribution retainColumns(List<ColumnReference> columns) {
     return new Distribution(
-        Lists.map(hashKeys, members -> Set.copyOf(Lists.filter(members, columns::contains))));
+        Lists.map(hashKeys, members -> Set.copyOf(Lists.filter(members, columns::contains))), isPlainHash);
   }
 }

@@ -68,6 +68,14 @@ final class JoinPlanner {
     boolean tiny = findTinyInput() != null;
     boolean small =
         canBroadcast(leftIsBuilt) && getByteCount(build.plan()) <= context.broadcastThreshold();
+    if (!tiny && !small) {
+      context
+          .laterKeys()
+          .announceShuffle(join.left(), Lists.map(equalities, EquiCondition::left), context);
+      context
+          .laterKeys()
+          .announceShuffle(join.right(), Lists.map(equalities, EquiCondition::right), context);
+    }
     Fragment probeInput = planSide(probe, tiny || small ? preferredKeys : getHashKeys(probe));
     Fragment buildInput;
     if (tiny
@@ -193,6 +201,7 @@ final class JoinPlanner {
     List<Integer> indexes = input.distribution().matchKeys(getHashKeys(side));
     boolean usable =
         !input.isSingleTask()
+            && input.distribution().isPlainHash()
             && context.hasEnoughValues(
                 Lists.select(side.keys(), indexes),
                 getHashKeys(side),

@@ -24,6 +24,7 @@ record StageContext(
     Estimator estimator,
     TaskSizing sizing,
     StageGraph graph,
+    LaterKeys laterKeys,
     long broadcastThreshold,
     BiFunction<LogicalNode, List<ColumnReference>, Fragment> inputPlanner) {
   /** With this many distinct keys per slot, hashing spreads the rows evenly. */

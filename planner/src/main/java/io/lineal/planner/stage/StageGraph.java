@@ -127,9 +127,11 @@ final class StageGraph {
       Estimate size,
       String name) {
     List<PlanNode> sampleReads =
-        partitioning.apply(1) instanceof Partitioning.KeyRange range
-            ? List.of(range.sample())
-            : List.of();
+        switch (partitioning.apply(1)) {
+          case Partitioning.KeyRange range -> List.of(range.sample());
+          case Partitioning.LaterHash hash -> List.of(hash.frequentKeys());
+          default -> List.of();
+        };
     addDraft(
         new Draft(
             producer,
@@ -183,7 +185,12 @@ final class StageGraph {
     return drafts.stream().mapToDouble(draft -> draft.fragment().traits().inputBytes()).sum()
         + SHUFFLE_WRITE_COST * shuffledBytes
         + sortCost
-        + (double) STAGE_COST_PER_SLOT * sizing.slotCount() * drafts.size();
+        + getStageCost() * drafts.size();
+  }
+
+  /** Returns the bytes that the slots could read while a stage starts and ends. */
+  double getStageCost() {
+    return (double) STAGE_COST_PER_SLOT * sizing.slotCount();
   }
 
   private void addDraft(Draft draft) {

@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.PlanningContext;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -49,6 +50,7 @@ public final class StagePlanner {
   private final Settings settings;
   private final TaskSizing sizing;
   private final StageGraph graph;
+  private final LaterKeys laterKeys;
   private final Estimator estimator = new Estimator();
   private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
   private final SharedKeys sharedKeys = new SharedKeys();
@@ -60,12 +62,13 @@ public final class StagePlanner {
       ColumnRegistry registry,
       ExpressionFactory factory,
       Settings settings,
-      int slotCount) {
+      PlanningContext planningContext) {
     this.source = source;
     this.registry = registry;
     this.factory = factory;
     this.settings = settings;
-    sizing = new TaskSizing(Math.max(slotCount, 1));
+    sizing = new TaskSizing(Math.max(planningContext.slotCount(), 1));
+    laterKeys = new LaterKeys(settings, planningContext.hasRemoteWorkers());
     graph = new StageGraph(settings, sizing);
   }
 
@@ -93,6 +96,7 @@ public final class StagePlanner {
         estimator,
         sizing,
         graph,
+        laterKeys,
         settings.getValue(Settings.BROADCAST_THRESHOLD),
         this::planFragment);
   }
@@ -160,8 +164,9 @@ public final class StagePlanner {
     Fragment stored = sharedStages.get(shared);
     if (stored == null) {
       Estimate size = estimator.estimateSize(shared.getPlan());
-      Fragment producer = planFragment(shared.getPlan(), List.of());
       List<ColumnReference> keys = sharedKeys.chooseKeys(shared, createContext());
+      laterKeys.announceShuffle(shared.getPlan(), keys, createContext());
+      Fragment producer = planFragment(shared.getPlan(), List.of());
       if (producer.root() instanceof PlanNode.ShuffleRead) {
         stored = producer;
       } else if (keys.isEmpty()) {

@@ -97,12 +97,12 @@ final class OwnerPlanner {
         return plan;
       }
     }
-    if (isCoPartitioned(largest, stage)) {
+    if (isCoPartitioned(largest, stage.taskCount())) {
       List<OwnedRange> plan = plans.getOrDefault(largest.getId(), List.of());
       if (largest.isSealed()) {
         return listWriters(largest, stage);
       }
-      return plan.isEmpty() ? null : plan;
+      return plan.isEmpty() ? null : scaleRanges(plan, largest, stage);
     }
     long[] bytes = new long[stage.taskCount()];
     for (StageState producer : producers) {
@@ -138,8 +138,9 @@ final class OwnerPlanner {
     long meanBytes = Arrays.stream(bytes).sum() / bytes.length;
     boolean hashed =
         producer.getPlan().output() instanceof StageOutput.Shuffle shuffle
-            && shuffle.partitioning() instanceof Partitioning.Hash
-            && !isCoPartitioned(attempt, bytes.length);
+            && (shuffle.partitioning() instanceof Partitioning.Hash
+                || shuffle.partitioning() instanceof Partitioning.LaterHash)
+            && !isCoPartitioned(producer, bytes.length);
     Arrays.setAll(
         bytes,
         index -> bytes[index] + (long) (remainder * (double) (hashed ? bytes[index] : meanBytes)));
@@ -163,20 +164,19 @@ final class OwnerPlanner {
         : node.getInputs().stream().flatMap(OwnerPlanner::listRowIdScans);
   }
 
-  private static boolean isCoPartitioned(StageState producer, StagePlan consumer) {
-    return producer.getPlan().taskCount() == consumer.taskCount()
-        && isCoPartitioned(producer.getAttempt(), consumer.taskCount());
-  }
-
-  /** Returns whether most bytes stay in the partitions that have the indexes of their tasks. */
-  private static boolean isCoPartitioned(AttemptState producer, int partitionCount) {
+  /** Returns whether most bytes stay in partitions at the relative position of their tasks. */
+  private static boolean isCoPartitioned(StageState producer, int partitionCount) {
+    int taskCount = producer.getPlan().taskCount();
     double excessBytes = 0;
     double totalBytes = 0;
-    for (Segment segment : producer.getSegments().stream().limit(SAMPLE_SEGMENT_COUNT).toList()) {
+    for (Segment segment : producer.getAttempt().getSegments().stream().limit(SAMPLE_SEGMENT_COUNT).toList()) {
       long[] bucketBytes = segment.sizes().bucketBytes();
-      if (bucketBytes.length > 0 && segment.getTasks().end() <= partitionCount) {
-        int start = PartitionSizes.getBucket(segment.getTasks().start(), partitionCount);
-        int end = PartitionSizes.getBucket(segment.getTasks().end() - 1, partitionCount) + 1;
+      TaskRange tasks = segment.getTasks();
+      if (bucketBytes.length > 0 && tasks.end() <= taskCount) {
+        long firstPartition = (long) tasks.start() * partitionCount / taskCount;
+        long lastPartition = Math.ceilDiv((long) tasks.end() * partitionCount, taskCount) - 1;
+        int start = PartitionSizes.getBucket((int) firstPartition, partitionCount);
+        int end = PartitionSizes.getBucket((int) lastPartition, partitionCount) + 1;
         double segmentBytes = (double) segment.sizes().sumBytes();
         excessBytes +=
             (double) Arrays.stream(bucketBytes, start, end).sum()
@@ -187,13 +187,13 @@ final class OwnerPlanner {
     return excessBytes > totalBytes / 3;
   }
 
-  /** Gives each task of {@code stage} to the worker that ran the same task of {@code earlier}. */
+  /** Gives each task of {@code stage} to the worker that ran the same share of {@code earlier}. */
   private List<OwnedRange> listWriters(StageState earlier, StagePlan stage) {
     List<OwnedRange> ranges = new ArrayList<>();
     for (Segment segment : earlier.getAttempt().getSegments()) {
       Worker writer = workers.findWorker(segment.workerId());
       TaskRange tasks = segment.getTasks();
-      if (writer != null && tasks.end() <= stage.taskCount()) {
+      if (writer != null && tasks.end() <= earlier.getPlan().taskCount()) {
         if (!ranges.isEmpty()
             && ranges.getLast().owner().equals(writer)
             && ranges.getLast().tasks().end() == tasks.start()) {
@@ -202,7 +202,22 @@ final class OwnerPlanner {
         ranges.add(new OwnedRange(tasks, writer));
       }
     }
-    return ranges;
+    return scaleRanges(ranges, earlier, stage);
+  }
+
+  /** A hash has the same relative position among any number of partitions. */
+  private static List<OwnedRange> scaleRanges(
+      List<OwnedRange> ranges, StageState earlier, StagePlan stage) {
+    double scale = (double) stage.taskCount() / earlier.getPlan().taskCount();
+    List<OwnedRange> scaled = new ArrayList<>();
+    for (OwnedRange range : ranges) {
+      int start = (int) Math.round(scale * range.tasks().start());
+      int end = (int) Math.round(scale * range.tasks().end());
+      if (start < end) {
+        scaled.add(new OwnedRange(new TaskRange(start, end), range.owner()));
+      }
+    }
+    return scaled;
   }
 
   /** Gives each worker one range, whose bytes are in proportion to the worker's throughput. */
