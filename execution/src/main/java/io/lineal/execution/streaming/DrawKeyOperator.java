@@ -1,5 +1,6 @@
 package io.lineal.execution.streaming;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.FloatNormalizer;
 import io.lineal.core.column.LongColumn;
@@ -43,6 +44,7 @@ public final class DrawKeyOperator implements Operator {
   private final ExternalSorter positionSorter;
   private OccurrenceCounts counts = new OccurrenceCounts();
   private long taskSalt;
+  private long nextPosition;
 
   public DrawKeyOperator(BatchResources resources, Operator input, PlanNode.DrawKey node) {
     this.resources = resources;
@@ -60,6 +62,10 @@ public final class DrawKeyOperator implements Operator {
   public PageSource openTask(int taskIndex) {
     clearCounts();
     taskSalt = node.includesTask() ? Hashes.mix(taskIndex + 1) : 0;
+    if (node.hashedColumns().isEmpty()) {
+      nextPosition = 0;
+      return input.openTask(taskIndex).transformPages(this::appendPositionKeys);
+    }
     PeekingSource pages = new PeekingSource(input.openTask(taskIndex));
     PageSource untilFull =
         () -> reservation.tryReserveGrowth(counts.getRetainedBytes()) ? pages.nextPage() : null;
@@ -74,6 +80,18 @@ public final class DrawKeyOperator implements Operator {
     for (int row = 0; row < keys.length; row++) {
       keys[row] = createKey(keys[row], counts.getAndIncrement(keys[row]));
     }
+    return page.appendColumns(createColumn(keys));
+  }
+
+  /** Without hashed columns all rows are equal, so a row's occurrence index is its position. */
+  private Page appendPositionKeys(Page page) {
+    long rowHash = hasher.hashRows(new Page(1, new Column[0]))[0];
+    long firstPosition = nextPosition;
+    long[] keys = Heap.allocateLongs(page.rowCount());
+    for (int row = 0; row < keys.length; row++) {
+      keys[row] = createKey(rowHash, firstPosition + row);
+    }
+    nextPosition += keys.length;
     return page.appendColumns(createColumn(keys));
   }
 

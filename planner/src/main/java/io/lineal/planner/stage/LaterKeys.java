@@ -89,10 +89,16 @@ final class LaterKeys {
     if (key instanceof ColumnReference || isIntegerLiteral(key)) {
       return key;
     }
+    List<Expression> arguments = Expressions.getArguments(key);
+    // A shared plan's filter sets keys to NULL, and keeps those rows on their worker itself.
+    if (Expressions.isCall(key, "case")
+        && arguments.size() == 3
+        && Expressions.isNull(arguments.getLast())) {
+      return predictValue(arguments.get(1));
+    }
     if (!(key instanceof Call call) || !call.type().isIntegral()) {
       return null;
     }
-    List<Expression> arguments = call.arguments();
     if (Casts.isLossless(call) && arguments.getFirst().type().isIntegral()) {
       return predictValue(arguments.getFirst());
     }
