@@ -126,7 +126,7 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
             true,
             Fragment.getTypes(drawnColumns));
     Estimate inputSize = context.estimateSize(aggregate.input());
-    int partitionCount = context.sizing().countForState(inputSize.getByteCount());
+    int partitionCount = Math.max(context.graph().getConfiguredPartitionCount(), context.sizing().countForState(inputSize.getByteCount()));
     double fraction =
         Math.min(1, SAMPLE_ROWS_PER_PARTITION * partitionCount / inputSize.rowCount());
     Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));

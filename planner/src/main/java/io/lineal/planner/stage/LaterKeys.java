@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.SeededCalls;
+import io.lineal.planner.logical.Plans;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -54,6 +56,7 @@ final class LaterKeys {
       return;
     }
     switch (plan) {
+      case Filter _, Project _ when hasTaskDependentDraw(plan) -> {}
       case Aggregate aggregate -> keysByAggregate.put(aggregate, predicted);
       case Filter filter -> announceShuffle(filter.input(), predicted, context);
       case Project project -> {
@@ -73,6 +76,17 @@ final class LaterKeys {
       }
       default -> {}
     }
+  }
+
+  /** A seeded draw hashes the task index, unless its input has all keys of the aggregation. */
+  private static boolean hasTaskDependentDraw(LogicalNode plan) {
+    LogicalNode input = plan.getInputs().getFirst();
+    return SeededCalls.hasCall(plan)
+        && Plans.listNodes(input).stream()
+            .anyMatch(
+                node ->
+                    node instanceof Aggregate aggregate
+                        && !input.getColumns().containsAll(aggregate.keys()));
   }
 
   /** A join keeps the rows of {@code probe} in their tasks if it broadcasts {@code build}. */

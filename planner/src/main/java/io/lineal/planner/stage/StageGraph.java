@@ -62,8 +62,13 @@ final class StageGraph {
     sourceBytes += byteCount;
   }
 
+  /** Returns 0 if the count is automatic. */
+  int getConfiguredPartitionCount() {
+    return settings.getValue(Settings.SHUFFLE_PARTITIONS);
+  }
+
   boolean hasExactPartitionCount() {
-    return settings.getValue(Settings.SHUFFLE_PARTITIONS) > 1;
+    return getConfiguredPartitionCount() > 1;
   }
 
   /** Returns whether {@code fragment} runs as one task, and if so keeps it that way. */

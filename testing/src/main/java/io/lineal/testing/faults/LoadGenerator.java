@@ -146,6 +146,10 @@ final class LoadGenerator {
       settings.put("shuffle.prefetch", "always");
       settings.put("shuffle.relay_threshold", marker % 8 == 0 ? "1g" : "0");
     }
+    if (marker % 5 < 2) {
+      // A local cluster has no network, so the default would never do this.
+      settings.put("shuffle.copartition", "always");
+    }
     settings.putAll(workload.getSettings());
     List<ExpectedOutput> outputs = data.getExpectedOutputs(workload, clientIndex);
     String script =

@@ -124,6 +124,7 @@ class ArrivalOrderTest {
         PlanRunner.createCatalog(directory),
         Map.of(
             "shuffle.partitions", String.valueOf(random.nextInt(1, 8)),
+            "shuffle.copartition", "always",
             "scan.tasks", String.valueOf(random.nextInt(1, 5)),
             "join.broadcast_threshold", random.nextBoolean() ? "0" : "32m"));
   }

@@ -177,6 +177,7 @@ class CallCountTest {
     Map<String, String> settings =
         Map.of(
             "shuffle.partitions", Integer.toString(random.nextInt(1, 6)),
+            "shuffle.copartition", "always",
             "scan.tasks", Integer.toString(random.nextInt(1, 4)),
             "join.broadcast_threshold", random.nextBoolean() ? "0" : "32m");
     return PlanRunner.planQuery(sql, PlanRunner.createCatalog(directory), settings, functions);

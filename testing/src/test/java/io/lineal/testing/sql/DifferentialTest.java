@@ -72,6 +72,7 @@ class DifferentialTest {
         Map.of(
             "shuffle.partitions", chooseElement(random, "1", "2", "7", "31"),
             "scan.tasks", chooseElement(random, "1", "3", "5"),
+            "shuffle.copartition", seed % 5 == 0 ? "auto" : "always",
             "join.shared_filter", seed % 3 == 0 ? "auto" : "always",
             "scan.late_materialization", seed % 2 == 0 ? "auto" : "always",
             "join.broadcast_threshold", chooseElement(random, "0", "1k", "32m", "32m"));

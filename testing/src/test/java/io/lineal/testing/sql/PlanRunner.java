@@ -109,6 +109,27 @@ final class PlanRunner {
     return tableNames.stream().mapToLong(name -> runner.scannedRows.getOrDefault(name, 0L)).sum();
   }
 
+  /** Returns the number of rows that each task of a stage writes to each partition. */
+  static long[][] countShuffledRows(JobPlan plan, int stageId, Path spillDirectory) {
+    PlanRunner runner = new PlanRunner(plan, 0, 1L << 30, spillDirectory);
+    plan.stages().subList(0, stageId).forEach(runner::runStage);
+    StagePlan stage = plan.getStage(stageId);
+    List<List<Page>> partitions = runner.partitionsByStage.get(stageId);
+    long[][] rowCounts = new long[stage.taskCount()][];
+    try (StageExecutor executor =
+        new StageExecutor(plan, stageId, FUNCTIONS, new MemoryBudget(runner.memoryBytes))) {
+      for (int task = 0; task < rowCounts.length; task++) {
+        partitions.forEach(List::clear);
+        executor.executeBatch(runner.new Batch(stage, new TaskRange(task, task + 1), Map.of()));
+        rowCounts[task] =
+            partitions.stream()
+                .mapToLong(pages -> pages.stream().mapToLong(Page::rowCount).sum())
+                .toArray();
+      }
+    }
+    return rowCounts;
+  }
+
   /** Splits inputs as {@link #runPlanWithSplits} does if {@code seed} is odd. */
   static List<List<Object>> runPlanWithFunctions(
       JobPlan plan, Functions functions, long seed, Path spillDirectory) {
