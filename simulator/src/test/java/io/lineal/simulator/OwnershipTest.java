@@ -108,6 +108,40 @@ class OwnershipTest {
     assertThat(getPrefetchedRanges(2)).containsOnlyKeys(1L, 2L);
   }
 
+  @Test
+  void aConsumerWithFewerTasksRunsWhereItsRowsWereWritten() {
+    int ratio = 5;
+    int partitionCount = TASK_COUNT / ratio;
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC)
+        .setPartitionCount(partitionCount)
+        .setEstimatedBytes(TASK_COUNT * TASK_BYTES);
+    plan.addStage(DETERMINISTIC, 1).setTaskCount(partitionCount).writeTable("output", 0);
+    cluster.submitJob(plan);
+    long[] writerIds = new long[TASK_COUNT];
+    while (cluster.findAssignment(next -> next.getStageId() == 1).isPresent()) {
+      Assignment assignment = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+      TaskRange tasks = assignment.getBatch().tasks();
+      long[] partitionBytes = new long[partitionCount];
+      for (int task = tasks.start(); task < tasks.end(); task++) {
+        partitionBytes[task / ratio] += TASK_BYTES;
+        writerIds[task] = assignment.workerId();
+      }
+      cluster.reportSuccess(
+          assignment,
+          new TaskResults(new long[tasks.getTaskCount()], new long[tasks.getTaskCount()]),
+          PartitionSizes.summarize(partitionBytes));
+    }
+
+    assertThat(cluster.assignments).hasSizeGreaterThanOrEqualTo(6);
+    for (Assignment assignment : cluster.assignments) {
+      TaskRange tasks = assignment.getBatch().tasks();
+      for (int task = tasks.start(); task < tasks.end(); task++) {
+        assertThat(assignment.workerId()).isEqualTo(writerIds[task * ratio + ratio / 2]);
+      }
+    }
+  }
+
   private void submitJob(Determinism determinism) {
     PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
     plan.addStage(determinism).setEstimatedBytes(TASK_COUNT * TASK_BYTES);

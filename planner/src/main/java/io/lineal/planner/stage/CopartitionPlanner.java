@@ -25,10 +25,8 @@ import org.jspecify.annotations.Nullable;
  * partition too large. See journal/copartitioning.md.
  */
 record CopartitionPlanner(StageContext context, Aggregate aggregate) {
-  private static final int SAMPLE_ROWS_PER_PARTITION = 8;
-
-  /** A key is frequent if it alone would fill two partitions. */
-  private static final int MIN_FREQUENT_COUNT = 2 * SAMPLE_ROWS_PER_PARTITION;
+  /** A key with this many sampled rows is frequent, since it alone would fill a partition. */
+  private static final int SAMPLE_ROWS_PER_PARTITION = 16;
 
   private static final int SAMPLE_STAGE_COUNT = 2;
 
@@ -148,7 +146,7 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
                 PlanNode.Mode.COMPLETE)
             .addFilter(
                 Expressions.createPredicate(
-                    ">=", count.column(), Expressions.createBigint(MIN_FREQUENT_COUNT)))
+                    ">=", count.column(), Expressions.createBigint(SAMPLE_ROWS_PER_PARTITION)))
             .selectColumns(columns)
             .addStep("find frequent keys");
     Estimate keySize = new Estimate(partitionCount, inputSize.columns());

@@ -1,7 +1,6 @@
 package io.lineal.planner.stage;
 
 import io.lineal.planner.logical.SeededCalls;
-import io.lineal.planner.logical.Plans;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -59,13 +58,7 @@ final class LaterKeys {
       case Filter _, Project _ when hasTaskDependentDraw(plan) -> {}
       case Aggregate aggregate -> keysByAggregate.put(aggregate, predicted);
       case Filter filter -> announceShuffle(filter.input(), predicted, context);
-      case Project project -> {
-        Map<ColumnReference, Expression> definitions = project.getDefinitions();
-        announceShuffle(
-            project.input(),
-            Lists.map(predicted, key -> definitions.getOrDefault(key, key)),
-            context);
-      }
+      case Project project -> announceShuffle(project.input(), findSources(predicted, project), context);
       case Join join -> {
         if (join.kind() != JoinKind.FULL) {
           announceToProbe(join.left(), join.right(), predicted, context);
@@ -81,12 +74,22 @@ final class LaterKeys {
   /** A seeded draw hashes the task index, unless its input has all keys of the aggregation. */
   private static boolean hasTaskDependentDraw(LogicalNode plan) {
     LogicalNode input = plan.getInputs().getFirst();
-    return SeededCalls.hasCall(plan)
-        && Plans.listNodes(input).stream()
-            .anyMatch(
-                node ->
-                    node instanceof Aggregate aggregate
-                        && !input.getColumns().containsAll(aggregate.keys()));
+    return SeededCalls.hasCall(plan) && !includesGroupKeys(input, input.getColumns());
+  }
+
+  private static boolean includesGroupKeys(LogicalNode plan, List<? extends Expression> columns) {
+    return switch (plan) {
+      case Aggregate aggregate -> columns.containsAll(aggregate.keys());
+      case Project project -> includesGroupKeys(project.input(), findSources(columns, project));
+      case Filter _, Join _ ->
+          plan.getInputs().stream().allMatch(input -> includesGroupKeys(input, columns));
+      default -> true;
+    };
+  }
+
+  private static List<Expression> findSources(List<? extends Expression> values, Project project) {
+    Map<ColumnReference, Expression> definitions = project.getDefinitions();
+    return Lists.map(values, value -> definitions.getOrDefault(value, value));
   }
 
   /** A join keeps the rows of {@code probe} in their tasks if it broadcasts {@code build}. */
@@ -116,10 +119,10 @@ final class LaterKeys {
     if (Casts.isLossless(call) && arguments.getFirst().type().isIntegral()) {
       return predictValue(arguments.getFirst());
     }
-    // The conditions of a CASE are BOOLEAN, so its integer literals are results.
+    // Conditions are BOOLEAN, so the integer literals are results.
     List<Expression> constants = Lists.filter(arguments, LaterKeys::isIntegerLiteral);
     boolean hasAlternatives =
-        Expressions.isCall(call, "case") || Expressions.isCall(call, "coalesce");
+        List.of("case", "if", "coalesce").contains(call.function());
     return hasAlternatives && constants.size() == 1 ? constants.getFirst() : null;
   }
 

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Builds stage graphs without operators. Every shuffle has the same partition count. */
+/** Builds stage graphs without operators. Shuffles share a default partition count. */
 public final class PlanBuilder {
   private static final PlanNode NO_OPERATOR = new PlanNode.Values(List.of(), List.of());
 
@@ -42,7 +42,13 @@ public final class PlanBuilder {
       return this;
     }
 
-    /** Applies only to a stage whose inputs are all broadcast. */
+    /** Consumers that are not broadcast need this task count. */
+    public Stage setPartitionCount(int count) {
+      output = new StageOutput.Shuffle(new Partitioning.Hash(List.of(), count));
+      return this;
+    }
+
+    /** Must equal the partition count of each input that is not broadcast. */
     public Stage setTaskCount(int count) {
       taskCount = count;
       return this;

@@ -10,6 +10,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
+import io.lineal.planner.explain.Explainer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,8 +73,8 @@ class CopartitionTest {
           true  | SELECT s.id, v.id FROM s LEFT JOIN v ON s.x = v.x AND CAST(s.salt AS BIGINT) = v.id
           true  | SELECT s.id, c FROM s LEFT JOIN (SELECT k, salt, count(*) AS c FROM s JOIN v USING (k, salt) GROUP BY ALL) USING (k, salt)
           true  | SELECT a.*, v.id FROM (SELECT k, id, count(*) AS c FROM events GROUP BY ALL) a LEFT JOIN v ON a.k = v.k AND coalesce(nullif(c, 1), 0) = v.salt
-          true  | SELECT a.id, v.id FROM (SELECT DISTINCT id, k FROM lines WHERE payload > '4') a LEFT JOIN v ON a.k = v.k AND IF(a.id > 9, 0, a.id) = v.salt
-          true  | SELECT a.id, r, v.id FROM (SELECT *, rand(1) AS r FROM s) a LEFT JOIN v USING (k, salt)
+          true  | SELECT a.id, v.id FROM (SELECT DISTINCT id, k FROM lines WHERE payload > '4') a LEFT JOIN v ON a.k = v.k AND IF(a.id > 9, 0, length(a.k)) = v.salt
+          true  | SELECT a.*, v.id FROM (SELECT *, rand(1) AS r FROM s) a LEFT JOIN v USING (k, salt)
           false | SELECT a.k, r, v.id FROM (SELECT k, salt, rand(1) AS r FROM s) a LEFT JOIN v USING (k, salt)
           false | SELECT u.id, v.id FROM u LEFT JOIN v ON u.k = v.k AND u.id % 2 = v.salt
           false | SELECT c, v.id FROM (SELECT k, name, count(*) AS c FROM events GROUP BY ALL) a LEFT JOIN v ON c = v.id
@@ -82,7 +83,7 @@ class CopartitionTest {
     List<String> expected = formatRows(PlanRunner.runPlan(planQuery(sql, "never", "never"), directory));
     assertThat(expected).isNotEmpty();
     JobPlan plan = planQuery(sql, "always", "never");
-    assertThat(listCopartitionedStages(plan)).hasSize(isCopartitioned ? 1 : 0);
+    assertThat(listCopartitionedStages(plan)).as(Explainer.formatText(plan)).hasSize(isCopartitioned ? 1 : 0);
     assertThat(formatRows(PlanRunner.runPlanWithSplits(plan, 1, directory))).isEqualTo(expected);
     if (!sql.contains("rand")) {
       assertThat(formatRows(PlanRunner.runPlan(planQuery(sql, "always", "always"), directory)))
