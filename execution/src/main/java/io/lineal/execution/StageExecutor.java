@@ -1,7 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.execution.output.LaterHashPartitioner;
-import io.lineal.execution.output.FrequentKeys;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
@@ -15,8 +13,10 @@ import io.lineal.core.task.TaskResults;
 import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.key.RowHasher;
+import io.lineal.execution.output.FrequentKeys;
 import io.lineal.execution.output.HashOrTaskPartitioner;
 import io.lineal.execution.output.HashPartitioner;
+import io.lineal.execution.output.LaterHashPartitioner;
 import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.RangeBounds;
 import io.lineal.execution.output.RangePartitioner;

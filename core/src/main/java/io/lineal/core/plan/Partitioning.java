@@ -37,8 +37,8 @@ public sealed interface Partitioning {
    * partition of {@code laterKeys} in a later hash shuffle, unless those keys are frequent.
    *
    * @param laterKeys some of {@code columns}, and integer literals
-   * @param frequentKeys the values of the columns in {@code laterKeys} whose rows are partitioned by
-   *     the hash of {@code columns} instead
+   * @param frequentKeys the values of the columns in {@code laterKeys} whose rows are partitioned
+   *     by the hash of {@code columns} instead
    */
   record LaterHash(
       List<Integer> columns,

@@ -94,7 +94,17 @@ public record TableScan(
 
   /** Returns a scan of {@code newColumns} without row ids. */
   public TableScan withColumns(List<Integer> newColumns) {
-    return new TableScan(tableName, location, snapshotId, format, options, schema, fieldIds, files, newColumns, pruningPredicate);
+    return new TableScan(
+        tableName,
+        location,
+        snapshotId,
+        format,
+        options,
+        schema,
+        fieldIds,
+        files,
+        newColumns,
+        pruningPredicate);
   }
 
   public TableScan withFiles(List<InputFile> newFiles) {

@@ -83,7 +83,8 @@ record AggregatePlanner(StageContext context) {
             context.estimateSize(aggregate.input()).rowCount(),
             groups.rowCount() * context.sizing().slotCount());
     Fragment shuffled =
-        new CopartitionPlanner(context, aggregate).shuffleGroups(partial, keys, new Estimate(rowCount, groups.columns()));
+        new CopartitionPlanner(context, aggregate)
+            .shuffleGroups(partial, keys, new Estimate(rowCount, groups.columns()));
     List<AggregateCall> calls = new ArrayList<>();
     for (Aggregation call : aggregate.aggregations()) {
       calls.add(createCall(call, shuffled.getIndexes(states.get(calls.size())), null));

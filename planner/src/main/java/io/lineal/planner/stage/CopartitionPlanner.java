@@ -1,7 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.Plans;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -14,7 +12,9 @@ import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.statistics.Estimate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +124,10 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
             true,
             Fragment.getTypes(drawnColumns));
     Estimate inputSize = context.estimateSize(aggregate.input());
-    int partitionCount = Math.max(context.graph().getConfiguredPartitionCount(), context.sizing().countForState(inputSize.getByteCount()));
+    int partitionCount =
+        Math.max(
+            context.graph().getConfiguredPartitionCount(),
+            context.sizing().countForState(inputSize.getByteCount()));
     double fraction =
         Math.min(1, SAMPLE_ROWS_PER_PARTITION * partitionCount / inputSize.rowCount());
     Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));

@@ -42,7 +42,8 @@ record Distribution(List<Set<ColumnReference>> hashKeys, boolean isPlainHash) {
 
   /** Returns whether the rows are partitioned by exactly {@code keys}, in this order. */
   boolean isHashedBy(List<ColumnReference> keys) {
-    return isPlainHash && keys.size() == hashKeys.size()
+    return isPlainHash
+        && keys.size() == hashKeys.size()
         && IntStream.range(0, keys.size()).allMatch(i -> hashKeys.get(i).contains(keys.get(i)));
   }
 
@@ -55,11 +56,13 @@ record Distribution(List<Set<ColumnReference>> hashKeys, boolean isPlainHash) {
                 Set.copyOf(
                     Lists.concat(
                         members,
-                        Lists.select(columns, Lists.findIndexes(sources, members::contains))))), isPlainHash);
+                        Lists.select(columns, Lists.findIndexes(sources, members::contains))))),
+        isPlainHash);
   }
 
   Distribution retainColumns(List<ColumnReference> columns) {
     return new Distribution(
-        Lists.map(hashKeys, members -> Set.copyOf(Lists.filter(members, columns::contains))), isPlainHash);
+        Lists.map(hashKeys, members -> Set.copyOf(Lists.filter(members, columns::contains))),
+        isPlainHash);
   }
 }

@@ -1,6 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.SeededCalls;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -15,6 +14,7 @@ import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.SeededCalls;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * prediction only moves more rows between workers.
  */
 final class LaterKeys {
-  private final Map<Aggregate, List<Expression>> keysByAggregate = new IdentityHashMap<>();
+  private final IdentityHashMap<Aggregate, List<Expression>> keysByAggregate =
+      new IdentityHashMap<>();
   private final boolean isEnabled;
   private final boolean isForced;
 
@@ -58,7 +59,8 @@ final class LaterKeys {
       case Filter _, Project _ when hasTaskDependentDraw(plan) -> {}
       case Aggregate aggregate -> keysByAggregate.put(aggregate, predicted);
       case Filter filter -> announceShuffle(filter.input(), predicted, context);
-      case Project project -> announceShuffle(project.input(), findSources(predicted, project), context);
+      case Project project ->
+          announceShuffle(project.input(), findSources(predicted, project), context);
       case Join join -> {
         if (join.kind() != JoinKind.FULL) {
           announceToProbe(join.left(), join.right(), predicted, context);
@@ -121,8 +123,7 @@ final class LaterKeys {
     }
     // Conditions are BOOLEAN, so the integer literals are results.
     List<Expression> constants = Lists.filter(arguments, LaterKeys::isIntegerLiteral);
-    boolean hasAlternatives =
-        List.of("case", "if", "coalesce").contains(call.function());
+    boolean hasAlternatives = List.of("case", "if", "coalesce").contains(call.function());
     return hasAlternatives && constants.size() == 1 ? constants.getFirst() : null;
   }
 

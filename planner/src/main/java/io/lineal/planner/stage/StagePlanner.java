@@ -1,6 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.PlanningContext;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -8,6 +7,7 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.type.DataType;
+import io.lineal.planner.PlanningContext;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;

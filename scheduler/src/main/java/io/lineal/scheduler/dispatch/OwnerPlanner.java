@@ -169,7 +169,8 @@ final class OwnerPlanner {
     int taskCount = producer.getPlan().taskCount();
     double excessBytes = 0;
     double totalBytes = 0;
-    for (Segment segment : producer.getAttempt().getSegments().stream().limit(SAMPLE_SEGMENT_COUNT).toList()) {
+    for (Segment segment :
+        producer.getAttempt().getSegments().stream().limit(SAMPLE_SEGMENT_COUNT).toList()) {
       long[] bucketBytes = segment.sizes().bucketBytes();
       TaskRange tasks = segment.getTasks();
       if (bucketBytes.length > 0 && tasks.end() <= taskCount) {

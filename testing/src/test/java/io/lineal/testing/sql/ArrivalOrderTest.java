@@ -123,10 +123,14 @@ class ArrivalOrderTest {
         sql,
         PlanRunner.createCatalog(directory),
         Map.of(
-            "shuffle.partitions", String.valueOf(random.nextInt(1, 8)),
-            "shuffle.copartition", "always",
-            "scan.tasks", String.valueOf(random.nextInt(1, 5)),
-            "join.broadcast_threshold", random.nextBoolean() ? "0" : "32m"));
+            "shuffle.partitions",
+            String.valueOf(random.nextInt(1, 8)),
+            "shuffle.copartition",
+            "always",
+            "scan.tasks",
+            String.valueOf(random.nextInt(1, 5)),
+            "join.broadcast_threshold",
+            random.nextBoolean() ? "0" : "32m"));
   }
 
   /** Compares multisets with {@link Double#equals}, for which -0.0 differs from 0.0. */

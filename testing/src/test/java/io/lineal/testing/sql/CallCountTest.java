@@ -176,10 +176,14 @@ class CallCountTest {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     Map<String, String> settings =
         Map.of(
-            "shuffle.partitions", Integer.toString(random.nextInt(1, 6)),
-            "shuffle.copartition", "always",
-            "scan.tasks", Integer.toString(random.nextInt(1, 4)),
-            "join.broadcast_threshold", random.nextBoolean() ? "0" : "32m");
+            "shuffle.partitions",
+            Integer.toString(random.nextInt(1, 6)),
+            "shuffle.copartition",
+            "always",
+            "scan.tasks",
+            Integer.toString(random.nextInt(1, 4)),
+            "join.broadcast_threshold",
+            random.nextBoolean() ? "0" : "32m");
     return PlanRunner.planQuery(sql, PlanRunner.createCatalog(directory), settings, functions);
   }
 

@@ -45,7 +45,8 @@ class CopartitionTest {
       v AS (SELECT k, name, x, CAST(id % 2 AS INT) AS salt, id FROM events WHERE id % 500 < 100 AND k <> 7 OR id < 5)
       """;
 
-  private static final String SALTED_JOIN = "SELECT s.id, payload, v.id FROM s LEFT JOIN v USING (k, salt)";
+  private static final String SALTED_JOIN =
+      "SELECT s.id, payload, v.id FROM s LEFT JOIN v USING (k, salt)";
 
   @TempDir static Path directory;
   private static Catalog catalog;
@@ -80,10 +81,13 @@ class CopartitionTest {
           false | SELECT c, v.id FROM (SELECT k, name, count(*) AS c FROM events GROUP BY ALL) a LEFT JOIN v ON c = v.id
           """)
   void givesTheSameRows(boolean isCopartitioned, String sql) {
-    List<String> expected = formatRows(PlanRunner.runPlan(planQuery(sql, "never", "never"), directory));
+    List<String> expected =
+        formatRows(PlanRunner.runPlan(planQuery(sql, "never", "never"), directory));
     assertThat(expected).isNotEmpty();
     JobPlan plan = planQuery(sql, "always", "never");
-    assertThat(listCopartitionedStages(plan)).as(Explainer.formatText(plan)).hasSize(isCopartitioned ? 1 : 0);
+    assertThat(listCopartitionedStages(plan))
+        .as(Explainer.formatText(plan))
+        .hasSize(isCopartitioned ? 1 : 0);
     assertThat(formatRows(PlanRunner.runPlanWithSplits(plan, 1, directory))).isEqualTo(expected);
     if (!sql.contains("rand")) {
       assertThat(formatRows(PlanRunner.runPlan(planQuery(sql, "always", "always"), directory)))
@@ -97,7 +101,8 @@ class CopartitionTest {
     int producerId = listCopartitionedStages(plan).getFirst().id();
     StagePlan deduplication =
         plan.stages().stream()
-            .filter(stage -> stage.inputs().stream().anyMatch(input -> input.stageId() == producerId))
+            .filter(
+                stage -> stage.inputs().stream().anyMatch(input -> input.stageId() == producerId))
             .findFirst()
             .orElseThrow();
     long[][] rowCounts = PlanRunner.countShuffledRows(plan, deduplication.id(), directory);
@@ -120,7 +125,8 @@ class CopartitionTest {
                 VIEWS + SALTED_JOIN,
                 new ScaledCatalog(catalog, _ -> factor),
                 PlanRunner.FUNCTIONS,
-                Settings.parse(Map.of("scan.late_materialization", "never", "join.broadcast_threshold", "1k")),
+                Settings.parse(
+                    Map.of("scan.late_materialization", "never", "join.broadcast_threshold", "1k")),
                 new PlanningContext(Map.of(), 16, 0, List.of(), hasRemoteWorkers));
         assertThat(listCopartitionedStages(plan)).hasSize(hasRemoteWorkers && factor > 100 ? 1 : 0);
       }
@@ -138,11 +144,16 @@ class CopartitionTest {
         VIEWS + sql,
         catalog,
         Map.of(
-            "shuffle.copartition", mode,
-            "scan.late_materialization", lateMode,
-            "join.broadcast_threshold", "100",
-            "scan.tasks", "3",
-            "shuffle.partitions", String.valueOf(PARTITION_COUNT)));
+            "shuffle.copartition",
+            mode,
+            "scan.late_materialization",
+            lateMode,
+            "join.broadcast_threshold",
+            "100",
+            "scan.tasks",
+            "3",
+            "shuffle.partitions",
+            String.valueOf(PARTITION_COUNT)));
   }
 
   private static List<String> formatRows(List<List<Object>> rows) {

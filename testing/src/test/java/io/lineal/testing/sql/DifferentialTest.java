@@ -70,12 +70,18 @@ class DifferentialTest {
                     name, _ -> chooseElement(random, 1L, 1L, 1000L, 1_000_000L)));
     Map<String, String> settings =
         Map.of(
-            "shuffle.partitions", chooseElement(random, "1", "2", "7", "31"),
-            "scan.tasks", chooseElement(random, "1", "3", "5"),
-            "shuffle.copartition", seed % 5 == 0 ? "auto" : "always",
-            "join.shared_filter", seed % 3 == 0 ? "auto" : "always",
-            "scan.late_materialization", seed % 2 == 0 ? "auto" : "always",
-            "join.broadcast_threshold", chooseElement(random, "0", "1k", "32m", "32m"));
+            "shuffle.partitions",
+            chooseElement(random, "1", "2", "7", "31"),
+            "scan.tasks",
+            chooseElement(random, "1", "3", "5"),
+            "shuffle.copartition",
+            seed % 5 == 0 ? "auto" : "always",
+            "join.shared_filter",
+            seed % 3 == 0 ? "auto" : "always",
+            "scan.late_materialization",
+            seed % 2 == 0 ? "auto" : "always",
+            "join.broadcast_threshold",
+            chooseElement(random, "0", "1k", "32m", "32m"));
     long memoryBytes = chooseElement(random, 1L << 30, 1L << 30, 200_000L, 0L);
     String context =
         "seed %d, %s, memory %d:%n%s%n".formatted(seed, settings, memoryBytes, query.sql());
