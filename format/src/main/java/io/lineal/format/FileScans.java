@@ -4,6 +4,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.format.csv.CsvReader;
+import io.lineal.format.deletes.DeleteFilter;
 import io.lineal.format.json.JsonReader;
 import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.ScanInput;
@@ -24,6 +25,18 @@ public final class FileScans {
    * of a task do not depend on the batch that reads it.
    */
   public static TaskInput open(
+      RangeReader store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
+    if (scan.deletes() == null && scan.files().stream().anyMatch(file -> file.deletes() != null)) {
+      throw new IllegalArgumentException("The scan of " + scan.tableName() + " lacks its deletes");
+    }
+    // A lookup is asked only for rows that its first scan has not deleted.
+    return scan.deletes() == null || scan.isLookup()
+        ? openFiles(store, scan, taskCount, tasks, memory)
+        : new DeleteFilter(
+            store, scan, keyedScan -> openFiles(store, keyedScan, taskCount, tasks, memory));
+  }
+
+  private static ScanInput openFiles(
       RangeReader store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
     return new ScanInput(
         store,

@@ -32,7 +32,7 @@ class IcebergSpecificationTest {
   private final TestWarehouse warehouse = new TestWarehouse(new MemoryStore(), "s3://bucket");
 
   @Test
-  void snapshotWithDeleteFilesIsRefusedAndCanBeOverwritten() {
+  void snapshotWithAvroDeleteFilesIsRefusedAndCanBeOverwritten() {
     TableCommit first = warehouse.commitRow(CREATE, "a", 1);
     warehouse.commitForeignSnapshot(
         table ->
@@ -41,12 +41,12 @@ class IcebergSpecificationTest {
                 .addDeletes(
                     FileMetadata.deleteFileBuilder(table.spec())
                         .ofEqualityDeletes(1)
-                        .withPath("s3://bucket/t/data/deletes.parquet")
+                        .withPath("s3://bucket/t/data/deletes.avro")
                         .withFileSizeInBytes(1)
                         .withRecordCount(1)
                         .build()));
 
-    assertFailure(ErrorCode.TABLE_UNSUPPORTED, "delete files", warehouse::readIds);
+    assertFailure(ErrorCode.TABLE_UNSUPPORTED, "not Parquet", warehouse::readIds);
     assertThat(warehouse.readIds(first.snapshotId(), null)).containsExactly(1L);
     warehouse.commitRow(OVERWRITE, "b", 2);
     assertThat(warehouse.readIds()).containsExactly(2L);

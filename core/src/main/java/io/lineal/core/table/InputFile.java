@@ -10,16 +10,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the store's version of the object, or null for an immutable Iceberg data file
  * @param partitionValues values of columns that the file does not store, by column name
+ * @param deletes null if no delete file applies
  */
 public record InputFile(
     String uri,
     long size,
     @Nullable String version,
-    Map<String, Expression.Literal> partitionValues) {
+    Map<String, Expression.Literal> partitionValues,
+    @Nullable FileDeletes deletes) {
+  /** Creates a file without deletes. */
+  public InputFile(
+      String uri,
+      long size,
+      @Nullable String version,
+      Map<String, Expression.Literal> partitionValues) {
+    this(uri, size, version, partitionValues, null);
+  }
 
   public InputFile addPartitionValue(String column, Expression.Literal value) {
     Map<String, Expression.Literal> values = new HashMap<>(partitionValues);
     values.put(column, value);
-    return new InputFile(uri, size, version, Map.copyOf(values));
+    return new InputFile(uri, size, version, Map.copyOf(values), deletes);
   }
 }

@@ -3,11 +3,13 @@ package io.lineal.core.table;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param pruningPredicate over {@code schema}; the scan may skip rows for which it is not true
  * @param pairedColumns null unless the scan appends a column of {@link RowIds}; then the columns
  *     that an earlier scan read from the same rows
+ * @param deletes null if no file has deletes
  */
 public record TableScan(
     String tableName,
@@ -32,11 +35,12 @@ public record TableScan(
     List<InputFile> files,
     List<Integer> columns,
     @Nullable Expression pruningPredicate,
-    @Nullable List<Integer> pairedColumns) {
+    @Nullable List<Integer> pairedColumns,
+    @Nullable ScanDeletes deletes) {
   /** An Iceberg scan's option: the comma-separated ids of the fields that each file must have. */
   public static final String REQUIRED_FIELD_IDS = "required_field_ids";
 
-  /** Creates a scan without row ids. */
+  /** Creates a scan without row ids and deletes. */
   public TableScan(
       String tableName,
       String location,
@@ -59,6 +63,7 @@ public record TableScan(
         files,
         columns,
         pruningPredicate,
+        null,
         null);
   }
 
@@ -74,7 +79,44 @@ public record TableScan(
         files,
         newColumns,
         pruningPredicate,
-        newPairedColumns);
+        newPairedColumns,
+        deletes);
+  }
+
+  public TableScan withDeletes(@Nullable ScanDeletes newDeletes) {
+    return new TableScan(
+        tableName,
+        location,
+        snapshotId,
+        format,
+        options,
+        schema,
+        fieldIds,
+        files,
+        columns,
+        pruningPredicate,
+        pairedColumns,
+        newDeletes);
+  }
+
+  /** Returns the scan of {@code newColumns} from the schema followed by the hidden columns. */
+  public TableScan exposeHiddenColumns(List<Integer> newColumns) {
+    ScanDeletes hidden = Objects.requireNonNull(deletes);
+    Map<String, Integer> allFieldIds = new HashMap<>(fieldIds);
+    allFieldIds.putAll(hidden.hiddenFieldIds());
+    return new TableScan(
+        tableName,
+        location,
+        snapshotId,
+        format,
+        options,
+        Stream.concat(schema.stream(), hidden.hiddenColumns().stream()).toList(),
+        allFieldIds,
+        files,
+        newColumns,
+        pruningPredicate,
+        pairedColumns,
+        deletes);
   }
 
   public TableScan withSchema(List<Field> newSchema, List<Integer> newColumns) {
@@ -89,7 +131,8 @@ public record TableScan(
         files,
         newColumns,
         pruningPredicate,
-        pairedColumns);
+        pairedColumns,
+        deletes);
   }
 
   /** Returns a scan of {@code newColumns} without row ids. */
@@ -119,7 +162,8 @@ public record TableScan(
         newFiles,
         columns,
         pruningPredicate,
-        pairedColumns);
+        pairedColumns,
+        deletes);
   }
 
   /** Keeps the files, and with them the division into tasks and the row ids. */
@@ -138,7 +182,8 @@ public record TableScan(
             ? predicate
             : new Expression.Call(
                 "and", List.of(pruningPredicate, predicate), DataType.BOOLEAN, null),
-        pairedColumns);
+        pairedColumns,
+        deletes);
   }
 
   /** Returns whether the field at a dotted path is NOT NULL in an Iceberg table. */
@@ -150,6 +195,11 @@ public record TableScan(
 
   public boolean hasRowIds() {
     return pairedColumns != null;
+  }
+
+  /** Returns true only for a scan that finds rows by the ids that an earlier scan gave them. */
+  public boolean isLookup() {
+    return pairedColumns != null && !pairedColumns.isEmpty();
   }
 
   /** Returns whether this scan and its pair together read every column. */

@@ -1,5 +1,6 @@
 package io.lineal.execution.aggregate;
 
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.AggregateCall;
@@ -38,7 +39,8 @@ final class CallAccumulator {
       return;
     }
     int count = selectRows((LongColumn) page.getColumn(filterColumn).flatten(), groupIds);
-    target.addInput(groupCount, selectedGroups, Columns.selectRows(arguments, selectedRows, count));
+    target.addInput(
+        groupCount, selectedGroups, ColumnViews.selectRows(arguments, selectedRows, count));
   }
 
   /** Returns one state row per input row. */

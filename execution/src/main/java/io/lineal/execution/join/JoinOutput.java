@@ -1,12 +1,12 @@
 package io.lineal.execution.join;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.runtime.Columns;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +38,10 @@ final class JoinOutput {
       int index = columns.get(i);
       if (index >= probeColumnCount) {
         result[i] =
-            Columns.createView(buildPage.getColumn(index - probeColumnCount), buildRows, count);
+            ColumnViews.createView(buildPage.getColumn(index - probeColumnCount), buildRows, count);
       } else {
         Column column = probePage.getColumn(index);
-        result[i] = probeRows == null ? column : Columns.selectRows(column, probeRows, count);
+        result[i] = probeRows == null ? column : ColumnViews.selectRows(column, probeRows, count);
       }
     }
     return new Page(count, result);
@@ -74,12 +74,12 @@ final class JoinOutput {
         continue;
       }
       FlatColumn column = (FlatColumn) buildPage.getColumn(index - probeColumnCount);
-      if (isSparse && Columns.isFixedWidth(column)) {
+      if (isSparse && ColumnViews.isFixedWidth(column)) {
         result[i] =
             new DictionaryColumn(rowCount, ids, column.gatherRows(entryRows, 0, pairCount + 1));
       } else {
         buildRows = buildRows == null ? gatherInts(entryRows, ids) : buildRows;
-        result[i] = Columns.createView(column, buildRows, rowCount);
+        result[i] = ColumnViews.createView(column, buildRows, rowCount);
       }
     }
     return new Page(rowCount, result);

@@ -1,13 +1,13 @@
 package io.lineal.execution.join;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
 import io.lineal.execution.runtime.BatchResources;
-import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.sort.ExternalSorter;
@@ -100,7 +100,7 @@ public final class RowLookupOperator implements Operator {
               Math.min(rows.rowCount(), firstRow + Page.TARGET_ROW_COUNT),
               scanIds[scanned.rowCount() - 1]);
       return selectInputRows(rows, firstRow, count)
-          .appendColumns(Columns.selectRows(scanned, scanRows, count).columns());
+          .appendColumns(ColumnViews.selectRows(scanned, scanRows, count).columns());
     }
 
     /** Returns the first page of the scan that does not end before {@code rowId}. */

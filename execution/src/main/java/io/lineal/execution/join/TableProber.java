@@ -1,6 +1,7 @@
 package io.lineal.execution.join;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
@@ -99,7 +100,7 @@ final class TableProber {
     }
     selectedGroupIds = Columns.ensureLength(selectedGroupIds, count);
     if (count > 0) {
-      index.findGroups(keyLookup, Columns.selectRows(keys, rows, count), selectedGroupIds);
+      index.findGroups(keyLookup, ColumnViews.selectRows(keys, rows, count), selectedGroupIds);
     }
     Arrays.fill(groupIds, 0, keys.rowCount(), -1);
     for (int i = 0; i < count; i++) {

@@ -3,10 +3,10 @@ package io.lineal.execution.output;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.key.Hashes;
-import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.CountingSort;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ public final class PrefixClustering {
     int[] rows = new int[rowCount];
     CountingSort.sortRows(
         findGroups(hashPrefixes(column)), rowCount, rowCount, new int[rowCount + 1], rows);
-    return Columns.selectRows(page, rows, rowCount);
+    return ColumnViews.selectRows(page, rows, rowCount);
   }
 
   private static @Nullable Column findWidestColumn(Page page) {

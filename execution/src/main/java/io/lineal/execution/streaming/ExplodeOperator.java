@@ -3,11 +3,11 @@ package io.lineal.execution.streaming;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,7 @@ public final class ExplodeOperator implements Operator {
     }
     Column elements = arrays.elements().gatherRows(elementRows, 0, elementCount);
     LongColumn positionColumn = positions.build();
-    return Columns.selectRows(page, inputRows, count)
+    return ColumnViews.selectRows(page, inputRows, count)
         .appendColumns(
             positionColumn,
             elementCount == count ? elements : insertNulls(elements, positionColumn));

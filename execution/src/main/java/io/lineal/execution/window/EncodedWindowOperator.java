@@ -1,6 +1,7 @@
 package io.lineal.execution.window;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
@@ -142,7 +143,7 @@ public final class EncodedWindowOperator implements Operator {
     Column[] columns = page.columns().clone();
     for (int i = 0; i < partitionColumns.size(); i++) {
       columns[partitionColumns.get(i)] =
-          Columns.createView(table.getKeys().getColumn(i), groupIds, page.rowCount());
+          ColumnViews.createView(table.getKeys().getColumn(i), groupIds, page.rowCount());
     }
     return new Page(page.rowCount(), columns);
   }

@@ -2,9 +2,9 @@ package io.lineal.execution.window;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.plan.WindowCall;
-import io.lineal.execution.runtime.Columns;
 
 /**
  * The window functions that return their first argument from another row, for one call and task.
@@ -99,6 +99,6 @@ final class ValueFunctions {
     for (int i = 0; i < rowCount; i++) {
       positions[i] = positions[i] >= 0 ? positions[i] : missingCount + ~positions[i];
     }
-    return Columns.createView(values.build(), positions, rowCount);
+    return ColumnViews.createView(values.build(), positions, rowCount);
   }
 }

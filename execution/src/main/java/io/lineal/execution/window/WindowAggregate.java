@@ -2,6 +2,7 @@ package io.lineal.execution.window;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.core.type.DataType;
@@ -39,7 +40,7 @@ final class WindowAggregate {
       results.appendRange(frameAccumulator.getResults(0, count), 0, count);
     }
     int[] positions = chains.getResultPositions();
-    return Columns.createView(results.build(), positions, positions.length);
+    return ColumnViews.createView(results.build(), positions, positions.length);
   }
 
   List<Integer> getArgumentColumns() {

@@ -21,6 +21,7 @@ import io.lineal.storage.RangeReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -124,6 +125,16 @@ public final class ScanInput implements TaskInput {
       advanceFile();
     }
     return null;
+  }
+
+  /** Returns the file of the last page. */
+  public InputFile getOpenFile() {
+    return scan.files().get(fileIndex);
+  }
+
+  /** Returns the position in the open file of the row that follows the last page. */
+  public long getNextPosition() {
+    return Objects.requireNonNull(reader).getNextRow();
   }
 
   @Override

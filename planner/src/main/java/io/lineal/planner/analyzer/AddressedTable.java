@@ -57,9 +57,10 @@ final class AddressedTable implements Catalog.Table {
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     TableScan scan = table.planScan(List.of(), removeAddressTests(pruningPredicate));
-    List<InputFile> files =
-        filePredicate == null ? scan.files() : table.planScan(List.of(), filePredicate).files();
-    return scan.withSchema(getSchema(), columns).withFiles(Lists.map(files, this::addFileKey));
+    TableScan fileScan = filePredicate == null ? scan : table.planScan(List.of(), filePredicate);
+    return scan.withSchema(getSchema(), columns)
+        .withFiles(Lists.map(fileScan.files(), this::addFileKey))
+        .withDeletes(fileScan.deletes());
   }
 
   private @Nullable Expression removeAddressTests(@Nullable Expression predicate) {

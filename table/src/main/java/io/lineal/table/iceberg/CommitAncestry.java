@@ -66,8 +66,7 @@ final class CommitAncestry {
     Manifests manifests = new Manifests(store, later);
     List<ManifestFile> dataManifests =
         later.snapshots().stream()
-            .flatMap(other -> manifests.listLiveManifests(other).stream())
-            .filter(manifest -> manifest.content() == ManifestContent.DATA)
+            .flatMap(other -> manifests.listLiveManifests(other, ManifestContent.DATA).stream())
             .distinct()
             .toList();
     return manifests

@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between Lineal and Iceberg schemas. A field path is {@code a.b} or {@code a.element}.
@@ -37,6 +40,14 @@ public final class IcebergSchemas {
     Map<String, Integer> fieldIds = new LinkedHashMap<>();
     indexFields(schema).forEach((path, field) -> fieldIds.put(path, field.fieldId()));
     return fieldIds;
+  }
+
+  /** Returns the newest schema that has the field, which may have been dropped since. */
+  static @Nullable Schema findLatestSchema(TableMetadata table, int fieldId) {
+    return Stream.concat(Stream.of(table.schema()), table.schemas().reversed().stream())
+        .filter(schema -> schema.findField(fieldId) != null)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the type without the fields of a nested type, which have their own paths. */
@@ -80,7 +91,7 @@ public final class IcebergSchemas {
     }
   }
 
-  private static List<Field> convertFields(String tableName, List<Types.NestedField> fields) {
+  static List<Field> convertFields(String tableName, List<Types.NestedField> fields) {
     return fields.stream()
         .map(field -> new Field(field.name(), convertType(tableName, field)))
         .toList();

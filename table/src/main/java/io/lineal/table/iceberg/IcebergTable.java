@@ -39,11 +39,13 @@ public final class IcebergTable implements Catalog.Table {
   private final String name;
   private final TableMetadata metadata;
   private final @Nullable Snapshot snapshot;
+  private final Schema visibleSchema;
   private final List<Field> schema;
   private final Map<String, Integer> fieldIds;
   private final Map<String, String> scanOptions;
   private final Manifests manifests;
   private final List<ManifestFile> liveManifests;
+  private final DeleteIndex deleteIndex;
   private final FilePruner pruner;
 
   /** The planner compares several plans, whose scans would each read the manifests again. */
@@ -73,7 +75,7 @@ public final class IcebergTable implements Catalog.Table {
         snapshotId == null || snapshot == null || snapshot.schemaId() == null
             ? metadata.schema()
             : Objects.requireNonNull(metadata.schemasById().get(snapshot.schemaId()));
-    Schema visibleSchema =
+    this.visibleSchema =
         new Schema(
             fullSchema.columns().stream()
                 .filter(column -> !excludedColumns.contains(column.name()))
@@ -82,9 +84,12 @@ public final class IcebergTable implements Catalog.Table {
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
     this.scanOptions = createScanOptions(visibleSchema);
     this.manifests = new Manifests(store, metadata, fullSchema);
-    this.liveManifests = manifests.listLiveManifests(snapshot);
+    this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
+    this.deleteIndex =
+        new DeleteIndex(
+            name, manifests, manifests.listLiveManifests(snapshot, ManifestContent.DELETES));
     this.pruner = new FilePruner(schema, visibleSchema.columns(), metadata);
-    checkFeatures(visibleSchema);
+    checkNameMapping();
   }
 
   public static Snapshot getSnapshot(String name, TableMetadata metadata, long snapshotId) {
@@ -131,17 +136,23 @@ public final class IcebergTable implements Catalog.Table {
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     List<InputFile> files = filesByPredicate.computeIfAbsent(pruningPredicate, this::listFiles);
-    return new TableScan(
-        name,
-        Uris.normalizeUri(metadata.location()),
-        snapshot == null ? null : snapshot.snapshotId(),
-        FileFormat.PARQUET,
-        scanOptions,
-        schema,
-        fieldIds,
-        files,
-        columns,
-        pruningPredicate);
+    TableScan scan =
+        new TableScan(
+            name,
+            Uris.normalizeUri(metadata.location()),
+            snapshot == null ? null : snapshot.snapshotId(),
+            FileFormat.PARQUET,
+            scanOptions,
+            schema,
+            fieldIds,
+            files,
+            columns,
+            pruningPredicate);
+    return files.stream().allMatch(file -> file.deletes() == null)
+        ? scan
+        : scan.withDeletes(
+            EqualityColumns.describeDeletes(
+                name, metadata, visibleSchema, deleteIndex.selectGroups(files)));
   }
 
   private List<InputFile> listFiles(@Nullable Expression pruningPredicate) {
@@ -210,16 +221,11 @@ public final class IcebergTable implements Catalog.Table {
         Uris.normalizeUri(file.location()),
         file.fileSizeInBytes(),
         null,
-        pruner.getPartitionValues(file));
+        pruner.getPartitionValues(file),
+        deleteIndex.findDeletes(file));
   }
 
-  private void checkFeatures(Schema visibleSchema) {
-    if (liveManifests.stream()
-        .anyMatch(manifest -> manifest.content() == ManifestContent.DELETES)) {
-      throw IcebergErrors.createUnsupportedException(
-          name,
-          "has delete files, which are not supported; compact the table with the engine that wrote them");
-    }
+  private void checkNameMapping() {
     String mappingJson = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mappingJson == null) {
       return;

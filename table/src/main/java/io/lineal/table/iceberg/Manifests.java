@@ -14,16 +14,19 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the manifests of one table, several at a time. */
@@ -49,9 +52,31 @@ public final class Manifests {
     }
     this.io = new StoreFileIO(store);
     this.metadata = metadata;
-    metadata
-        .specs()
-        .forEach(spec -> specsById.put(spec.specId(), spec.toUnbound().bind(schema, true)));
+    metadata.specs().forEach(spec -> specsById.put(spec.specId(), bindSpec(spec, schema)));
+  }
+
+  /** The values of a dropped source column still tell partitions apart, which scopes deletes. */
+  private PartitionSpec bindSpec(PartitionSpec spec, Schema schema) {
+    List<Types.NestedField> columns = new ArrayList<>(schema.columns());
+    for (int id : spec.fields().stream().map(PartitionField::sourceId).distinct().toList()) {
+      Schema latest = IcebergSchemas.findLatestSchema(metadata, id);
+      if (schema.findField(id) == null && latest != null) {
+        columns.add(Types.NestedField.optional(id, "<field " + id + ">", latest.findType(id)));
+      }
+    }
+    return spec.toUnbound().bind(new Schema(columns), true);
+  }
+
+  Map<Integer, PartitionSpec> getSpecsById() {
+    return specsById;
+  }
+
+  /** Returns the manifests of one kind that hold a live file. */
+  public List<ManifestFile> listLiveManifests(
+      @Nullable Snapshot snapshot, ManifestContent content) {
+    return listLiveManifests(snapshot).stream()
+        .filter(manifest -> manifest.content() == content)
+        .toList();
   }
 
   /** Returns the data and delete manifests that hold a live file. */
@@ -87,6 +112,19 @@ public final class Manifests {
             }
           }
           return results;
+        });
+  }
+
+  List<DeleteFile> readDeleteFiles(List<ManifestFile> manifests) {
+    return mapManifests(
+        manifests,
+        manifest -> {
+          List<DeleteFile> files = new ArrayList<>();
+          try (ManifestReader<DeleteFile> reader =
+              ManifestFiles.readDeleteManifest(manifest, io, specsById)) {
+            reader.forEach(files::add);
+          }
+          return files;
         });
   }
 

@@ -40,10 +40,7 @@ final class SnapshotVerifier {
 
   Verification verifySnapshot(Snapshot snapshot) {
     Manifests manifests = new Manifests(store, table);
-    List<ManifestFile> dataManifests =
-        manifests.listLiveManifests(snapshot).stream()
-            .filter(manifest -> manifest.content() == ManifestContent.DATA)
-            .toList();
+    List<ManifestFile> dataManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     List<LiveFile> files =
         manifests.mapDataFiles(
             dataManifests,

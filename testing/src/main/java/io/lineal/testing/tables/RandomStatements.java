@@ -206,6 +206,26 @@ final class RandomStatements {
     };
   }
 
+  /** Returns a DELETE, UPDATE or MERGE of about half of the distinct rows. */
+  String createSparkRowChange(TableMetadata table) {
+    String name = values.choose(table.schema().columns()).name();
+    String condition =
+        table.schema().columns().stream()
+            .map(NestedField::name)
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "pmod(hash(%d, CAST(struct(".formatted(random.nextInt()),
+                    ") AS STRING)), 2) = 0"));
+    return switch (random.nextInt(3)) {
+      case 0 -> "DELETE FROM $T WHERE " + condition;
+      case 1 -> "UPDATE $T SET %s = NULL WHERE %s".formatted(name, condition);
+      default ->
+          "MERGE INTO $T USING range(1) ON %s WHEN MATCHED THEN UPDATE SET %s = NULL"
+              .formatted(condition, name);
+    };
+  }
+
   private static List<String> getPartitionNames(TableMetadata table) {
     return table.spec().fields().stream()
         .map(field -> table.schema().findColumnName(field.sourceId()))

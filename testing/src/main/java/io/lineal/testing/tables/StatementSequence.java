@@ -28,6 +28,8 @@ final class StatementSequence {
           "has files of an earlier partitioning|BY NAME does not match nested fields|without a COMMIT between them");
 
   private static final String SET_MODE = "SET spark.sql.sources.partitionOverwriteMode = ";
+  static final String MERGE_ON_READ =
+      "ALTER TABLE $T SET TBLPROPERTIES ('write.delete.mode' = 'merge-on-read', 'write.update.mode' = 'merge-on-read', 'write.merge.mode' = 'merge-on-read')";
   private static final String QUERY = "SELECT CAST(struct(*) AS STRING) FROM %s %s";
 
   private final LinealWarehouse lineal;
@@ -62,12 +64,16 @@ final class StatementSequence {
       compareMetadata(true);
       TableMetadata table = lineal.loadMetadata(expectedName);
       String mode = random.nextBoolean() ? "static" : "dynamic";
-      switch (random.nextInt(14)) {
+      switch (random.nextInt(17)) {
         case 0 -> runWrite(mode, statements.createDefinition(table));
         case 1 -> expireSnapshots();
         case 2, 3, 4 -> runWrite(mode, "INSERT INTO $T " + statements.createInsertSource(table));
         case 5, 6, 7, 8 ->
             runWrite(mode, "INSERT OVERWRITE $T " + statements.createInsertSource(table));
+        case 9, 10, 11 -> {
+          runInSpark(MERGE_ON_READ);
+          runInSpark(statements.createSparkRowChange(table));
+        }
         default -> runInSpark(statements.createSparkStatement(table));
       }
     }

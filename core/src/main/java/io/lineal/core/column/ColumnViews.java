@@ -1,0 +1,40 @@
+package io.lineal.core.column;
+
+import io.lineal.core.Heap;
+
+/** Selects rows without copying strings and nested values. */
+public final class ColumnViews {
+  /** A view keeps its whole source alive, so it must select at least this fraction of it. */
+  private static final int MAX_SOURCE_ROWS_PER_VIEW_ROW = 4;
+
+  private ColumnViews() {}
+
+  /**
+   * Returns the rows {@code rows[0 .. count)}. Strings and nested values become views, so that they
+   * are copied once, by the operator that finally stores them.
+   */
+  public static Column selectRows(Column column, int[] rows, int count) {
+    return (long) count * MAX_SOURCE_ROWS_PER_VIEW_ROW < column.rowCount()
+        ? column.gatherRows(rows, 0, count)
+        : createView(column, rows, count);
+  }
+
+  public static Page selectRows(Page page, int[] rows, int count) {
+    Column[] result = new Column[page.columns().length];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = selectRows(page.getColumn(i), rows, count);
+    }
+    return new Page(count, result);
+  }
+
+  public static boolean isFixedWidth(FlatColumn column) {
+    return column instanceof LongColumn || column instanceof Int128Column;
+  }
+
+  /** Like {@link #selectRows} for a column that stays alive anyway, so that a view always pays. */
+  public static Column createView(Column column, int[] rows, int count) {
+    return column instanceof FlatColumn flat && !isFixedWidth(flat)
+        ? new DictionaryColumn(count, Heap.copyArray(rows, count), flat)
+        : column.gatherRows(rows, 0, count);
+  }
+}

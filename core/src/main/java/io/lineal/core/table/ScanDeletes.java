@@ -1,0 +1,19 @@
+package io.lineal.core.table;
+
+import io.lineal.core.type.Field;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the {@link FileDeletes} of a scan's files share.
+ *
+ * @param hiddenColumns columns with the keys of equality deletes that the scan's schema lacks,
+ *     because they were dropped or excluded
+ * @param keyPaths for each equality field id, the name of its column and of the struct fields below
+ * @param hiddenFieldIds like {@link TableScan#fieldIds}, for {@code hiddenColumns}
+ */
+public record ScanDeletes(
+    Map<Integer, DeleteGroup> groups,
+    Map<Integer, List<String>> keyPaths,
+    List<Field> hiddenColumns,
+    Map<String, Integer> hiddenFieldIds) {}
