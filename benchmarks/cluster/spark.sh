@@ -14,7 +14,7 @@ java=$("$home/bin/tools" java)
 export JAVA_HOME=${java%/bin/java} SPARK_SCALA_VERSION=2.13 SPARK_LOCAL_HOSTNAME=$coordinator_hosts
 master_url=spark://$coordinator_hosts:7077
 spark_java=("$java" --add-opens=java.base/{java.lang.invoke,java.nio,sun.nio.ch,sun.util.calendar}=ALL-UNNAMED
-  --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dspark.worker.timeout=12
+  --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dspark.worker.timeout=10
   -cp "$SPARK_HOME/conf:$SPARK_HOME/jars/*")
 
 prepare_spark_home() {
@@ -45,14 +45,15 @@ run_jobs() {
     "spark.executor.extraJavaOptions=-Xms${heap_mib}m -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+UseParallelGC -XX:+UseCompactObjectHeaders"
     spark.hadoop.fs.s3.impl=StoreFileSystem spark.sql.sources.commitProtocolClass=ManifestCommitProtocol
     spark.sql.sources.parallelPartitionDiscovery.threshold=1000000 spark.locality.wait=0
-    "spark.sql.shuffle.partitions=$((worker_count * cores * 8))" spark.shuffle.file.buffer=256k
+    "spark.sql.shuffle.partitions=$((worker_count * cores * 6))" spark.sql.files.maxPartitionBytes=64m spark.io.compression.codec=zstd
+    spark.shuffle.file.buffer=256k
     spark.sql.requireAllClusterKeysForCoPartition=false spark.sql.execution.bypassPartialAggregation=true
     spark.sql.join.preferSortMergeJoin=false spark.sql.adaptive.maxShuffledHashJoinLocalMapThreshold=256m
     spark.sql.optimizer.runtime.bloomFilter.enabled=false spark.sql.session.timeZone=UTC
     spark.sql.parquet.inferTimestampNTZ.enabled=false spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS
     # The defaults need two minutes to notice a silent loss, and abort a job after four failed attempts of a stage.
-    spark.executor.heartbeatInterval=1s spark.network.timeout=12s spark.network.timeoutInterval=1s
-    spark.shuffle.io.connectionCreationTimeout=5s spark.shuffle.io.maxRetries=0 spark.rpc.askTimeout=30s
+    spark.executor.heartbeatInterval=1s spark.network.timeout=10s spark.network.timeoutInterval=1s
+    spark.shuffle.io.connectionTimeout=6s spark.shuffle.io.maxRetries=0 spark.rpc.askTimeout=30s
     spark.stage.maxConsecutiveAttempts=100 spark.task.maxFailures=100 spark.speculation=true
     ${SPARK_SETTINGS:-})
   local query_file
