@@ -67,6 +67,9 @@ public class SparkClusterPeer {
         @Override
         public void onStageCompleted(SparkListenerStageCompleted event) {
             StageInfo stage = event.stageInfo();
+            if (stage.submissionTime().isEmpty() || stage.completionTime().isEmpty()) {
+                return;
+            }
             var metrics = stage.taskMetrics();
             TASK_CPU_NANOS.addAndGet(metrics.executorCpuTime());
             System.out.printf(Locale.ROOT,
