@@ -19,6 +19,7 @@ import io.lineal.functions.kernel.CompiledArgument;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.KernelNode;
 import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.numeric.NumberText;
 import io.lineal.functions.type.TypeCoercion;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -44,6 +45,7 @@ final class DateTimeText {
                     ? new Binding(List.of(DataType.TIMESTAMP, DataType.STRING), DataType.STRING)
                     : null)
         .implementPerCall(site -> createFormatter(site, 1));
+    NumberText.definePrinter(family);
     family
         .define("from_unixtime(BIGINT, STRING?) -> STRING", FALLIBLE)
         .implementPerCall(site -> createFormatter(site, Dates.MICROS_PER_SECOND));

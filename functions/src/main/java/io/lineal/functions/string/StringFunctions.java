@@ -15,6 +15,7 @@ import io.lineal.functions.kernel.CompiledArgument;
 import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.Slice;
+import io.lineal.functions.numeric.NumberText;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -59,6 +60,7 @@ public final class StringFunctions {
     StringTransforms.defineFunctions(family);
     Encodings.defineFunctions(family);
     Formatting.defineFunctions(family);
+    NumberText.defineParser(family);
     BinaryFunctions.defineFunctions(family);
     return family;
   }

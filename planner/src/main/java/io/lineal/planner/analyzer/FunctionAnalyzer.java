@@ -103,6 +103,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     return switch (call.name()) {
       case "grouping" -> analyzeIndicator(DataType.TINYINT);
       case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
+      case TimeWindow.NAME -> TimeWindow.resolveCall(this);
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
       case "arrays_zip" -> nameZippedFields(analyzeScalar());
       case "struct" -> analyzeStruct(node, call.arguments(), analyzer);

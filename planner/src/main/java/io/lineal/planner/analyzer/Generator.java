@@ -119,7 +119,7 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
         : List.of(element);
   }
 
-  private Deferred.Elements explodeArray(Expression array) {
+  Deferred.Elements explodeArray(Expression array) {
     ColumnRegistry registry = analyzer.context().registry();
     Deferred.Elements elements =
         new Deferred.Elements(

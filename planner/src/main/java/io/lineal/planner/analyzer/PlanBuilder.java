@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** Stacks the operators of one query block on its FROM clause. */
 final class PlanBuilder {
@@ -34,6 +35,7 @@ final class PlanBuilder {
   private List<Ordering> inputOrder;
   private Map<Expression, ColumnReference> groupKeys = Map.of();
   private String groupingClause = "";
+  private @Nullable TimeWindow timeWindow;
 
   PlanBuilder(LogicalNode plan, QueryContext context) {
     this.plan = plan;
@@ -67,6 +69,14 @@ final class PlanBuilder {
         (key, column) ->
             groupKeys.putIfAbsent(Expressions.substituteColumns(key, sharedValues), column));
     groupingClause = clause;
+  }
+
+  void setTimeWindow(@Nullable TimeWindow window) {
+    timeWindow = window;
+  }
+
+  @Nullable TimeWindow findTimeWindow() {
+    return timeWindow;
   }
 
   void deferOperator(Deferred operator) {

@@ -43,8 +43,8 @@ final class SelectAnalyzer {
         from == null
             ? FromAnalyzer.createSingleRow()
             : new FromAnalyzer(context, hints.getBroadcastNames()).analyzeRelation(from);
-    scope = context.createScope(input);
     builder = new PlanBuilder(input.plan(), context);
+    scope = addTimeWindow(context.createScope(input));
     grouping = new Grouping(context, builder);
     selectList = new SelectList(context, builder);
   }
@@ -53,6 +53,10 @@ final class SelectAnalyzer {
     SqlNode where = select.getWhere();
     if (where != null) {
       builder.addFilter(createAnalyzer(Clause.createPlain("WHERE")).analyzeFilter(where), where);
+    }
+    TimeWindow timeWindow = builder.findTimeWindow();
+    if (timeWindow != null) {
+      builder.addFilter(timeWindow.condition(), select);
     }
     List<SqlNode> windows = select.getWindowList();
     SqlNodeList group = select.getGroup();
@@ -107,6 +111,19 @@ final class SelectAnalyzer {
     hints.applyRepartition(orderAnalyzer);
     order.applyClauses();
     return Relation.create(builder.getPlan(), selectList.getNames(), selectList.getColumns());
+  }
+
+  private Scope addTimeWindow(Scope input) {
+    TimeWindow window =
+        TimeWindow.findKey(
+            select,
+            new ExpressionAnalyzer(context, input, builder, Clause.createPlain("GROUP BY")));
+    builder.setTimeWindow(window);
+    return window == null
+        ? input
+        : new Scope(
+            Lists.append(input.columns(), new NamedColumn(null, TimeWindow.NAME, window.column())),
+            input.outer());
   }
 
   private GroupKeyMatcher createKeyMatcher(SqlNodeList group) {

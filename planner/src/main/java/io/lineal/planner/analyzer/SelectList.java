@@ -77,6 +77,9 @@ final class SelectList {
     if (expression instanceof SqlIdentifier identifier) {
       return identifier.names.getLast();
     }
+    if (TimeWindow.isCall(expression)) {
+      return TimeWindow.NAME;
+    }
     // Spark names a cast after its operand.
     if (Syntax.unwrap(expression) instanceof Syntax.Cast cast
         && cast.operand() instanceof SqlIdentifier identifier) {
