@@ -112,7 +112,7 @@ public final class ScanInput implements TaskInput {
         }
         Page page = reader.readPage(start, end);
         if (page != null) {
-          page = addAddresses(addPartitionValues(page), reader.getNextRow());
+          page = addAddresses(addPartitionValues(page));
           return scan.hasRowIds() ? addRowIds(page, fileRowId + reader.getNextRow()) : page;
         }
         if (scan.hasRowIds()) {
@@ -297,12 +297,12 @@ public final class ScanInput implements TaskInput {
     }
   }
 
-  /** {@code endPosition} is the position in the file of the row after {@code page}. */
-  private Page addAddresses(Page page, long endPosition) {
+  /** Asks for the position only if the scan has addresses, because text files have none. */
+  private Page addAddresses(Page page) {
     if (addressIndex < 0 || !(partitionValues[addressIndex] instanceof LongColumn fileKey)) {
       return page;
     }
-    long endAddress = (fileKey.values()[0] << RowAddresses.POSITION_BITS) + endPosition;
+    long endAddress = (fileKey.values()[0] << RowAddresses.POSITION_BITS) + getNextPosition();
     Column[] columns = page.columns().clone();
     columns[addressIndex] = createSequence(page.rowCount(), endAddress);
     return new Page(page.rowCount(), columns);
