@@ -147,7 +147,9 @@ public record TableScan(
         fieldIds,
         files,
         newColumns,
-        pruningPredicate);
+        pruningPredicate,
+        null,
+        deletes);
   }
 
   public TableScan withFiles(List<InputFile> newFiles) {
