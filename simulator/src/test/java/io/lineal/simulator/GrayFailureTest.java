@@ -81,6 +81,29 @@ class GrayFailureTest {
   }
 
   @Test
+  void dividesTheLongBatchesOfASilentWorkerAmongTheOthers() {
+    submitTwoStages(DETERMINISTIC, "never");
+    cluster.setBatchNanos(5_000_000_000L);
+    Assignment lost = cluster.getAssignmentOn(1);
+    cluster.completeBatches(assignment -> assignment.workerId() != 1);
+
+    cluster.pauseWorker(1);
+    cluster.advanceTime(4000);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CancelBatch.class))
+        .contains(new CoordinatorMessage.CancelBatch(lost.getBatch()));
+    assertThat(cluster.assignments)
+        .filteredOn(
+            assignment ->
+                assignment.workerId() != 1
+                    && assignment.getBatch().tasks().overlaps(lost.getBatch().tasks()))
+        .isNotEmpty()
+        .allMatch(
+            part ->
+                part.getBatch().tasks().getTaskCount() < lost.getBatch().tasks().getTaskCount());
+  }
+
+  @Test
   void aUniformlySlowClusterStartsNoAlternative() {
     submitTwoStages(DETERMINISTIC, "never");
     cluster.completeStagesBelow(2);

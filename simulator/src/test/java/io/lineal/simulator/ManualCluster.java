@@ -60,6 +60,7 @@ final class ManualCluster {
   private long nowMillis;
   private long nextWorkerId = 1;
   private long durableRecordCount;
+  private long batchNanos = 1_000_000;
 
   ManualCluster(int workerCount, Protection... disabledProtections) {
     config = SchedulerConfig.DEFAULT.disableProtections(Set.of(disabledProtections));
@@ -185,6 +186,11 @@ final class ManualCluster {
     advanceTime(config.reconnectTimeoutMillis());
   }
 
+  /** Sets the duration that later successes report. */
+  void setBatchNanos(long nanos) {
+    batchNanos = nanos;
+  }
+
   void reportSuccess(Assignment assignment) {
     int taskCount = assignment.getBatch().tasks().getTaskCount();
     reportSuccess(
@@ -204,7 +210,7 @@ final class ManualCluster {
                   batch.toString(), 1, batch.tasks().getTaskCount(), 0, List.of(), List.of()));
     }
     BatchMetrics metrics =
-        new BatchMetrics(1_000_000, 0, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);
+        new BatchMetrics(batchNanos, 0, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);
     sendMessage(
         assignment.workerId(),
         new WorkerMessage.BatchSucceeded(batch, results, files, sizes, metrics));

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
@@ -125,6 +127,70 @@ class RecoveryTest {
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
     assertThat(cluster.getStage(1).recomputedTaskCount()).isZero();
     assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
+  void restoresALostWorkersCheckpointsAndRepeatsAFailedRestoreAfterALease() {
+    submitTwoStages(DETERMINISTIC, "always");
+    cluster.completeStagesBelow(2);
+    cluster.completeCheckpoints();
+    cluster.killWorker(1);
+    List<Command.SendMessage> restores = listRestores();
+    assertThat(restores).isNotEmpty();
+
+    for (Command.SendMessage restore : restores) {
+      BatchId segment = ((CoordinatorMessage.CopySegment) restore.message()).segment();
+      cluster.sendMessage(
+          restore.connectionIds().getFirst(), new WorkerMessage.CopyFinished(segment, false));
+    }
+    cluster.advanceTime(9000);
+    assertThat(listRestores()).hasSameSizeAs(restores);
+    cluster.advanceTime(2000);
+
+    assertThat(listRestores()).hasSize(2 * restores.size());
+  }
+
+  private List<Command.SendMessage> listRestores() {
+    return cluster.getCommands(Command.SendMessage.class).stream()
+        .filter(
+            send ->
+                send.message() instanceof CoordinatorMessage.CopySegment copy
+                    && copy.source() == null)
+        .toList();
+  }
+
+  @Test
+  void afterOutagesEvenTheFirstRandomBatchWaitsForItsCopy() {
+    for (int outage = 0; outage < 2; outage++) {
+      cluster.killWorker(cluster.addWorker());
+    }
+    submitTwoStages(RANDOM, "auto");
+    cluster.advanceTime(250);
+
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getStage(1).completedTaskCount()).isZero();
+    cluster.completeCheckpoints();
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"auto,true", "store,false"})
+  void peersHedgeTheLateUploadsOfARandomStage(String target, boolean expectedHedges) {
+    cluster.killWorker(cluster.addWorker());
+    PlanBuilder plan = new PlanBuilder(320).setSetting("checkpoint.target", target);
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.advanceTime(250);
+    cluster.completeBatches(_ -> true);
+    cluster.advanceTime(500);
+    assertThat(cluster.getMessages(CoordinatorMessage.CopySegment.class)).isEmpty();
+
+    cluster.advanceTime(500);
+    cluster.completePeerCopies();
+
+    assertThat(cluster.getStage(1).completedTaskCount() > 0).isEqualTo(expectedHedges);
   }
 
   @Test

@@ -103,12 +103,12 @@ public final class Speculator {
     double batchMillis = run.estimateMillis(claim.tasks());
     double delayMillis =
         Math.max(
-            getDelayMillis(run, execution),
+            Math.max(getDelayMillis(run, execution), (double) detector.getSilenceMillis(worker)),
             workers.getSlowdown(worker) * batchMillis - run.estimatePendingMillis() - batchMillis);
     double sharedMillis = batchMillis * worker.getSlotCount() / workers.getPlanningSlotCount();
-    if (rule.shouldStartAlternative(delayMillis, 0, sharedMillis)
-        && tryReassign(run, claim, execution, rule)) {
-      return true;
+    if (canReassign(run, claim, rule)) {
+      return rule.shouldStartAlternative(delayMillis, 0, sharedMillis)
+          && tryReassign(run, claim, execution, rule);
     }
     if (run.claims.pending.getCount() == 0) {
       duplicateClaim(run, claim, execution);
@@ -124,13 +124,10 @@ public final class Speculator {
   private boolean tryReassign(
       StageRun run, TaskClaims.Claim claim, Execution execution, BreakEvenRule rule) {
     Worker worker = execution.getWorker();
-    if (claim.tasks().getTaskCount() == 1
-        || claim.executions().size() > 1
-        || run.estimateMillis(claim.tasks()) <= (double) rule.reactionMillis()
-        || findOtherWorker(run, claim) == null
-        || !run.tryMarkReassigned(claim.tasks())) {
+    if (!canReassign(run, claim, rule)) {
       return false;
     }
+    run.markReassigned(claim.tasks());
     workers.raiseSlowdown(
         worker,
         rule.computeSlowdown(
@@ -210,6 +207,14 @@ public final class Speculator {
     return BreakEvenRule.getTypicalDelay(
         delays.values().stream().mapToDouble(Double::doubleValue).toArray(),
         Math.max(0, workers.getConnectedWorkerCount() - delays.size()));
+  }
+
+  private boolean canReassign(StageRun run, TaskClaims.Claim claim, BreakEvenRule rule) {
+    return claim.tasks().getTaskCount() > 1
+        && claim.executions().size() == 1
+        && run.estimateMillis(claim.tasks()) > (double) rule.reactionMillis()
+        && !run.wasReassigned(claim.tasks())
+        && findOtherWorker(run, claim) != null;
   }
 
   private @Nullable Worker findOtherWorker(StageRun run, TaskClaims.Claim claim) {

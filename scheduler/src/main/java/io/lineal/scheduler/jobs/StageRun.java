@@ -118,11 +118,12 @@ public final class StageRun {
     }
   }
 
-  /** Returns true, and remembers the tasks, unless one of them was reassigned before. */
-  public boolean tryMarkReassigned(TaskRange tasks) {
-    boolean first = reassignedTasks.get(tasks.start(), tasks.end()).isEmpty();
+  public boolean wasReassigned(TaskRange tasks) {
+    return !reassignedTasks.get(tasks.start(), tasks.end()).isEmpty();
+  }
+
+  public void markReassigned(TaskRange tasks) {
     reassignedTasks.set(tasks.start(), tasks.end());
-    return first;
   }
 
   private void recordAdvance(TaskRange tasks, long stepCount) {

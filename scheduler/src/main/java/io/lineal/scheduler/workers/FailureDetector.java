@@ -74,6 +74,11 @@ public final class FailureDetector {
     return silent;
   }
 
+  /** Returns the time since a silent worker's last sign of life, or 0 for any other. */
+  public long getSilenceMillis(Worker worker) {
+    return clock.getAsLong() - silentSinceMillis.getOrDefault(worker, clock.getAsLong());
+  }
+
   private long getReactionMillis() {
     return reactionTime.getMillis(clock.getAsLong());
   }
