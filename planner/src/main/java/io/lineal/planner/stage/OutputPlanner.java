@@ -1,5 +1,11 @@
 package io.lineal.planner.stage;
 
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.Plans;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
@@ -31,7 +37,8 @@ record OutputPlanner(StageContext context) {
   private static final double MAX_BYTES_PER_BUCKET = 256 << 20;
 
   Fragment planOutput(QueryOutput output) {
-    Fragment rows = context.planInput(output.plan(), List.of());
+    Union rewrite = clusterNewRows(output);
+    Fragment rows = context.planInput(rewrite == null ? output.plan() : rewrite, List.of());
     Estimate size = context.estimateSize(output.plan());
     rows.taskCount().raiseEstimate(context.sizing().countForInput(size.getByteCount()));
     if (!(output.destination() instanceof StageOutput.TableWrite(TableTarget target))) {
@@ -40,10 +47,40 @@ record OutputPlanner(StageContext context) {
     List<ColumnReference> keys =
         Lists.removeDuplicates(Lists.select(output.columns(), target.partitionColumns()));
     if (size.countGroups(keys) > MAX_UNCLUSTERED_PARTITION_COUNT
+        && rewrite == null
         && !isArrangedByQuery(output.plan())) {
       rows = clusterRows(rows, keys, size);
     }
     return rows.selectColumns(output.columns()).addStep("write " + target.name());
+  }
+
+  /**
+   * Returns the plan of a rewrite with only its new rows clustered, or null for another output. The
+   * kept rows, the union's first input, are clustered by their files unless a join shuffles them.
+   */
+  private @Nullable Union clusterNewRows(QueryOutput output) {
+    if (!(output.destination() instanceof StageOutput.TableWrite(TableTarget target))
+        || target.mode() != TableTarget.WriteMode.REWRITE
+        || target.partitionColumns().isEmpty()
+        || !(output.plan() instanceof Union union)
+        || Plans.listNodes(union.inputs().getFirst()).stream()
+            .anyMatch(node -> node instanceof Join join && !(join.right() instanceof BroadcastHint))) {
+      return null;
+    }
+    LogicalNode newRows = union.inputs().get(1);
+    List<ColumnReference> columns = union.inputColumns().get(1);
+    List<ColumnReference> keys = Lists.removeDuplicates(Lists.select(columns, target.partitionColumns()));
+    List<Assignment> assignments = new ArrayList<>();
+    List<ColumnReference> shuffleKeys =
+        addBucketKey(keys, columns, context.estimateSize(newRows), assignments);
+    List<LogicalNode> inputs = new ArrayList<>(union.inputs());
+    inputs.set(
+        1,
+        new Sort(
+            new Repartition(Plans.addColumns(newRows, assignments), shuffleKeys, 0, SourcePosition.NONE),
+            Lists.map(keys, Ordering::createAscending),
+            false));
+    return new Union(inputs, union.inputColumns(), union.columns());
   }
 
   private static boolean isArrangedByQuery(LogicalNode plan) {
@@ -56,18 +93,24 @@ record OutputPlanner(StageContext context) {
   private Fragment clusterRows(Fragment rows, List<ColumnReference> keys, Estimate size) {
     Fragment clustered = rows;
     if (!rows.isGroupedBy(keys)) {
-      long bucketCount = countBuckets(keys, size);
       List<Assignment> assignments = new ArrayList<>();
-      List<ColumnReference> shuffleKeys = new ArrayList<>(keys);
-      if (bucketCount > 1) {
-        ExpressionFactory factory = context.factory();
-        Expression hash = factory.createCall("xxhash64", List.copyOf(rows.columns()), null);
-        Expression bucket = factory.createCall("pmod", hash, Expressions.createBigint(bucketCount));
-        shuffleKeys.add(context.registry().assignColumn(bucket, assignments));
-      }
+      List<ColumnReference> shuffleKeys = addBucketKey(keys, rows.columns(), size, assignments);
       clustered = context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
     }
     return SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending));
+  }
+
+  /** Appends a hash of {@code columns} to {@code keys} if a table partition needs several tasks. */
+  private List<ColumnReference> addBucketKey(
+      List<ColumnReference> keys, List<ColumnReference> columns, Estimate size, List<Assignment> assignments) {
+    long bucketCount = countBuckets(keys, size);
+    if (bucketCount <= 1) {
+      return keys;
+    }
+    ExpressionFactory factory = context.factory();
+    Expression hash = factory.createCall("xxhash64", List.copyOf(columns), null);
+    Expression bucket = factory.createCall("pmod", hash, Expressions.createBigint(bucketCount));
+    return Lists.append(keys, context.registry().assignColumn(bucket, assignments));
   }
 
   /** Returns the number of tasks among which one table partition is divided. */

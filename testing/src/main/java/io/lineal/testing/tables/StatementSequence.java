@@ -25,7 +25,7 @@ final class StatementSequence {
   /** The refusals that docs/tables.md and docs/sql.md describe. */
   private static final Pattern DOCUMENTED_REFUSAL =
       Pattern.compile(
-          "has files of an earlier partitioning|BY NAME does not match nested fields|without a COMMIT between them");
+          "has files of an earlier partitioning|BY NAME does not match nested fields|other names or another order|without a COMMIT between them");
 
   private static final String SET_MODE = "SET spark.sql.sources.partitionOverwriteMode = ";
   static final String MERGE_ON_READ =
@@ -62,6 +62,10 @@ final class StatementSequence {
     runWrite("static", statements.createDefinition(null));
     for (int i = 0; i < stepCount; i++) {
       compareMetadata(true);
+      if (random.nextBoolean()) {
+        runWrite("static", new RandomChanges(random, lineal.loadMetadata(expectedName)).createStatement());
+        compareMetadata(true);
+      }
       TableMetadata table = lineal.loadMetadata(expectedName);
       String mode = random.nextBoolean() ? "static" : "dynamic";
       switch (random.nextInt(17)) {
@@ -94,6 +98,12 @@ final class StatementSequence {
       script.add(
           (random.nextInt(4) == 0 ? "INSERT INTO $T " : "INSERT OVERWRITE $T ")
               + statements.createInsertSource(table));
+    }
+    if (random.nextBoolean()) {
+      script.replaceAll(statement -> statement.replace("INSERT OVERWRITE", "INSERT INTO"));
+      for (int i = 0; i < 3; i++) {
+        script.add(random.nextInt(script.size() + 1), new RandomChanges(random, table).createStatement());
+      }
     }
     String sql = String.join(";\n", script);
     log.add("Lineal: " + sql);
@@ -145,7 +155,7 @@ final class StatementSequence {
       throw new AssertionError(
           "Spark's error is %s, but Lineal's is %s".formatted(expectedError, error));
     }
-    addCount(error == null ? "writes by both" : "writes that fail in both");
+    addCount(sql.split(" ", 2)[0] + (error == null ? " by both" : " that fails in both"));
     if (error == null
         && lineal.loadMetadata(expectedName).lastSequenceNumber()
             < lineal.loadMetadata(actualName).lastSequenceNumber()) {

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.history;
 
+import java.util.Arrays;
 import com.google.errorprone.annotations.FormatMethod;
 import io.lineal.cli.ExitCodes;
 import io.lineal.client.JobState;
@@ -170,6 +171,9 @@ public final class HistoryChecker {
       return history.getEvents(CancelRequest.class).stream()
           .anyMatch(request -> request.marker() == outcome.marker());
     }
+    if (outcome.errorCode() == ErrorCode.COMMIT_CONFLICT) {
+      return hasConcurrentRowChange(outcome);
+    }
     if (outcome.errorCode() == ErrorCode.ACCESS_DENIED) {
       // Other faults can leave the workers with bad credentials as the majority.
       return hasLastingFault(outcome, FaultKind.BAD_CREDENTIALS);
@@ -178,6 +182,31 @@ public final class HistoryChecker {
         && FAULT_ERROR_CODES.contains(outcome.errorCode())
         && outcome.errorMessage() != null
         && !outcome.errorMessage().isBlank();
+  }
+
+  /** Only a job that rewrites its table may conflict, and only with a commit during its run. */
+  private boolean hasConcurrentRowChange(Outcome outcome) {
+    Submission job = getSubmission(outcome);
+    if (Arrays.stream(Workload.values())
+        .noneMatch(workload -> workload.changesRows() && workload.name().equals(job.workload()))) {
+      return false;
+    }
+    String table = job.outputs().getFirst().table();
+    return history.getSubmissions().stream()
+        .anyMatch(
+            other ->
+                other.timeMillis() < outcome.timeMillis()
+                    && history.getCommitDeadlineMillis(other.marker(), table) >= job.timeMillis()
+                    && reads.stream()
+                        .anyMatch(
+                            read -> read.table().equals(table) && containsJob(read, other.marker())));
+  }
+
+  private Submission getSubmission(Outcome outcome) {
+    return history.getSubmissions().stream()
+        .filter(job -> job.marker() == outcome.marker())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A retry or rollback also repairs the result of a bug, so each needs a fault as its cause. */
@@ -210,11 +239,7 @@ public final class HistoryChecker {
   /** Returns whether a fault that lasts until its recorded end overlaps the job. */
   private boolean hasLastingFault(Outcome outcome, FaultKind kind) {
     long submitMillis =
-        history.getSubmissions().stream()
-            .filter(job -> job.marker() == outcome.marker())
-            .findFirst()
-            .orElseThrow()
-            .timeMillis();
+getSubmission(outcome).timeMillis();
     long startCount =
         history.getEvents(Fault.class).stream()
             .filter(

@@ -233,6 +233,10 @@ public enum Workload {
     }
   },
 
+  /** This and the next workload rewrite the files of a table that two clients share. */
+  RANDOM_MERGE("", new Output(Kind.ROW_CHANGE, RowChangeScripts.MERGE, RowChangeScripts.REFERENCE_QUERY)),
+  RANDOM_DELETE("", new Output(Kind.ROW_CHANGE, RowChangeScripts.DELETE, RowChangeScripts.REFERENCE_QUERY)),
+
   /** A result that exceeds the socket buffers. The client numbers the rows as they arrive. */
   SORTED_QUERY(
       "",
@@ -306,6 +310,8 @@ public enum Workload {
     APPEND("INSERT INTO %s"),
     PARTITION_OVERWRITE("INSERT OVERWRITE %s PARTITION (partition_key)"),
     PARTITION_APPEND("INSERT INTO %s PARTITION (partition_key)"),
+    /** Appends, and rewrites earlier rows. The output's query is the format of the whole script. */
+    ROW_CHANGE(""),
     /** The rows go to the client. */
     RESULT("");
 
@@ -374,8 +380,15 @@ public enum Workload {
     return outputs.getFirst().kind() == Kind.RESULT;
   }
 
+  public boolean changesRows() {
+    return outputs.getFirst().kind() == Kind.ROW_CHANGE;
+  }
+
   /** Returns the script that writes each output to the table with the same index. */
   public String createScript(List<String> tables, long marker) {
+    if (changesRows()) {
+      return outputs.getFirst().query().formatted(tables.getFirst(), marker);
+    }
     StringJoiner script = new StringJoiner(getSeparator(), viewStatement, ";");
     for (int index = 0; index < outputs.size(); index++) {
       Output output = outputs.get(index);

@@ -103,6 +103,7 @@ public final class WorkloadData {
       String table =
           switch (kind) {
             case APPEND -> "appended";
+            case ROW_CHANGE -> "changed" + clientIndex / 2;
             case PARTITION_OVERWRITE, PARTITION_APPEND -> PARTITIONED_TABLE;
             case OVERWRITE ->
                 "client%d_overwritten_%08x"
@@ -114,7 +115,7 @@ public final class WorkloadData {
       outputs.add(
           new ExpectedOutput(
               table,
-              kind == Kind.APPEND || kind == Kind.PARTITION_APPEND,
+              kind == Kind.APPEND || kind == Kind.PARTITION_APPEND || kind == Kind.ROW_CHANGE,
               kind == Kind.TAGGED
                   || kind == Kind.OVERWRITE
                   || output.query().contains("attempt_tag"),
