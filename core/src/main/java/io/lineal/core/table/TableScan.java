@@ -119,7 +119,8 @@ public record TableScan(
         deletes);
   }
 
-  public TableScan withSchema(List<Field> newSchema, List<Integer> newColumns) {
+  public TableScan withSchema(
+      List<Field> newSchema, List<Integer> newColumns, @Nullable Expression newPredicate) {
     return new TableScan(
         tableName,
         location,
@@ -130,7 +131,7 @@ public record TableScan(
         fieldIds,
         files,
         newColumns,
-        pruningPredicate,
+        newPredicate,
         pairedColumns,
         deletes);
   }

@@ -56,11 +56,12 @@ final class AddressedTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    TableScan scan = table.planScan(List.of(), removeAddressTests(pruningPredicate));
-    TableScan fileScan = filePredicate == null ? scan : table.planScan(List.of(), filePredicate);
-    return scan.withSchema(getSchema(), columns)
-        .withFiles(Lists.map(fileScan.files(), this::addFileKey))
-        .withDeletes(fileScan.deletes());
+    Expression rowPredicate = removeAddressTests(pruningPredicate);
+    TableScan scan =
+        table.planScan(List.of(), filePredicate == null ? rowPredicate : filePredicate);
+    // filePredicate must not skip the row groups of a selected file.
+    return scan.withSchema(getSchema(), columns, rowPredicate)
+        .withFiles(Lists.map(scan.files(), this::addFileKey));
   }
 
   private @Nullable Expression removeAddressTests(@Nullable Expression predicate) {

@@ -195,6 +195,10 @@ final class Namespace {
     return findStoredTable(name).orElseThrow(() -> createTableNotFoundError(name));
   }
 
+  boolean isStored(SqlIdentifier name) {
+    return findStoredTable(name).isPresent();
+  }
+
   private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
     return pinnedTables.computeIfAbsent(
         getKey(name), _ -> Optional.ofNullable(pinTable(name, null)));

@@ -131,7 +131,7 @@ final class WriteAnalyzer {
             : new FromAnalyzer(statementContext, Set.of()).analyzeRelation(statement.source());
     PendingWrite earlier = findLastWrite(key);
     RewrittenTable stored = findStoredRows(name, earlier, commitGroup);
-    TableTarget target = earlier != null ? earlier.target() : planRewrite(name);
+    TableTarget target = planRewrite(name, earlier, stored != null);
     ChangedTable changed =
         new ChangedTable(stored, earlier == null ? null : earlier.rows())
             .applyStatement(statement, target, source, statementContext);
@@ -139,14 +139,13 @@ final class WriteAnalyzer {
     writes.remove(earlier);
     writes.add(
         new PendingWrite(
-            key,
-            commitGroup,
-            stored == null ? target : target.withMode(WriteMode.REWRITE, true),
-            Objects.requireNonNull(changed.newRows()),
-            changed.stored()));
+            key, commitGroup, target, Objects.requireNonNull(changed.newRows()), changed.stored()));
   }
 
-  /** Returns null if the pending write {@code earlier} replaces all stored rows. */
+  /**
+   * Returns null if the pending write {@code earlier} replaces all stored rows or creates the
+   * table.
+   */
   private @Nullable RewrittenTable findStoredRows(
       SqlIdentifier name, @Nullable PendingWrite earlier, int commitGroup) {
     String key = Namespace.getKey(name);
@@ -165,12 +164,20 @@ final class WriteAnalyzer {
       throw SqlErrors.createUnsupported(
           name, "DELETE, UPDATE or MERGE after a partition overwrite of its table in one script");
     }
-    return earlier != null && earlier.rewritten() != null
-        ? earlier.rewritten()
-        : RewrittenTable.create(key, new AddressedTable(context.namespace().getStoredTable(name)));
+    if (earlier != null && (earlier.rewritten() != null || !context.namespace().isStored(name))) {
+      return earlier.rewritten();
+    }
+    return RewrittenTable.create(key, new AddressedTable(context.namespace().getStoredTable(name)));
   }
 
-  private TableTarget planRewrite(SqlIdentifier name) {
+  private TableTarget planRewrite(
+      SqlIdentifier name, @Nullable PendingWrite earlier, boolean hasStoredRows) {
+    if (earlier != null && !hasStoredRows) {
+      // The statement has not seen the rows of a table that another writer creates meanwhile.
+      return earlier.target().mode() == WriteMode.APPEND
+          ? earlier.target().withMode(WriteMode.CREATE, true)
+          : earlier.target();
+    }
     TableScan scan =
         context.namespace().getStoredTable(name).planScan(List.of(), Expressions.FALSE);
     if (scan.fieldIds().isEmpty()) {
@@ -178,11 +185,17 @@ final class WriteAnalyzer {
           name, "DELETE, UPDATE or MERGE on plain files, which are not an Iceberg table,");
     }
     TableTarget target =
-        SqlErrors.callAt(
-            name,
-            () ->
-                catalog.planWrite(
-                    String.join(".", name.names), WriteMode.REWRITE, scan.schema(), null, true));
+        earlier != null
+            ? earlier.target().withMode(WriteMode.REWRITE, true)
+            : SqlErrors.callAt(
+                name,
+                () ->
+                    catalog.planWrite(
+                        String.join(".", name.names),
+                        WriteMode.REWRITE,
+                        scan.schema(),
+                        null,
+                        true));
     if (!scan.schema().equals(target.schema())) {
       throw SqlErrors.createUnsupported(
           name, "DELETE, UPDATE or MERGE on a table with the option exclude_columns");

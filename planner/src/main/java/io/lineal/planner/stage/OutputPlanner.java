@@ -1,13 +1,8 @@
 package io.lineal.planner.stage;
 
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.plan.SourcePosition;
-import io.lineal.planner.logical.LogicalNode.BroadcastHint;
-import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.LogicalNode.Union;
-import io.lineal.planner.logical.Plans;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
 import io.lineal.planner.logical.Assignment;
@@ -15,14 +10,19 @@ import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the last stage of a statement. Rows of a partitioned table are clustered, for large files.
@@ -64,12 +64,14 @@ record OutputPlanner(StageContext context) {
         || target.partitionColumns().isEmpty()
         || !(output.plan() instanceof Union union)
         || Plans.listNodes(union.inputs().getFirst()).stream()
-            .anyMatch(node -> node instanceof Join join && !(join.right() instanceof BroadcastHint))) {
+            .anyMatch(
+                node -> node instanceof Join join && !(join.right() instanceof BroadcastHint))) {
       return null;
     }
     LogicalNode newRows = union.inputs().get(1);
     List<ColumnReference> columns = union.inputColumns().get(1);
-    List<ColumnReference> keys = Lists.removeDuplicates(Lists.select(columns, target.partitionColumns()));
+    List<ColumnReference> keys =
+        Lists.removeDuplicates(Lists.select(columns, target.partitionColumns()));
     List<Assignment> assignments = new ArrayList<>();
     List<ColumnReference> shuffleKeys =
         addBucketKey(keys, columns, context.estimateSize(newRows), assignments);
@@ -77,7 +79,8 @@ record OutputPlanner(StageContext context) {
     inputs.set(
         1,
         new Sort(
-            new Repartition(Plans.addColumns(newRows, assignments), shuffleKeys, 0, SourcePosition.NONE),
+            new Repartition(
+                Plans.addColumns(newRows, assignments), shuffleKeys, 0, SourcePosition.NONE),
             Lists.map(keys, Ordering::createAscending),
             false));
     return new Union(inputs, union.inputColumns(), union.columns());
@@ -102,7 +105,10 @@ record OutputPlanner(StageContext context) {
 
   /** Appends a hash of {@code columns} to {@code keys} if a table partition needs several tasks. */
   private List<ColumnReference> addBucketKey(
-      List<ColumnReference> keys, List<ColumnReference> columns, Estimate size, List<Assignment> assignments) {
+      List<ColumnReference> keys,
+      List<ColumnReference> columns,
+      Estimate size,
+      List<Assignment> assignments) {
     long bucketCount = countBuckets(keys, size);
     if (bucketCount <= 1) {
       return keys;

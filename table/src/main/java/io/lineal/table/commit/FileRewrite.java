@@ -34,9 +34,7 @@ final class FileRewrite {
     Manifests manifests = new Manifests(store, metadata);
     List<org.apache.iceberg.DataFile> files =
         manifests.mapDataFiles(
-            manifests.listLiveManifests(metadata.currentSnapshot()).stream()
-                .filter(manifest -> manifest.content() == ManifestContent.DATA)
-                .toList(),
+            manifests.listLiveManifests(metadata.currentSnapshot(), ManifestContent.DATA),
             file ->
                 uris.contains(Uris.normalizeUri(file.location())) ? file.copyWithoutStats() : null);
     if (files.size() < uris.size()) {

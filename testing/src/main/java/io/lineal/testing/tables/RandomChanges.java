@@ -9,7 +9,9 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
 
-/** Generates DELETE, UPDATE and MERGE for a table's current metadata, with {@code $T} for its name. */
+/**
+ * Generates DELETE, UPDATE and MERGE for a table's current metadata, with {@code $T} for its name.
+ */
 final class RandomChanges {
   private final Random random;
   private final RandomValues values;
@@ -43,7 +45,8 @@ final class RandomChanges {
 
   private String createMerge() {
     int kinds = random.nextInt(1, 8);
-    // With NOT MATCHED BY SOURCE but no MATCHED clause, Spark repeats a row for each of its matches.
+    // With NOT MATCHED BY SOURCE but no MATCHED clause, Spark repeats a row for each of its
+    // matches.
     String source = createSource((kinds & 5) == 4 ? 1 : 3);
     StringBuilder sql =
         new StringBuilder("MERGE INTO $T t USING (%s) s ON %s".formatted(source, createMatch()));
@@ -126,12 +129,12 @@ final class RandomChanges {
       String first = createConstant(column.name(), column.type());
       String second = isKey(column.name()) ? createConstant(column.name(), column.type()) : first;
       // The index keeps Spark from converting a constant.
-      items.add(
-          "array(%s, %s, %s)[int(id)] AS %s"
-              .formatted(first, second, second, column.name()));
+      items.add("array(%s, %s, %s)[int(id)] AS %s".formatted(first, second, second, column.name()));
     }
     return "SELECT %s FROM range(%d)"
-        .formatted(String.join(", ", items), Math.min(maxRowCount, values.choose(List.of(0, 1, 1, 2, 2, 3))));
+        .formatted(
+            String.join(", ", items),
+            Math.min(maxRowCount, values.choose(List.of(0, 1, 1, 2, 2, 3))));
   }
 
   private String createMatch() {

@@ -63,7 +63,9 @@ final class StatementSequence {
     for (int i = 0; i < stepCount; i++) {
       compareMetadata(true);
       if (random.nextBoolean()) {
-        runWrite("static", new RandomChanges(random, lineal.loadMetadata(expectedName)).createStatement());
+        runWrite(
+            "static",
+            new RandomChanges(random, lineal.loadMetadata(expectedName)).createStatement());
         compareMetadata(true);
       }
       TableMetadata table = lineal.loadMetadata(expectedName);
@@ -102,7 +104,8 @@ final class StatementSequence {
     if (random.nextBoolean()) {
       script.replaceAll(statement -> statement.replace("INSERT OVERWRITE", "INSERT INTO"));
       for (int i = 0; i < 3; i++) {
-        script.add(random.nextInt(script.size() + 1), new RandomChanges(random, table).createStatement());
+        script.add(
+            random.nextInt(script.size() + 1), new RandomChanges(random, table).createStatement());
       }
     }
     String sql = String.join(";\n", script);

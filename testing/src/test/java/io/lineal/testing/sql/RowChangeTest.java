@@ -148,6 +148,25 @@ class RowChangeTest {
   }
 
   @Test
+  void changesATableThatInsertCreates() {
+    warehouse.runJob("INSERT INTO created TABLE s; DELETE FROM created WHERE id < 5");
+
+    assertThat(warehouse.readRows("TABLE created")).containsExactly("5|z|1");
+  }
+
+  /** The condition excludes the file's later row groups and tasks, whose rows must be kept too. */
+  @Test
+  void keepsAllOtherRowsOfALargeFile() {
+    warehouse.runJob("CREATE TABLE large AS SELECT id FROM range(0, 3000000, 1, 1)");
+    warehouse.runJob(
+        new JobRequest("DELETE FROM large WHERE id IN (5, 70000)", Map.of(), warehouse.getUri())
+            .withSettings(Map.of("scan.tasks", "7")));
+
+    assertThat(warehouse.readRows("SELECT count(*), sum(id) FROM large"))
+        .containsExactly("2999998|" + (3000000L * 2999999 / 2 - 70005));
+  }
+
+  @Test
   void assignsStructFields() {
     warehouse.runJob(
         "CREATE TABLE nested AS SELECT * FROM VALUES (1, named_struct('x', 1, 'y', 2)), (2, NULL) t(id, n)");

@@ -1,6 +1,5 @@
 package io.lineal.testing.faults.history;
 
-import java.util.Arrays;
 import com.google.errorprone.annotations.FormatMethod;
 import io.lineal.cli.ExitCodes;
 import io.lineal.client.JobState;
@@ -10,6 +9,7 @@ import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.workload.Workload;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -199,7 +199,8 @@ public final class HistoryChecker {
                     && history.getCommitDeadlineMillis(other.marker(), table) >= job.timeMillis()
                     && reads.stream()
                         .anyMatch(
-                            read -> read.table().equals(table) && containsJob(read, other.marker())));
+                            read ->
+                                read.table().equals(table) && containsJob(read, other.marker())));
   }
 
   private Submission getSubmission(Outcome outcome) {
@@ -238,8 +239,7 @@ public final class HistoryChecker {
 
   /** Returns whether a fault that lasts until its recorded end overlaps the job. */
   private boolean hasLastingFault(Outcome outcome, FaultKind kind) {
-    long submitMillis =
-getSubmission(outcome).timeMillis();
+    long submitMillis = getSubmission(outcome).timeMillis();
     long startCount =
         history.getEvents(Fault.class).stream()
             .filter(

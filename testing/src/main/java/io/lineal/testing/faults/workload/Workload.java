@@ -234,8 +234,10 @@ public enum Workload {
   },
 
   /** This and the next workload rewrite the files of a table that two clients share. */
-  RANDOM_MERGE("", new Output(Kind.ROW_CHANGE, RowChangeScripts.MERGE, RowChangeScripts.REFERENCE_QUERY)),
-  RANDOM_DELETE("", new Output(Kind.ROW_CHANGE, RowChangeScripts.DELETE, RowChangeScripts.REFERENCE_QUERY)),
+  RANDOM_MERGE(
+      "", new Output(Kind.ROW_CHANGE, RowChangeScripts.MERGE, RowChangeScripts.REFERENCE_QUERY)),
+  RANDOM_DELETE(
+      "", new Output(Kind.ROW_CHANGE, RowChangeScripts.DELETE, RowChangeScripts.REFERENCE_QUERY)),
 
   /** A result that exceeds the socket buffers. The client numbers the rows as they arrive. */
   SORTED_QUERY(

@@ -120,6 +120,25 @@ class HistoryCheckerTest {
     assertViolation("P3: version 3 of log lacks the earlier commit of job 1");
   }
 
+  /** Job 2 commits at time 210. */
+  @ParameterizedTest
+  @CsvSource({"RANDOM_MERGE,205,", "RANDOM_MERGE,300,P4: job 3", "APPEND,205,P4: job 3"})
+  void acceptsAConflictOnlyOfARowChangeWithAConcurrentCommit(
+      String workload, long submitMillis, @Nullable String violation) {
+    events.add(new Submission(submitMillis, 3, workload, Map.of(), List.of(APPEND), null));
+    events.add(
+        new Outcome(
+            310,
+            3,
+            JobState.FAILED,
+            ErrorCode.COMMIT_CONFLICT,
+            "cause",
+            List.of(),
+            Map.of(),
+            List.of()));
+    assertViolation(violation);
+  }
+
   @Test
   void rejectsDecreasingVersion() {
     events.add(new TableRead(900, 901, "t", 1, List.of(createRows(2))));
