@@ -170,6 +170,7 @@ SqlNode TableRef3(ExprContext context, boolean lateral) :
     SqlNode relation;
     final SqlIdentifier name;
     SqlNode version = null;
+    SqlNode time = null;
     final String alias;
     SqlNodeList columns = SqlNodeList.EMPTY;
 }
@@ -181,8 +182,15 @@ SqlNode TableRef3(ExprContext context, boolean lateral) :
         { relation = new SyntaxNode(new Syntax.LateralQuery(relation), relation.getParserPosition()); }
     |
         name = CompoundIdentifier()
-        [ [ <FOR> ] <VERSION> <AS> Word("OF") version = Expression3(ExprContext.ACCEPT_NON_QUERY) ]
-        { relation = new SyntaxNode(new Syntax.TableName(name, version), name.getParserPosition()); }
+        [
+            [ <FOR> ]
+            (
+                ( <VERSION> | <SYSTEM_VERSION> ) <AS> Word("OF") version = Expression3(ExprContext.ACCEPT_NON_QUERY)
+            |
+                ( <TIMESTAMP> | <SYSTEM_TIME> ) <AS> Word("OF") time = Expression(ExprContext.ACCEPT_NON_QUERY)
+            )
+        ]
+        { relation = new SyntaxNode(new Syntax.TableName(name, version, time), name.getParserPosition()); }
     |
         relation = ParenthesizedExpression(ExprContext.ACCEPT_QUERY_OR_JOIN)
     |

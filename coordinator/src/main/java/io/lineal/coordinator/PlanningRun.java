@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import io.lineal.core.table.TableVersion;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
@@ -78,10 +79,10 @@ final class PlanningRun {
   Catalog exemptCatalog(Catalog catalog) {
     return new Catalog() {
       @Override
-      public @Nullable Table findTable(String name, @Nullable Long snapshotId) {
+      public @Nullable Table findTable(String name, @Nullable TableVersion version) {
         Table table =
             PlanningRun.this.<@Nullable Table>readCatalog(
-                () -> catalog.findTable(name, snapshotId));
+                () -> catalog.findTable(name, version));
         return table == null ? null : new ExemptTable(table);
       }
 

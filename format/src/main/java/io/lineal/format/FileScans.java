@@ -39,7 +39,7 @@ public final class FileScans {
   private static ScanInput openFiles(
       RangeReader store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
     return new ScanInput(
-        store,
+        InlineFile.selectReader(store, scan),
         scan,
         taskCount,
         tasks,

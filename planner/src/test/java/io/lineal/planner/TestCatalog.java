@@ -1,5 +1,6 @@
 package io.lineal.planner;
 
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
@@ -133,7 +134,7 @@ final class TestCatalog implements Catalog {
   }
 
   @Override
-  public Table findTable(String name, Long snapshotId) {
+  public Table findTable(String name, TableVersion version) {
     return tables.get(name.toLowerCase(Locale.ROOT));
   }
 

@@ -47,6 +47,21 @@ public final class TableResolver {
     return definitions.containsKey(name);
   }
 
+  /** Returns whether a table has this very name, whose last part is then no {@link TableSuffix}. */
+  boolean hasTable(String name) {
+    if (isDeclared(name) || warehouseUri == null || !SAFE_NAME.matcher(name).matches()) {
+      return isDeclared(name);
+    }
+    if (TableDefinition.isCatalogUrl(warehouseUri)) {
+      return getCatalog(name).loadMetadata() != null;
+    }
+    String uri = warehouseUri;
+    for (String part : name.split("\\.", -1)) {
+      uri = findEntry(uri, part);
+    }
+    return hasContent(findEntry(warehouseUri, name)) || hasContent(uri);
+  }
+
   /** Returns null if the name has neither a definition nor a valid directory in a warehouse. */
   @Nullable TableDefinition findDefinition(String name) {
     if (isDeclared(name) || warehouseUri == null || !SAFE_NAME.matcher(name).matches()) {

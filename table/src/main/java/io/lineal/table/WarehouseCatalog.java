@@ -1,5 +1,13 @@
 package io.lineal.table;
 
+import io.lineal.core.table.TableVersion;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import org.apache.iceberg.MetadataTableType;
+import org.apache.iceberg.SnapshotRef;
+import io.lineal.table.iceberg.MetadataTable;
+import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -33,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of one job. Each is pinned on first use, under all of its names. Not thread-safe. */
 public final class WarehouseCatalog implements Catalog {
-  private record TableKey(String name, @Nullable Long snapshotId) {}
+  private record TableKey(String name, @Nullable TableVersion version) {}
 
   private static final Set<String> ICEBERG_OPTIONS =
       new TreeSet<>(Set.of("data_directory", "exclude_columns", "snapshot", "table", "warehouse"));
@@ -41,6 +49,10 @@ public final class WarehouseCatalog implements Catalog {
   private final Store store;
   private final TableResolver resolver;
   private final Settings settings;
+
+  /** The job's commits are later. */
+  private final Instant creationTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+
   private final Map<TableKey, Table> tables = new HashMap<>();
 
   // These are keyed by MetadataCatalog.getAddress().
@@ -56,23 +68,71 @@ public final class WarehouseCatalog implements Catalog {
   }
 
   @Override
-  public @Nullable Table findTable(String name, @Nullable Long snapshotId) {
+  public @Nullable Table findTable(String name, @Nullable TableVersion version) {
+    TableSuffix suffix = findSuffix(name);
+    if (suffix == null) {
+      return findVersion(name, version);
+    }
+    TableDefinition definition = resolver.getDefinition(suffix.tableName());
+    if (version != null || definition.options().containsKey("snapshot")) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "Table %s cannot be read with AS OF or the option snapshot".formatted(name));
+    }
+    MetadataTableType metadataType = suffix.metadataType();
+    if (metadataType == null) {
+      return findVersion(suffix.tableName(), suffix.version());
+    }
+    MetadataCatalog catalog = resolver.getCatalog(suffix.tableName());
+    checkUnwritten(name, catalog);
+    return tables.computeIfAbsent(
+        new TableKey(name.toLowerCase(Locale.ROOT), null),
+        _ -> new MetadataTable(store, name, Objects.requireNonNull(pinMetadata(catalog)), metadataType));
+  }
+
+  /** Returns null unless {@code name} is an Iceberg table's name and a suffix. */
+  private @Nullable TableSuffix findSuffix(String name) {
+    TableSuffix suffix = TableSuffix.parseName(name);
+    if (suffix == null || resolver.hasTable(name)) {
+      return null;
+    }
+    TableDefinition definition = resolver.findDefinition(suffix.tableName());
+    MetadataCatalog catalog =
+        definition == null ? null : resolver.findCatalog(suffix.tableName(), definition);
+    return catalog != null && pinMetadata(catalog) != null ? suffix : null;
+  }
+
+  private @Nullable Table findVersion(String name, @Nullable TableVersion version) {
     TableDefinition definition = resolver.findDefinition(name);
     if (definition == null) {
       return null;
     }
     MetadataCatalog catalog = resolver.findCatalog(name, definition);
-    if (catalog != null
-        && snapshotId == null
-        && plannedMetadata.containsKey(catalog.getAddress())) {
+    if (catalog != null && mayFollowWrites(version)) {
+      checkUnwritten(name, catalog);
+    }
+    return tables.computeIfAbsent(
+        new TableKey(name.toLowerCase(Locale.ROOT), version),
+        _ -> openTable(name, definition, catalog, version));
+  }
+
+  /** Returns whether a write of this job could change what {@code version} selects. */
+  private boolean mayFollowWrites(@Nullable TableVersion version) {
+    return switch (version) {
+      case null -> true;
+      case TableVersion.SnapshotId _ -> false;
+      case TableVersion.Reference(String refName) -> refName.equals(SnapshotRef.MAIN_BRANCH);
+      case TableVersion.Time(Instant time) -> !time.isBefore(creationTime);
+    };
+  }
+
+  private void checkUnwritten(String name, MetadataCatalog catalog) {
+    if (plannedMetadata.containsKey(catalog.getAddress())) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
           "Table %s is read after an earlier statement of this job writes it; read a temporary view of the written rows, or use two jobs"
               .formatted(name));
     }
-    return tables.computeIfAbsent(
-        new TableKey(name.toLowerCase(Locale.ROOT), snapshotId),
-        _ -> openTable(name, definition, catalog, snapshotId));
   }
 
   @Override
@@ -86,6 +146,11 @@ public final class WarehouseCatalog implements Catalog {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "A read-only query cannot write table %s; use lineal run".formatted(name));
+    }
+    if (findSuffix(name) != null) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "Table %s is a branch, version or metadata table, which cannot be written".formatted(name));
     }
     MetadataCatalog catalog = resolver.getCatalog(name);
     Map<String, String> options = checkIcebergOptions(name, resolver.getDefinition(name));
@@ -131,7 +196,7 @@ public final class WarehouseCatalog implements Catalog {
       String name,
       TableDefinition definition,
       @Nullable MetadataCatalog catalog,
-      @Nullable Long snapshotId) {
+      @Nullable TableVersion version) {
     TableMetadata metadata = catalog == null ? null : pinMetadata(catalog);
     if (metadata != null) {
 
@@ -142,7 +207,7 @@ public final class WarehouseCatalog implements Catalog {
           store,
           name,
           metadata,
-          snapshotId != null ? snapshotId : parseSnapshotId(options.get("snapshot")),
+          PinnedSnapshot.resolveVersion(name, metadata, version != null ? version : parseSnapshotId(options.get("snapshot"))),
           excludedColumns);
     }
     List<ListedFile> files =
@@ -153,10 +218,10 @@ public final class WarehouseCatalog implements Catalog {
       return null;
     }
     checkPlainFiles(name, files);
-    if (snapshotId != null) {
+    if (version != null) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
-          "Table %s consists of plain files, so it has no snapshot %d".formatted(name, snapshotId));
+          "Table %s consists of plain files, so it has no snapshots to read with AS OF".formatted(name));
     }
     return new FileTable(store, name, definition, files, settings.getValue(Settings.TIME_ZONE));
   }
@@ -219,9 +284,9 @@ public final class WarehouseCatalog implements Catalog {
     return definition.options();
   }
 
-  private static @Nullable Long parseSnapshotId(@Nullable String option) {
+  private static @Nullable TableVersion parseSnapshotId(@Nullable String option) {
     try {
-      return option == null ? null : Long.valueOf(option);
+      return option == null ? null : new TableVersion.SnapshotId(Long.parseLong(option));
     } catch (NumberFormatException e) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,

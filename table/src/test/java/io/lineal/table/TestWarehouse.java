@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.core.table.TableVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -142,7 +143,7 @@ class TestWarehouse {
 
   List<Long> readIds(@Nullable Long snapshotId, @Nullable Expression predicate) {
     return createCatalog()
-        .findTable("t", snapshotId)
+        .findTable("t", snapshotId == null ? null : new TableVersion.SnapshotId(snapshotId))
         .planScan(List.of(0), predicate)
         .files()
         .stream()

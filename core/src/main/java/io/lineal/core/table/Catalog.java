@@ -26,8 +26,8 @@ public interface Catalog {
     TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate);
   }
 
-  /** Returns the table at a snapshot (null: the current one), or null if no table has the name. */
-  @Nullable Table findTable(String name, @Nullable Long snapshotId);
+  /** Returns the table at a version (null: the current one), or null if no table has the name. */
+  @Nullable Table findTable(String name, @Nullable TableVersion version);
 
   /**
    * Describes a write, and changes nothing. Unless {@code mode} defines the table, the result has

@@ -1,5 +1,8 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.table.TableVersion;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -93,19 +96,29 @@ final class FromAnalyzer {
   }
 
   private Relation analyzeTable(Syntax.TableName table) {
-    if (table.version() == null) {
+    TableVersion version = evaluateVersion(table);
+    if (version == null) {
       return readTable(table.name(), context);
     }
     if (context.commonTables().containsKey(Namespace.getKey(table.name()))
         || context.namespace().isView(table.name())) {
-      throw SqlErrors.createInvalid(table.name(), "VERSION AS OF needs a table, not a CTE or view");
+      throw SqlErrors.createInvalid(table.name(), "AS OF needs a table, not a CTE or view");
     }
-    long snapshotId =
-        (Long) context.evaluateConstant(table.version(), DataType.BIGINT, "VERSION AS OF");
     return context
         .namespace()
-        .readSnapshot(table.name(), snapshotId, context.registry())
+        .readSnapshot(table.name(), version, context.registry())
         .withQualifier(table.name().names.getLast());
+  }
+
+  private @Nullable TableVersion evaluateVersion(Syntax.TableName table) {
+    if (table.time() != null) {
+      return new TableVersion.Time(
+          (Instant) context.evaluateConstant(table.time(), DataType.TIMESTAMP, "TIMESTAMP AS OF"));
+    }
+    return table.version() == null
+        ? null
+        : TableVersion.parseVersion(
+            (String) context.evaluateConstant(table.version(), DataType.STRING, "VERSION AS OF"));
   }
 
   private Relation applyHint(Relation relation, String name) {

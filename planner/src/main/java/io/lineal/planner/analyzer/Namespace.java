@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -204,8 +205,8 @@ final class Namespace {
         getKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
   }
 
-  Relation readSnapshot(SqlIdentifier name, long snapshotId, ColumnRegistry registry) {
-    Catalog.Table table = pinTable(name, snapshotId);
+  Relation readSnapshot(SqlIdentifier name, TableVersion version, ColumnRegistry registry) {
+    Catalog.Table table = pinTable(name, version);
     if (table == null) {
       throw createTableNotFoundError(name);
     }
@@ -225,12 +226,12 @@ final class Namespace {
             table -> table.planScan(List.of(), Expressions.FALSE).location().equals(location));
   }
 
-  private Catalog.@Nullable Table pinTable(SqlIdentifier name, @Nullable Long snapshotId) {
+  private Catalog.@Nullable Table pinTable(SqlIdentifier name, @Nullable TableVersion version) {
     return SqlErrors.callAt(
             name,
             () ->
                 Optional.<Catalog.Table>ofNullable(
-                    catalog.findTable(String.join(".", name.names), snapshotId)))
+                    catalog.findTable(String.join(".", name.names), version)))
         .orElse(null);
   }
 

@@ -40,7 +40,6 @@ final class UnsupportedSyntax {
           new Construct(
               "A column constraint or default",
               "(?<!IS )NOT NULL|(PRIMARY|FOREIGN) KEY|GENERATED (ALWAYS|BY)|DEFAULT ('|\\d+|NULL)"),
-          new Construct("TIMESTAMP AS OF", "(TIMESTAMP|SYSTEM_TIME) AS OF"),
           new Construct("TABLESAMPLE by bucket", "TABLESAMPLE \\( BUCKET"),
           new Construct(
               "PIVOT or UNPIVOT on several columns",

@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -57,24 +59,19 @@ public final class IcebergTable implements Catalog.Table {
   /**
    * Pins a snapshot.
    *
-   * @param snapshotId null selects the current snapshot and schema
    * @param excludedColumns top-level columns that the table does not show
    */
   public IcebergTable(
       Store store,
       String name,
       TableMetadata metadata,
-      @Nullable Long snapshotId,
+PinnedSnapshot pinned,
       Set<String> excludedColumns) {
     this.store = store;
     this.name = name;
     this.metadata = metadata;
-    this.snapshot =
-        snapshotId == null ? metadata.currentSnapshot() : getSnapshot(name, metadata, snapshotId);
-    Schema fullSchema =
-        snapshotId == null || snapshot == null || snapshot.schemaId() == null
-            ? metadata.schema()
-            : Objects.requireNonNull(metadata.schemasById().get(snapshot.schemaId()));
+    this.snapshot = pinned.snapshot();
+    Schema fullSchema = pinned.schema();
     this.visibleSchema =
         new Schema(
             fullSchema.columns().stream()
@@ -156,13 +153,20 @@ public final class IcebergTable implements Catalog.Table {
   }
 
   private List<InputFile> listFiles(@Nullable Expression pruningPredicate) {
+    if (pruningPredicate == null) {
+      return manifests.mapDataFiles(liveManifests, this::convertFile);
+    }
+    Map<Integer, TransformPruner> prunersBySpec = new ConcurrentHashMap<>();
+    IntFunction<TransformPruner> getPruner =
+        specId -> prunersBySpec.computeIfAbsent(specId, _ -> new TransformPruner(schema, visibleSchema.columns(), Objects.requireNonNull(manifests.getSpecsById().get(specId)), pruningPredicate));
     List<ManifestFile> matchingManifests =
         liveManifests.stream()
             .filter(manifest -> pruner.mayMatchManifest(pruningPredicate, manifest))
+            .filter(manifest -> getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest))
             .toList();
     return manifests.mapDataFiles(
         matchingManifests,
-        file -> pruner.mayMatchFile(pruningPredicate, file) ? convertFile(file) : null);
+        file -> pruner.mayMatchFile(pruningPredicate, file) && getPruner.apply(file.specId()).mayMatchFile(file) ? convertFile(file) : null);
   }
 
   private static Map<String, String> createScanOptions(Schema schema) {

@@ -1,5 +1,6 @@
 package io.lineal.testing.sql;
 
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
@@ -36,8 +37,8 @@ record ScaledCatalog(Catalog catalog, Function<String, Long> factorByTable) impl
   }
 
   @Override
-  public Table findTable(String name, Long snapshotId) {
-    Table table = catalog.findTable(name, snapshotId);
+  public Table findTable(String name, TableVersion version) {
+    Table table = catalog.findTable(name, version);
     long factor = factorByTable.apply(name);
     return table == null || factor == 1 ? table : new ScaledTable(table, factor);
   }

@@ -1,0 +1,121 @@
+package io.lineal.table.iceberg;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.format.InlineFile;
+import io.lineal.storage.Store;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.MetadataTableType;
+import org.apache.iceberg.MetadataTableUtils;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.CloseableIterable;
+import org.jspecify.annotations.Nullable;
+
+/** One of Iceberg's metadata tables. Its library computes the rows, which the plan then carries. */
+public final class MetadataTable implements Catalog.Table {
+  private static final Set<MetadataTableType> SUPPORTED_TYPES =
+      EnumSet.of(
+          MetadataTableType.SNAPSHOTS,
+          MetadataTableType.HISTORY,
+          MetadataTableType.REFS,
+          MetadataTableType.FILES,
+          MetadataTableType.DATA_FILES,
+          MetadataTableType.DELETE_FILES);
+
+  private final String name;
+  private final String location;
+  private final List<Field> schema;
+  private final InlineFile file;
+
+  public MetadataTable(Store store, String name, TableMetadata metadata, MetadataTableType type) {
+    if (!SUPPORTED_TYPES.contains(type)) {
+      throw IcebergErrors.createUnsupportedException(
+          name, "is a metadata table that is not supported; those are " + SUPPORTED_TYPES);
+    }
+    Table table =
+        MetadataTableUtils.createMetadataTableInstance(
+            new BaseTable(
+                new StaticTableOperations(metadata, new StoreFileIO(store)), name, _ -> {}),
+            type);
+    this.name = name;
+    location = metadata.location() + "#" + type;
+    schema = IcebergErrors.translateErrors(location, () -> IcebergSchemas.convertSchema(name, table.schema()));
+    file = IcebergErrors.translateErrors(location, () -> writeRows(table));
+  }
+
+  private InlineFile writeRows(Table table) throws IOException {
+    DataType rowType = DataType.createStruct(schema);
+    try (InlineFile.Writer writer = new InlineFile.Writer(name, schema, IcebergSchemas.getFieldIds(table.schema()));
+        CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+      for (FileScanTask task : tasks) {
+        try (CloseableIterable<StructLike> rows = task.asDataTask().rows()) {
+          rows.forEach(row -> writer.addRow(convertStruct(rowType, row)));
+        }
+      }
+      return writer.finishFile();
+    }
+  }
+
+  private static List<@Nullable Object> convertStruct(DataType type, StructLike struct) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Field field : type.children()) {
+      values.add(convertValue(field.type(), struct.get(values.size(), Object.class)));
+    }
+    return values;
+  }
+
+  private static @Nullable Object convertValue(DataType type, @Nullable Object value) {
+    return switch (value) {
+      case StructLike struct -> convertStruct(type, struct);
+      case List<?> list ->
+          list.stream().map(element -> convertValue(type.getElementType(), element)).toList();
+      case Map<?, ?> map -> {
+        List<Field> entryFields = type.getElementType().children();
+        yield map.entrySet().stream()
+            .map(
+                entry ->
+                    Arrays.<@Nullable Object>asList(
+                        convertValue(entryFields.getFirst().type(), entry.getKey()),
+                        convertValue(entryFields.getLast().type(), entry.getValue())))
+            .toList();
+      }
+      case null -> null;
+      default -> JavaValues.getValue(IcebergValues.createLiteral(type, value));
+    };
+  }
+
+  @Override
+  public List<Field> getSchema() {
+    return schema;
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return file.rowCount();
+  }
+
+  @Override
+  public Catalog.ColumnStatistics estimateStatistics(int column) {
+    return new Catalog.ColumnStatistics(file.rowCount() * Long.BYTES, null, null, null);
+  }
+
+  @Override
+  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+    return file.createScan(name, location, columns, pruningPredicate);
+  }
+}
