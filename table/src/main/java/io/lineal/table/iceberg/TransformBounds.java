@@ -31,8 +31,19 @@ record TransformBounds(Transform<?, ?> transform, DataType type) {
     return Integer.parseInt(transform.toString().replaceAll("\\D", ""));
   }
 
-  @Nullable Literal findMinimum(Object value) {
-    return findBound(value, false);
+  @Nullable Literal findMinimum(Object lower, Object upper) {
+    // In a column that was an INT, a value that wrapped around can lie between the two.
+    boolean spansMaxInt =
+        isTruncation()
+            && lower instanceof Long first
+            && upper instanceof Long last
+            && first <= Integer.MAX_VALUE
+            && last > Integer.MAX_VALUE - getParameter(transform);
+    return spansMaxInt ? null : findBound(lower, false);
+  }
+
+  private boolean isTruncation() {
+    return transform.toString().startsWith("truncate[");
   }
 
   @Nullable Literal findMaximum(Object value) {
@@ -44,7 +55,7 @@ record TransformBounds(Transform<?, ?> transform, DataType type) {
     try {
       if (unit != null) {
         return findTimeBound(((Number) value).longValue(), unit, isMaximum);
-      } else if (transform.toString().startsWith("truncate[")) {
+      } else if (isTruncation()) {
         return findTruncatedBound(value, getParameter(transform), isMaximum);
       }
       return transform.isIdentity() ? IcebergValues.createLiteral(type, value) : null;

@@ -98,7 +98,7 @@ final class TransformPruner {
           isVirtual
               ? new TransformBounds(Transforms.identity(), DataType.INT)
               : new TransformBounds(field.transform(), schema.get(column).type());
-      Literal minimum = inverse.findMinimum(lower);
+      Literal minimum = inverse.findMinimum(lower, upper);
       Literal maximum = inverse.findMaximum(upper);
       if (minimum != null && maximum != null && !ColumnBounds.isInverted(minimum, maximum)) {
         return new ColumnBounds(minimum, maximum, range.hasNulls(), true);

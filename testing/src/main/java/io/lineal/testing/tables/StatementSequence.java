@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Applies one random sequence to two tables. Spark alone writes the expected table. On the actual
  * one Lineal runs what it supports, and Spark the rest. Snapshots correspond by sequence number.
  */
-final class StatementSequence {
+final class StatementSequence implements Sequence {
   /** The refusals that docs/tables.md and docs/sql.md describe. */
   private static final Pattern DOCUMENTED_REFUSAL =
       Pattern.compile(
@@ -53,12 +53,13 @@ final class StatementSequence {
     this.actualName = "actual.t" + seed;
   }
 
-  List<String> getLog() {
+  @Override
+  public List<String> getLog() {
     return log;
   }
 
-  /** Throws {@link AssertionError} at the first difference. */
-  void runSteps(int stepCount) {
+  @Override
+  public void runSteps(int stepCount) {
     runWrite("static", statements.createDefinition(null));
     for (int i = 0; i < stepCount; i++) {
       compareMetadata(true);
@@ -128,7 +129,7 @@ final class StatementSequence {
       throw e;
     }
     addCount("scripts by both");
-    compareRows("", "", true);
+    compareRows("", "");
   }
 
   private boolean countRefusal(LinealException error) {
@@ -166,7 +167,7 @@ final class StatementSequence {
       spark.readRows("INSERT INTO %1$s SELECT * FROM %1$s WHERE false".formatted(expectedName));
       addCount("empty snapshots that Spark omits");
     }
-    compareRows("", "", true);
+    compareRows("", "");
   }
 
   private void runInSpark(String sql) {
@@ -187,7 +188,7 @@ final class StatementSequence {
         results.getFirst().error() != null
             ? "Spark-only statements that fail"
             : sql.startsWith("CALL") ? "rollbacks" : "Spark-only statements");
-    compareRows("", "", true);
+    compareRows("", "");
   }
 
   private void expireSnapshots() {
@@ -220,7 +221,7 @@ final class StatementSequence {
           "CALL system.expire_snapshots(table => '%s', snapshot_ids => array(%s))"
               .formatted(actualName, surplusIds));
     }
-    compareRows("", "", true);
+    compareRows("", "");
   }
 
   private void compareMetadata(boolean includesAncestry) {
@@ -271,33 +272,30 @@ final class StatementSequence {
     for (Snapshot snapshot : table.snapshots()) {
       compareRows(
           "VERSION AS OF " + snapshot.snapshotId(),
-          "VERSION AS OF " + findSnapshotId(actualName, snapshot.sequenceNumber()),
-          true);
+          "VERSION AS OF " + findSnapshotId(actualName, snapshot.sequenceNumber()));
       addCount("snapshots read");
     }
     for (String ref : table.refs().keySet()) {
       String version = "VERSION AS OF '" + ref + "'";
-      compareRows(version, version, false);
+      compareRows(version, version);
       addCount("branches and tags read");
     }
   }
 
-  private void compareRows(String expectedVersion, String actualVersion, boolean readsWithLineal) {
+  private void compareRows(String expectedVersion, String actualVersion) {
     SparkWarehouse.Result expected =
         spark.runStatement(QUERY.formatted(expectedName, expectedVersion));
     String actualQuery = QUERY.formatted(actualName, actualVersion);
     if (expected.error() != null) {
       addCount(
           "reads that Spark fails on its own table: " + expected.error().replaceAll("\\d+", "N"));
-      if (readsWithLineal && expected.error().contains("Missing required field")) {
+      if (expected.error().contains("Missing required field")) {
         checkReadFails(actualQuery);
       }
       return;
     }
     checkEqual("Spark's " + actualQuery, expected.rows(), spark.readRows(actualQuery));
-    if (readsWithLineal) {
       checkEqual("Lineal's " + actualQuery, expected.rows(), lineal.readRows(actualQuery));
-    }
   }
 
   private void checkReadFails(String query) {

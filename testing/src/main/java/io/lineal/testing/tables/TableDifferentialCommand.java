@@ -28,6 +28,9 @@ public final class TableDifferentialCommand implements Callable<Integer> {
   @Option(names = "--steps", description = "Random statements per sequence.")
   int stepCount = 20;
 
+  @Option(names = "--reads", description = "Compares reads of tables that only Spark changes.")
+  boolean comparesReads;
+
   @Option(names = "--directory", required = true, description = "A new directory for the tables.")
   Path directory = Path.of("");
 
@@ -44,7 +47,10 @@ public final class TableDifferentialCommand implements Callable<Integer> {
     try (LinealWarehouse lineal = new LinealWarehouse(root);
         SparkWarehouse spark = new SparkWarehouse(root, lineal.getUri())) {
       for (long seed = firstSeed; seed < firstSeed + sequenceCount; seed++) {
-        StatementSequence sequence = new StatementSequence(lineal, spark, seed, counts);
+        Sequence sequence =
+            comparesReads
+                ? new ReadSequence(lineal, spark, seed, counts)
+                : new StatementSequence(lineal, spark, seed, counts);
         try {
           sequence.runSteps(stepCount);
         } catch (AssertionError | RuntimeException e) {
