@@ -1,6 +1,5 @@
 package io.lineal.coordinator;
 
-import io.lineal.core.table.TableVersion;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
@@ -10,6 +9,7 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.Field;
 import java.lang.management.ManagementFactory;
@@ -81,8 +81,7 @@ final class PlanningRun {
       @Override
       public @Nullable Table findTable(String name, @Nullable TableVersion version) {
         Table table =
-            PlanningRun.this.<@Nullable Table>readCatalog(
-                () -> catalog.findTable(name, version));
+            PlanningRun.this.<@Nullable Table>readCatalog(() -> catalog.findTable(name, version));
         return table == null ? null : new ExemptTable(table);
       }
 

@@ -42,7 +42,9 @@ public record InlineFile(
         Map.of(CONTENT_OPTION, Base64.getEncoder().encodeToString(content)),
         schema,
         fieldIds,
-        rowCount == 0 ? List.of() : List.of(new InputFile(location, content.length, null, Map.of())),
+        rowCount == 0
+            ? List.of()
+            : List.of(new InputFile(location, content.length, null, Map.of())),
         columns,
         predicate);
   }
@@ -86,7 +88,8 @@ public record InlineFile(
           columns,
           i ->
               JavaValues.createColumn(
-                  schema.get(i).type(), rows.stream().<@Nullable Object>map(row -> row.get(i)).toList()));
+                  schema.get(i).type(),
+                  rows.stream().<@Nullable Object>map(row -> row.get(i)).toList()));
       writer.addPage(new Page(rows.size(), columns));
       rows.clear();
       if (writer.getFileBytes() > MAX_FILE_BYTES) {

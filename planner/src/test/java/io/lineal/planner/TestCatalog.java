@@ -1,6 +1,5 @@
 package io.lineal.planner;
 
-import io.lineal.core.table.TableVersion;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
@@ -9,6 +8,7 @@ import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.functions.FunctionRegistry;

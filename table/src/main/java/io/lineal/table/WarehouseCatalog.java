@@ -1,18 +1,11 @@
 package io.lineal.table;
 
-import io.lineal.core.table.TableVersion;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.Objects;
-import org.apache.iceberg.MetadataTableType;
-import org.apache.iceberg.SnapshotRef;
-import io.lineal.table.iceberg.MetadataTable;
-import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -25,16 +18,23 @@ import io.lineal.table.files.FileTable;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.MetadataTable;
+import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.table.iceberg.RestCatalog;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +87,9 @@ public final class WarehouseCatalog implements Catalog {
     checkUnwritten(name, catalog);
     return tables.computeIfAbsent(
         new TableKey(name.toLowerCase(Locale.ROOT), null),
-        _ -> new MetadataTable(store, name, Objects.requireNonNull(pinMetadata(catalog)), metadataType));
+        _ ->
+            new MetadataTable(
+                store, name, Objects.requireNonNull(pinMetadata(catalog)), metadataType));
   }
 
   /** Returns null unless {@code name} is an Iceberg table's name and a suffix. */
@@ -150,7 +152,8 @@ public final class WarehouseCatalog implements Catalog {
     if (findSuffix(name) != null) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
-          "Table %s is a branch, version or metadata table, which cannot be written".formatted(name));
+          "Table %s is a branch, version or metadata table, which cannot be written"
+              .formatted(name));
     }
     MetadataCatalog catalog = resolver.getCatalog(name);
     Map<String, String> options = checkIcebergOptions(name, resolver.getDefinition(name));
@@ -207,7 +210,8 @@ public final class WarehouseCatalog implements Catalog {
           store,
           name,
           metadata,
-          PinnedSnapshot.resolveVersion(name, metadata, version != null ? version : parseSnapshotId(options.get("snapshot"))),
+          PinnedSnapshot.resolveVersion(
+              name, metadata, version != null ? version : parseSnapshotId(options.get("snapshot"))),
           excludedColumns);
     }
     List<ListedFile> files =
@@ -221,7 +225,8 @@ public final class WarehouseCatalog implements Catalog {
     if (version != null) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
-          "Table %s consists of plain files, so it has no snapshots to read with AS OF".formatted(name));
+          "Table %s consists of plain files, so it has no snapshots to read with AS OF"
+              .formatted(name));
     }
     return new FileTable(store, name, definition, files, settings.getValue(Settings.TIME_ZONE));
   }

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.data.GenericRecord;
-import org.apache.iceberg.PartitionSpecParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,7 +54,7 @@ class TransformPruningTest {
     "truncate[2], STRING, a abz ac b, =, abc, abz",
     "truncate[2], STRING, a abz ac b, >, a, abz ac b",
     "truncate[1], BINARY, 01ff 03 ff01, <>, 01, 01ff 03 ff01",
-"truncate[1], BINARY, 01ff 03, =, 0102, 01ff",
+    "truncate[1], BINARY, 01ff 03, =, 0102, 01ff",
     "year, DATE, 364 365 729 730, =, 729, 365 729",
     "year, DATE, 365 729 730, >, 729, 730",
     "month, DATE, 31 58 59, <, 59, 31 58",
@@ -63,7 +63,12 @@ class TransformPruningTest {
     "void, INT, 1 2 null, =, 1, 1 2 null",
   })
   void filesThatCannotMatchAreOmitted(
-      String transform, String typeName, String values, String operator, String constant, String expected) {
+      String transform,
+      String typeName,
+      String values,
+      String operator,
+      String constant,
+      String expected) {
     createTable(TYPES.get(typeName));
     appendFiles(transform, values);
     assertThat(listFiles(TestWarehouse.createComparison(operator, 0, type, constant)))
@@ -93,7 +98,9 @@ class TransformPruningTest {
   /** Each file has its own manifest and is named after its value. */
   private void appendFiles(String transform, String values) {
     TableMetadata metadata =
-        new TableResolver(warehouse.store, Map.of(), warehouse.location).getCatalog("t").loadMetadata();
+        new TableResolver(warehouse.store, Map.of(), warehouse.location)
+            .getCatalog("t")
+            .loadMetadata();
     Schema schema = metadata.schema();
     PartitionSpec spec =
         PartitionSpecParser.fromJson(
@@ -103,7 +110,10 @@ class TransformPruningTest {
     warehouse.changeMetadata(builder -> builder.setDefaultPartitionSpec(spec));
     for (String value : values.split(" ", -1)) {
       GenericRecord row = GenericRecord.create(schema);
-      row.set(0, IcebergValues.convertLiteral(new Expression.Literal(value.equals("null") ? null : value, type)));
+      row.set(
+          0,
+          IcebergValues.convertLiteral(
+              new Expression.Literal(value.equals("null") ? null : value, type)));
       PartitionKey key = new PartitionKey(spec, schema);
       key.partition(row);
       warehouse.commitForeignSnapshot(
@@ -121,7 +131,12 @@ class TransformPruningTest {
   }
 
   private Stream<String> listFiles(Expression predicate) {
-    return warehouse.createCatalog().findTable("t", null).planScan(List.of(0), predicate).files().stream()
+    return warehouse
+        .createCatalog()
+        .findTable("t", null)
+        .planScan(List.of(0), predicate)
+        .files()
+        .stream()
         .map(InputFile::uri)
         .map(uri -> Uris.getFileName(uri).replace(".parquet", ""));
   }

@@ -1,12 +1,10 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.table.TableVersion;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
@@ -21,12 +19,14 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** Analyzes a FROM clause. */
 final class FromAnalyzer {

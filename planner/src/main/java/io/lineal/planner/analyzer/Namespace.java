@@ -1,10 +1,10 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.table.TableVersion;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;

@@ -118,7 +118,8 @@ final class Keywords implements SparkGrammarConstants {
       case SETS -> previous == GROUPING;
       case CAST, TRY_CAST, TRIM, POSITION, PIVOT, ROLLUP, CUBE -> next == LPAREN;
       case FILTER -> next == LPAREN && getKind(index + 2) == WHERE;
-      case VERSION, SYSTEM_VERSION, TIMESTAMP, SYSTEM_TIME -> next == AS && getKind(index + 2) == OF;
+      case VERSION, SYSTEM_VERSION, TIMESTAMP, SYSTEM_TIME ->
+          next == AS && getKind(index + 2) == OF;
       case WINDOW -> getKind(index + 2) == AS && getKind(index + 3) == LPAREN;
       case RECURSIVE -> previous == WITH && next != AS;
       case UNKNOWN -> previous == IS || (previous == NOT && getKind(index - 2) == IS);

@@ -53,7 +53,8 @@ public sealed interface Syntax {
   /** The list in {@code GROUP BY keys GROUPING SETS (...)}, which adds no key to any set. */
   record DeclaredKeys(List<SqlNode> keys) implements Syntax {}
 
-  record TableName(SqlIdentifier name, @Nullable SqlNode version, @Nullable SqlNode time) implements Syntax {}
+  record TableName(SqlIdentifier name, @Nullable SqlNode version, @Nullable SqlNode time)
+      implements Syntax {}
 
   record AliasedRelation(SqlNode relation, String alias, List<String> columns) implements Syntax {}
 

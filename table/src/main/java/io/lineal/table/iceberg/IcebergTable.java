@@ -1,7 +1,5 @@
 package io.lineal.table.iceberg;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
@@ -65,7 +65,7 @@ public final class IcebergTable implements Catalog.Table {
       Store store,
       String name,
       TableMetadata metadata,
-PinnedSnapshot pinned,
+      PinnedSnapshot pinned,
       Set<String> excludedColumns) {
     this.store = store;
     this.name = name;
@@ -158,15 +158,28 @@ PinnedSnapshot pinned,
     }
     Map<Integer, TransformPruner> prunersBySpec = new ConcurrentHashMap<>();
     IntFunction<TransformPruner> getPruner =
-        specId -> prunersBySpec.computeIfAbsent(specId, _ -> new TransformPruner(schema, visibleSchema.columns(), Objects.requireNonNull(manifests.getSpecsById().get(specId)), pruningPredicate));
+        specId ->
+            prunersBySpec.computeIfAbsent(
+                specId,
+                _ ->
+                    new TransformPruner(
+                        schema,
+                        visibleSchema.columns(),
+                        Objects.requireNonNull(manifests.getSpecsById().get(specId)),
+                        pruningPredicate));
     List<ManifestFile> matchingManifests =
         liveManifests.stream()
             .filter(manifest -> pruner.mayMatchManifest(pruningPredicate, manifest))
-            .filter(manifest -> getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest))
+            .filter(
+                manifest -> getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest))
             .toList();
     return manifests.mapDataFiles(
         matchingManifests,
-        file -> pruner.mayMatchFile(pruningPredicate, file) && getPruner.apply(file.specId()).mayMatchFile(file) ? convertFile(file) : null);
+        file ->
+            pruner.mayMatchFile(pruningPredicate, file)
+                    && getPruner.apply(file.specId()).mayMatchFile(file)
+                ? convertFile(file)
+                : null);
   }
 
   private static Map<String, String> createScanOptions(Schema schema) {

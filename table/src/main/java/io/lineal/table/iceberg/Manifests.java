@@ -57,11 +57,13 @@ public final class Manifests {
 
   /** The values of a dropped source column still tell partitions apart, which scopes deletes. */
   private PartitionSpec bindSpec(PartitionSpec spec, Schema schema) {
-    List<Types.NestedField> columns = new ArrayList<>(schema.columns());
+    List<Types.NestedField> columns = new ArrayList<>();
     for (int id : spec.fields().stream().map(PartitionField::sourceId).distinct().toList()) {
-      Schema latest = IcebergSchemas.findLatestSchema(metadata, id);
-      if (schema.findField(id) == null && latest != null) {
-        columns.add(Types.NestedField.optional(id, "<field " + id + ">", latest.findType(id)));
+      Schema source =
+          schema.findField(id) != null ? schema : IcebergSchemas.findLatestSchema(metadata, id);
+      if (source != null) {
+        // A column's own name could clash with a partition field of another source.
+        columns.add(Types.NestedField.optional(id, "<field " + id + ">", source.findType(id)));
       }
     }
     return spec.toUnbound().bind(new Schema(columns), true);

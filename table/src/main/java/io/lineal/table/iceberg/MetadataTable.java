@@ -54,13 +54,16 @@ public final class MetadataTable implements Catalog.Table {
             type);
     this.name = name;
     location = metadata.location() + "#" + type;
-    schema = IcebergErrors.translateErrors(location, () -> IcebergSchemas.convertSchema(name, table.schema()));
+    schema =
+        IcebergErrors.translateErrors(
+            location, () -> IcebergSchemas.convertSchema(name, table.schema()));
     file = IcebergErrors.translateErrors(location, () -> writeRows(table));
   }
 
   private InlineFile writeRows(Table table) throws IOException {
     DataType rowType = DataType.createStruct(schema);
-    try (InlineFile.Writer writer = new InlineFile.Writer(name, schema, IcebergSchemas.getFieldIds(table.schema()));
+    try (InlineFile.Writer writer =
+            new InlineFile.Writer(name, schema, IcebergSchemas.getFieldIds(table.schema()));
         CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
       for (FileScanTask task : tasks) {
         try (CloseableIterable<StructLike> rows = task.asDataTask().rows()) {

@@ -17,7 +17,9 @@ import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the values of {@code type} that a transform maps to a partition value; null is unknown. */
+/**
+ * Bounds the values of {@code type} that a transform maps to a partition value; null is unknown.
+ */
 record TransformBounds(Transform<?, ?> transform, DataType type) {
   private static final Map<String, ChronoUnit> UNITS =
       Map.of(
@@ -100,7 +102,8 @@ record TransformBounds(Transform<?, ?> transform, DataType type) {
               !isMaximum || bytes.remaining() < width
                   ? bytes
                   : BinaryUtil.truncateBinaryMax(
-                      ByteBuffer.allocate(bytes.remaining() + 1).put(bytes.duplicate()).clear(), width);
+                      ByteBuffer.allocate(bytes.remaining() + 1).put(bytes.duplicate()).clear(),
+                      width);
           default -> null;
         };
     return bound == null ? null : IcebergValues.createLiteral(type, bound);

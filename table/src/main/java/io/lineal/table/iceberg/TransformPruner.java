@@ -37,7 +37,10 @@ final class TransformPruner {
   private final Expression predicate;
 
   TransformPruner(
-      List<Field> schema, List<Types.NestedField> columns, PartitionSpec spec, Expression predicate) {
+      List<Field> schema,
+      List<Types.NestedField> columns,
+      PartitionSpec spec,
+      Expression predicate) {
     this.schema = schema;
     this.columns = columns;
     this.fields = spec.fields();
@@ -118,7 +121,8 @@ final class TransformPruner {
       case "and", "or", "not" ->
           createCall(call.function(), arguments.stream().map(this::addBucketTests).toList());
       case "=" ->
-          addBucketTests(call, arguments.getFirst() instanceof Literal ? arguments.reversed() : arguments);
+          addBucketTests(
+              call, arguments.getFirst() instanceof Literal ? arguments.reversed() : arguments);
       case "in" -> addBucketTests(call, arguments);
       default -> call;
     };
@@ -137,7 +141,8 @@ final class TransformPruner {
     }
     List<Expression> candidates = operands.subList(1, operands.size());
     if (!(tested instanceof ColumnReference column)
-        || !candidates.stream().allMatch(value -> value instanceof Literal && value.type().equals(type))) {
+        || !candidates.stream()
+            .allMatch(value -> value instanceof Literal && value.type().equals(type))) {
       return call;
     }
     Types.NestedField source = columns.get(column.index());

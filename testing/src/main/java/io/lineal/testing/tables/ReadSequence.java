@@ -33,12 +33,33 @@ final class ReadSequence implements Sequence {
       List.of("%s", "bucket(4, %s)", "truncate(2, %s)", "truncate(10, %s)");
   private static final List<Column> COLUMNS =
       List.of(
-          new Column("i", "INT", HASH_TRANSFORMS, List.of("-2147483647", "-11", "-10", "0", "9", "10", "2147483647")),
-          new Column("l", "BIGINT", HASH_TRANSFORMS, List.of("-9223372036854775807", "-1", "0", "19", "20", "5000000000")),
-          new Column("m", "DECIMAL(4, 2)", HASH_TRANSFORMS, List.of("-99.00", "-0.01", "0.09", "0.10", "99.99")),
-          new Column("s", "STRING", HASH_TRANSFORMS, List.of("''", "'a'", "'ab'", "'abz'", "'ac'", "'a😀b'", "'aＡb'")),
-          new Column("b", "BINARY", HASH_TRANSFORMS.subList(1, 3), List.of("X''", "X'01'", "X'01FF'", "X'01FF01'", "X'FFFF02'")),
-          new Column("d", "DATE", List.of("years(%s)", "months(%s)", "days(%s)", "bucket(3, %s)"), TIMES),
+          new Column(
+              "i",
+              "INT",
+              HASH_TRANSFORMS,
+              List.of("-2147483647", "-11", "-10", "0", "9", "10", "2147483647")),
+          new Column(
+              "l",
+              "BIGINT",
+              HASH_TRANSFORMS,
+              List.of("-9223372036854775807", "-1", "0", "19", "20", "5000000000")),
+          new Column(
+              "m",
+              "DECIMAL(4, 2)",
+              HASH_TRANSFORMS,
+              List.of("-99.00", "-0.01", "0.09", "0.10", "99.99")),
+          new Column(
+              "s",
+              "STRING",
+              HASH_TRANSFORMS,
+              List.of("''", "'a'", "'ab'", "'abz'", "'ac'", "'a😀b'", "'aＡb'")),
+          new Column(
+              "b",
+              "BINARY",
+              HASH_TRANSFORMS.subList(1, 3),
+              List.of("X''", "X'01'", "X'01FF'", "X'01FF01'", "X'FFFF02'")),
+          new Column(
+              "d", "DATE", List.of("years(%s)", "months(%s)", "days(%s)", "bucket(3, %s)"), TIMES),
           new Column("ts", "TIMESTAMP", TIME_TRANSFORMS, TIMES),
           new Column("ntz", "TIMESTAMP_NTZ", TIME_TRANSFORMS, TIMES));
   private static final int INSERTED_ROW_COUNT = 40;
@@ -107,8 +128,11 @@ final class ReadSequence implements Sequence {
       case 6, 7 -> "ALTER TABLE $T ADD PARTITION FIELD " + createTransform();
       case 8 ->
           "ALTER TABLE $T DROP PARTITION FIELD "
-              + (table.spec().fields().isEmpty() ? "missing" : table.spec().fields().getFirst().name());
-      case 9 -> "ALTER TABLE $T CREATE %s r%d".formatted(values.choose(List.of("TAG", "BRANCH")), step);
+              + (table.spec().fields().isEmpty()
+                  ? "missing"
+                  : table.spec().fields().getFirst().name());
+      case 9 ->
+          "ALTER TABLE $T CREATE %s r%d".formatted(values.choose(List.of("TAG", "BRANCH")), step);
       case 10 -> "ALTER TABLE $T ADD COLUMN c%d INT".formatted(step);
       case 11 ->
           "CALL system.set_current_snapshot('$T', %dL)"
@@ -116,7 +140,8 @@ final class ReadSequence implements Sequence {
       case 12 -> "ALTER TABLE $T SET TBLPROPERTIES ('format-version' = '3')";
       default ->
           "DELETE FROM $T.branch_%s WHERE %s"
-              .formatted(values.choose(table.refs().keySet().stream().sorted().toList()), condition);
+              .formatted(
+                  values.choose(table.refs().keySet().stream().sorted().toList()), condition);
     };
   }
 
@@ -200,14 +225,16 @@ final class ReadSequence implements Sequence {
       relations.add(
           values.choose(
               List.of(
-                  "$T FOR SYSTEM_TIME AS OF TIMESTAMP '%s' + INTERVAL 1 MILLISECOND".formatted(time),
+                  "$T FOR SYSTEM_TIME AS OF TIMESTAMP '%s' + INTERVAL 1 MILLISECOND"
+                      .formatted(time),
                   "$T FOR SYSTEM_VERSION AS OF '%d'".formatted(entry.snapshotId()),
                   "$T.snapshot_id_" + entry.snapshotId(),
                   "$T.at_timestamp_" + entry.timestampMillis())));
     }
     relations.add("$T TIMESTAMP AS OF current_timestamp()");
     relations.forEach(
-        relation -> compareQuery("SELECT CAST(struct(*) AS STRING) FROM " + relation, "versions read"));
+        relation ->
+            compareQuery("SELECT CAST(struct(*) AS STRING) FROM " + relation, "versions read"));
   }
 
   private void compareQuery(String query, String event) {
@@ -217,7 +244,8 @@ final class ReadSequence implements Sequence {
   private void compareQueries(String sparkQuery, String linealQuery, String event) {
     SparkWarehouse.Result expected = spark.runStatement(sparkQuery.replace("$T", name));
     if (expected.error() != null) {
-      counts.merge("reads that Spark fails: " + expected.error().replaceAll("\\d+", "N"), 1, Integer::sum);
+      counts.merge(
+          "reads that Spark fails: " + expected.error().replaceAll("\\d+", "N"), 1, Integer::sum);
       return;
     }
     log.add("Lineal: " + linealQuery);

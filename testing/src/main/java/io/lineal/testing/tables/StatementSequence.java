@@ -295,7 +295,7 @@ final class StatementSequence implements Sequence {
       return;
     }
     checkEqual("Spark's " + actualQuery, expected.rows(), spark.readRows(actualQuery));
-      checkEqual("Lineal's " + actualQuery, expected.rows(), lineal.readRows(actualQuery));
+    checkEqual("Lineal's " + actualQuery, expected.rows(), lineal.readRows(actualQuery));
   }
 
   private void checkReadFails(String query) {

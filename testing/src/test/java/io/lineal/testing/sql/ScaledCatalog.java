@@ -1,10 +1,10 @@
 package io.lineal.testing.sql;
 
-import io.lineal.core.table.TableVersion;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.function.Function;
