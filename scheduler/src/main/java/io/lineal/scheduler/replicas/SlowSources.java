@@ -10,6 +10,7 @@ import io.lineal.scheduler.jobs.TaskClaims;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.policy.CopySpeeds;
+import io.lineal.scheduler.policy.ReadRate;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
@@ -17,6 +18,7 @@ import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -54,6 +56,8 @@ public final class SlowSources {
   private final CopySpeeds copySpeeds;
   private final PeerCopies peerCopies;
   private final Map<JobRun, Map<Worker, SourceDelay>> delaysByJob = new LinkedHashMap<>();
+
+  private final Map<StageRun, ReadRate> readRates = new HashMap<>();
 
   /** When all batches of a consumer began to wait for silent sources. */
   private Map<StageRun, Long> blockedSinceMillis = new HashMap<>();
@@ -96,6 +100,10 @@ public final class SlowSources {
         // Repairs of repairs would otherwise find every slot taken by a batch that waits for them.
         consumer.claims.revokeExecution(execution);
         return;
+      }
+      ReadRate rate = readRates.get(consumer);
+      if (rate != null && rate.isAtFullSpeed()) {
+        continue;
       }
       // Each running batch stands for an equal share of the stage's time, and each source for an
       // equal share of the batch's.
@@ -152,11 +160,13 @@ public final class SlowSources {
 
   public void reviewSources() {
     delaysByJob.keySet().removeIf(job -> !jobs.isRunning(job));
+    readRates.keySet().removeIf(run -> !run.isActive() || jobs.findCurrentRun(run.getId()) == null);
     delaysByJob.forEach(this::reviewDelays);
     Map<StageRun, Long> previous = blockedSinceMillis;
     blockedSinceMillis = new HashMap<>();
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.getRuns()) {
+        sampleReadRate(run);
         if (isBlocked(run)) {
           long sinceMillis = previous.getOrDefault(run, timers.getNowMillis());
           if (timers.getNowMillis() - sinceMillis < detector.getLeaseMillis()) {
@@ -216,6 +226,26 @@ public final class SlowSources {
                 delay.millis,
                 0,
                 copySpeeds.estimateUploadMillis(producer.getId(), byteCount).orElse(0));
+  }
+
+  /** Compares a stage's reading with the writing of its largest input. */
+  private void sampleReadRate(StageRun run) {
+    AttemptState producer =
+        run.attempt.getInputs().stream()
+            .map(input -> run.job.state.getStage(input.stageId()).findAttempt())
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(attempt -> attempt.getMetrics().outputBytes()))
+            .orElse(null);
+    if (producer != null && run.isActive()) {
+      long writeMillis = Math.max(1, producer.getSealTimeMillis() - producer.getStartTimeMillis());
+      readRates
+          .computeIfAbsent(run, _ -> new ReadRate())
+          .addSample(
+              run.attempt.getMetrics().shuffleReadBytes(),
+              timers.getNowMillis(),
+              (double) producer.getMetrics().outputBytes() / (double) writeMillis,
+              workers.getConnectedWorkerCount());
+    }
   }
 
   private void reviewDelays(JobRun job, Map<Worker, SourceDelay> delays) {
