@@ -87,13 +87,38 @@ Nearly all were scans. Behind saturated stores healthy scans often take twice th
 
 The count includes factors written inline. The target was half. Five of the rest belong to workers that have just joined; an initial slowdown could replace them.
 
+## Second round
+
+| Change | Why | Model of 60 VMs, three seeds, before and after |
+| --- | --- | --- |
+| A long batch of a slow or silent worker is divided among the others, at most once; a known slow worker loses it before it is late | One slot needs as long for a duplicate as the original did | Stops 1.08 to 1.09, then 1.06 to 1.07; cut inbound 1.09, then 1.07; silent losses 1.15, then 1.14 |
+| The CPU time per operator step is compared with the stage's other batches | Heavy rows take more steps, and a slow processor longer for each | A processor ten times slower: 1.20, 1.25, 1.09 with the first change, then 1.08, 1.07, 1.07 |
+| A fault only raises a slowdown | Each further silence had lowered a stopped worker's slowdown, until it got work again | Part of the first row |
+| A new worker starts at the lowest measured speed | It replaces five constants | Not measured: the model has no compiler |
+
+Without faults that model takes 1.05, for the [copies](checkpoint-policy.md#copies-from-the-first-job), which gave most of the gain. On one shared machine, the benchmark above took these seconds, one run each:
+
+| | No fault | Short stops | Long stops | Unreachable | Slow source |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2.5 to 3.5 | 5.4 | 6.7 | 4.7 | 4.6 |
+| After | 1.8 to 3.4 | 3.6 | 2.8 | 3.9 | 3.9 |
+
+Control connections now carry the low-delay type of service. That helps only where a queue honors it; the VMs' slow link is one FIFO of 0.5 s, so the gain is unmeasured. There the link empties because readers leave the slow worker.
+
+The first count was not written down item by item, so this one is. Like the first, it omits retry limits, quarantines, batch sizes, work stealing and the 16 restores for which readers wait.
+
+| Policy | Before | Now | Constants |
+| --- | --- | --- | --- |
+| Liveness | 12 | 10 | Heartbeat, reaction time, its factor and its maximum, lease and its growth, reconnection, registration, witnesses, first backoff |
+| Reader | 5 | 4 | Check interval, connection timeout, reported waits, timeout of a peer copy |
+| Stragglers | 10 | 7 | One half-life for all measurements, noise share, faulty share and its minimum, weight of a finished batch, prior and limit of a worker's speed |
+| Copies | 9 | 7 | Prior rate and its horizon, latency, least throughput, copyset size, the factor that marks a store-bound scan, share of memory after disk damage |
+| All | 36 | 28 | |
+
+Three scripted tests changed with the rules that they described: a replacement's small batches (a third, once the cluster has worked), its late batch (now any slow processor), and the list update after an unreachable source, which now
+includes the other workers' new copies. `FirstJobTest` allowed a one-minute job 1.03 without copies; it now requires the copy, and 1.08.
+
 ## Checks
 
 Seeds 0 to 999,999 passed at d797acb0, and the next million at fde39a26. `RandomScheduleTest` detects every removed protection. One fault test changed: `BrokenWorkerTest` waited for a reader's
 failed batch, which no longer occurs, and now waits for `WORKER_SLOW`. Five scripted tests of the old thresholds were replaced by `GrayFailureTest`, and two of the reader's were rewritten.
-
-## Not done
-
-Heartbeats have their own connection but no priority on a saturated link. Data that arrives renews the lease in their place.
-
-Stress seeds 511 and 512 of [the fault audit](fault-audit.md#two-runs-that-still-fail) still fail at d797acb0: in each, two jobs had no outcome within the harness's timeout, so their rows were not compared.

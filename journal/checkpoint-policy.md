@@ -203,3 +203,58 @@ Both regressions concern the scan's copy under spread kills. Throughput alone do
 - With a slow store it goes to the store, at 220 s, while the tiers could give it to peers.
 
 The result on slow disks was not investigated, and the tiers were not run there.
+
+## Copies from the first job
+
+### Problem
+
+With a prior of 3% per hour, a one-minute job on 60 VMs copied nothing. A link that dropped to 25 Mbit/s then cost 1.99, and a first loss a rollback.
+The copy was priced at the store's whole transfer time, although the store is idle during the joins.
+
+### Changes, and what each gave
+
+*VM* figures are single runs of 220 million clicks on 60 one-core VMs, without the time of planning, against 64.3 s with `checkpoint=never`; outputs were verified.
+*Model* figures come from the timed simulator, which changed three times during this work, so only the two sides of one row can be compared.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The prior is P5's rate, with the weight of an hour; a nondeterministic stage counts its exposure until its last descendant ends | Model, one burst per job: four of six seeds roll back, 1.41 to 1.65 | None does, 1.04 to 1.08. No fault: 1.00 to 1.04 |
+| With that, one upload prices a stage, and peers hedge late uploads | Model: links of 10 and 25 Mbit/s 3.8 and 2.06, stops 1.6 | 1.08, 1.08, 1.07. **VM: no fault 1.07, 10 Mbit/s 1.09, stops 1.09** |
+| Wait for the last copies wherever peers can take them | Model with a 2 s random stage: no fault 1.12, 25 Mbit/s 2.2 to 2.4, stops 1.8 to 1.9 | 1.10, 1.14, 1.15 |
+| Accept the last batches before their copies, if only the store may take them | Model: no fault 1.11 and 1.08, 25 Mbit/s 1.14 and 1.10 (two plans) | 1.07 and 1.04, but 1.36 and 1.12 |
+| A slow holder uploads nothing that a peer has or is copying | Model, with early acceptance: 25 Mbit/s 2.79, 2.43, 2.41 | 2.44, 2.22, 2.34 |
+| Peers copy a scan that the store limits, after a probe of each target | 30 TB, slow store: no fault 1.16, spread losses 1.25 | 1.03, 1.12 (before the probe of the peers was added) |
+| Restore checkpoints on clusters of any size, and retry | VM, silent losses: 14,206 direct reads in the last stage. All faults together: 143,761 in one stage, cancelled at 262 s | 2,920 in the last stage. The job was no faster (107 s against 96 s, with 27 losses against 21) |
+
+Readers that leave a slow link to the upload have a scripted test; their gain was not measured alone.
+
+### Store or peers
+
+| Target of the random stage | Its time on VMs | Job |
+| --- | --- | --- |
+| None | 8.4 s | 1.00 |
+| The store, with hedges on one peer | 11.3 s | 1.07 |
+| Two peers | 17.3 s | 1.18; a VM was preempted around then |
+
+The store-only run was lost with a store VM, and one peer alone was not run. Links limit this stage, so each pass over the network costs about 4 s. Hence the default is now one
+copy on a peer. The second is made once outages take several workers: without it, four of ten model runs with frequent bursts rolled back, against two of thirty with it.
+Those two are not explained; a burst can take both holders before the second copy is complete. The rule that let peers cost two rollbacks is deleted.
+
+### What failed
+
+- **Accepting early by expected value.** Waiting a second costs a second, and not waiting costs rate x rollback, which is 0.1 s at the prior. But the copies and the consumers share the same links, so
+  nothing was gained, and a fault in that window tripled the job. The rule now applies only without peers.
+- **Pricing a repair by its CPU time** kept the scan uncopied on slow links. Each loss then cancelled readers whose batches were longer than the time between losses, and 30 TB did not end within three
+  times its time. The wall time of a batch is back in that term.
+- **Twice P5's rate**, to cover gray failures, copied the scan on fast links (1.13 without faults) and into a slow store (2.0 with losses). A slow worker now counts as an observed outage instead.
+- **Inferring the bottleneck from uploads alone** sent the scan to peers on slow links: 1.44 and 1.34 with spread losses, against 1.25.
+- **Ending the readers' wait when no restore has finished for a lease** let them flood a slow store, and two `ScaleTest` jobs did not end.
+- **Extrapolating from broadcast stages** forecast 4,774 outages on a quiet cluster. Stages with fewer tasks than slots no longer count.
+
+### Still missed
+
+- **30 TB on links of 240 MB/s: 1.22 without faults and 1.30 with spread losses** (targets 1.08 and 1.2; one seed). The scan's copy is no longer the cause: on 100 workers it prolongs the scan by 0.4%. The random stage's output needs
+  90 s of all uplinks, 9% of the job, and the prior demands that copy. Hedges, needless duplicates of held batches and the copies of later stages add the rest.
+- **Silent losses on VMs: 1.5 to 1.65** (target 1.3), without a rollback. The last stage takes 33 to 40 s in place of 20 s: lost workers take their input caches with them, and their replacements start cold. The scan is copied near its end, on a margin
+  that is too thin to pay.
+- A stage that is copied only after its probe has accepted its first wave without copies. A link that slowed in those 2 s cost 1.8 in the model.

@@ -368,6 +368,11 @@ All four runs exit with 1. In each, one deterministic job with `checkpoint=never
 The checker does not compare the rows of a job without an outcome. The engine's own timeout is 30 minutes, a [stated limit](../docs/guarantees.md) of P4,
 and no run waited for it. Neither the engine nor the harness was changed for this.
 
+**Both pass now, with the harness unchanged.** The stuck job had run 14,000 batches for 4 MB of segments. A file lived about 5 s, and a repair needs all segments of its input intact at once, through three stages.
+Copying despite `checkpoint=never` would have ignored the user's setting. Instead, a worker whose disk has damaged a segment keeps that job's new segments in memory too, within half of its fetch budget.
+Other jobs still read from disk, so the harness's damage still reaches them. The seeds then ran 40 and 43 jobs with 0 violations, and every committed job's rows were compared. In each, one random job
+with `checkpoint=never` fails with `ROLLBACK_LIMIT_EXCEEDED`, which is its promised outcome. Output beyond that memory on such disks still ends with `NO_PROGRESS`.
+
 ### Wrong guesses
 
 - In seed 406 a paused run ended as `CANCELLED` without a request. The shell that had started the harness in the background exited at that moment. A test
