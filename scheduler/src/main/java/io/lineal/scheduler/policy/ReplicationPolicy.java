@@ -91,8 +91,17 @@ public record ReplicationPolicy(
             / jobSeconds
             * estimateRedoSeconds(
                 stageId, lastConsumerId, forecast.lostShare(), StageEstimate::taskSeconds);
-    return new Comparison(
-        forecast.outageCount() / Math.max(0, 1 - repairShare), redoSeconds, copySeconds);
+    // A late decision protects nothing until the segments that already exist are copied.
+    double backlogSeconds =
+        copySeconds
+            * (1 - stage.remainingSeconds() / Math.max(COPY_LATENCY_SECONDS, stage.seconds()));
+    double protectedShare =
+        exposedSeconds <= backlogSeconds ? 0 : 1 - backlogSeconds / exposedSeconds;
+    double outageCount =
+        repairShare >= 1
+            ? Double.POSITIVE_INFINITY
+            : protectedShare * forecast.outageCount() / (1 - repairShare);
+    return new Comparison(outageCount, redoSeconds, copySeconds);
   }
 
   /**

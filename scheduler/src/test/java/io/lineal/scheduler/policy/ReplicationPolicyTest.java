@@ -11,6 +11,7 @@ import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.scheduler.state.StageGraph;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -36,13 +37,21 @@ class ReplicationPolicyTest {
 
   private static ReplicationPolicy createPolicy(
       double outagesPerSecond, double storeBytesPerSecond, Set<Integer> copiedIds) {
+    return createPolicy(ESTIMATES, outagesPerSecond, storeBytesPerSecond, copiedIds);
+  }
+
+  private static ReplicationPolicy createPolicy(
+      List<StageEstimate> estimates,
+      double outagesPerSecond,
+      double storeBytesPerSecond,
+      Set<Integer> copiedIds) {
     List<StagePlan> stages =
         IntStream.rangeClosed(1, ESTIMATES.size())
             .mapToObj(ReplicationPolicyTest::createStage)
             .toList();
     return new ReplicationPolicy(
         new StageGraph(new JobPlan("", stages, Settings.parse(Map.of()), 0, List.of())),
-        ESTIMATES,
+        estimates,
         stageId -> stageId != RANDOM_ID,
         copiedIds::contains,
         seconds -> new LossRate.Forecast(outagesPerSecond * seconds, 0.05),
@@ -156,6 +165,19 @@ class ReplicationPolicyTest {
     assertThat(
             createPolicy(1 / 100.0, STORE_BYTES_PER_SECOND, Set.of())
                 .isSecondPeerCopyCheaper(RANDOM_ID, workerCount))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1e9, true", "40e9, false"})
+  void copiesAFinishedScanOnlyIfTheCopyEndsBeforeItsConsumer(double outputBytes, boolean expected) {
+    List<StageEstimate> estimates = new ArrayList<>(ESTIMATES);
+    estimates.set(0, new StageEstimate(80, 0, 10, 1, outputBytes));
+
+    assertThat(
+            createPolicy(estimates, 1 / 10.0, STORE_BYTES_PER_SECOND, Set.of())
+                .compareCopy(SCAN_ID, 0, UNMEASURED)
+                .isCopyCheaper())
         .isEqualTo(expected);
   }
 }
