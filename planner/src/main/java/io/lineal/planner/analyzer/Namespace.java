@@ -135,7 +135,7 @@ final class Namespace {
         throw createTableNotFoundError(name);
       }
     } catch (LinealException e) {
-      // A table that cannot be read, such as one with delete files, exists and can be replaced.
+      // A table that cannot be read, such as one with a uuid column, exists and can be replaced.
       if (e.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
         throw e;
       }
