@@ -7,6 +7,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableVersion;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +150,11 @@ final class PlanningRun {
     @Override
     public Catalog.ColumnStatistics estimateStatistics(int column) {
       return readCatalog(() -> table.estimateStatistics(column));
+    }
+
+    @Override
+    public @Nullable Function<InputFile, String> findFileNamer() {
+      return table.findFileNamer();
     }
 
     @Override

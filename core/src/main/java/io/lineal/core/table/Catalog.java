@@ -3,6 +3,7 @@ package io.lineal.core.table;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The planner's view of tables. One instance serves one job, and pins each table on first use. */
@@ -21,6 +22,13 @@ public interface Catalog {
     long estimateRowCount();
 
     ColumnStatistics estimateStatistics(int column);
+
+    /**
+     * Returns what names the files of a scan for {@code input_file_name()}; null if unsupported.
+     */
+    default @Nullable Function<InputFile, String> findFileNamer() {
+      return null;
+    }
 
     /** Omits the files that {@code pruningPredicate}, an expression over the schema, excludes. */
     TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate);

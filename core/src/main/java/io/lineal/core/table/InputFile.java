@@ -1,6 +1,8 @@
 package io.lineal.core.table;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ public record InputFile(
     @Nullable String version,
     Map<String, Expression.Literal> partitionValues,
     @Nullable FileDeletes deletes) {
+  /** The column that the planner adds to a scan for {@code input_file_name()}. */
+  public static final Field NAME_COLUMN = new Field("<file name>", DataType.STRING);
+
   /** Creates a file without deletes. */
   public InputFile(
       String uri,

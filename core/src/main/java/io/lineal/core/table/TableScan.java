@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -209,6 +210,7 @@ public record TableScan(
   public boolean coversSchema() {
     Set<Integer> readColumns = new HashSet<>(columns);
     readColumns.addAll(Objects.requireNonNullElse(pairedColumns, List.of()));
-    return readColumns.size() == schema.size();
+    return IntStream.range(0, schema.size())
+        .allMatch(i -> readColumns.contains(i) || schema.get(i).equals(InputFile.NAME_COLUMN));
   }
 }

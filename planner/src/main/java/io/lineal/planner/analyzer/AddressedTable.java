@@ -56,7 +56,7 @@ final class AddressedTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    Expression rowPredicate = removeAddressTests(pruningPredicate);
+    Expression rowPredicate = selectConjuncts(pruningPredicate, table);
     TableScan scan =
         table.planScan(List.of(), filePredicate == null ? rowPredicate : filePredicate);
     // filePredicate must not skip the row groups of a selected file.
@@ -64,7 +64,8 @@ final class AddressedTable implements Catalog.Table {
         .withFiles(Lists.map(scan.files(), this::addFileKey));
   }
 
-  private @Nullable Expression removeAddressTests(@Nullable Expression predicate) {
+  /** Returns the conjuncts of {@code predicate} that use only columns of {@code table}. */
+  static @Nullable Expression selectConjuncts(@Nullable Expression predicate, Catalog.Table table) {
     return predicate == null
         ? null
         : Expressions.combineConjuncts(

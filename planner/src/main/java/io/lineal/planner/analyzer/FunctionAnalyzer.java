@@ -104,6 +104,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       case "grouping" -> analyzeIndicator(DataType.TINYINT);
       case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
       case TimeWindow.NAME -> TimeWindow.resolveCall(this);
+      case FileNameTable.FUNCTION_NAME -> FileNameTable.resolveCall(this);
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
       case "arrays_zip" -> nameZippedFields(analyzeScalar());
       case "struct" -> analyzeStruct(node, call.arguments(), analyzer);

@@ -42,7 +42,10 @@ final class SelectAnalyzer {
     Relation input =
         from == null
             ? FromAnalyzer.createSingleRow()
-            : new FromAnalyzer(context, hints.getBroadcastNames()).analyzeRelation(from);
+            : FileNameTable.addColumn(
+                new FromAnalyzer(context, hints.getBroadcastNames()).analyzeRelation(from),
+                select,
+                context);
     builder = new PlanBuilder(input.plan(), context);
     scope = addTimeWindow(context.createScope(input));
     grouping = new Grouping(context, builder);

@@ -14,6 +14,8 @@ import io.lineal.format.pruning.Literals;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.files.FileLister.ListedFile;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.ZoneId;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A table of plain files, pinned by size and version. */
@@ -82,6 +85,21 @@ public final class FileTable implements Catalog.Table {
         (long) values.size(),
         values.isEmpty() ? null : values.first(),
         values.isEmpty() ? null : values.last());
+  }
+
+  @Override
+  public Function<InputFile, String> findFileNamer() {
+    return FileTable::quoteUri;
+  }
+
+  /** Spark quotes the characters that a URI cannot contain. */
+  private static String quoteUri(InputFile file) {
+    String[] parts = file.uri().split("/", 4);
+    try {
+      return parts[0] + "//" + parts[2] + new URI(null, null, "/" + parts[3], null);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException("The path of " + file.uri() + " cannot be quoted", e);
+    }
   }
 
   @Override

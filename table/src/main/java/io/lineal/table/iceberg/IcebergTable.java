@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
@@ -52,6 +53,9 @@ public final class IcebergTable implements Catalog.Table {
 
   /** The planner compares several plans, whose scans would each read the manifests again. */
   private final Map<@Nullable Expression, List<InputFile>> filesByPredicate = new HashMap<>();
+
+  /** The paths of the listed files as the manifests spell them, where that is not their URI. */
+  private final Map<String, String> locationsByUri = new ConcurrentHashMap<>();
 
   private @Nullable Long rowCount;
   private @Nullable FileSample sample;
@@ -128,6 +132,11 @@ public final class IcebergTable implements Catalog.Table {
         sampled.distinctCount(),
         sampled.minimum(),
         sampled.maximum());
+  }
+
+  @Override
+  public Function<InputFile, String> findFileNamer() {
+    return file -> locationsByUri.getOrDefault(file.uri(), file.uri());
   }
 
   @Override
@@ -234,8 +243,12 @@ public final class IcebergTable implements Catalog.Table {
           "has the data file %s, which is encrypted or not Parquet; rewrite it as plain Parquet"
               .formatted(file.location()));
     }
+    String uri = Uris.normalizeUri(file.location());
+    if (!uri.equals(file.location())) {
+      locationsByUri.put(uri, file.location());
+    }
     return new InputFile(
-        Uris.normalizeUri(file.location()),
+        uri,
         file.fileSizeInBytes(),
         null,
         pruner.getPartitionValues(file),

@@ -1,0 +1,102 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
+
+/** A table with a further column, for {@code input_file_name()}, that is constant in each file. */
+record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
+    implements Catalog.Table {
+  static final String FUNCTION_NAME = "input_file_name";
+
+  /**
+   * Adds the column, which no name or star selects, if {@code select} reads one table and its text
+   * mentions the function. The plan of the FROM clause is fixed before any call is analyzed.
+   */
+  static Relation addColumn(Relation input, SqlSelect select, QueryContext context) {
+    if (!(input.plan() instanceof Scan scan)
+        || !context
+            .source()
+            .getText(SqlErrors.getPosition(select))
+            .toLowerCase(Locale.ROOT)
+            .contains(FUNCTION_NAME)) {
+      return input;
+    }
+    Function<InputFile, String> fileNamer = scan.table().findFileNamer();
+    if (fileNamer == null) {
+      return input;
+    }
+    ColumnReference column =
+        context.registry().createColumn(FUNCTION_NAME + "()", DataType.STRING, List.of());
+    return new Relation(
+        new Scan(
+            scan.name(),
+            new FileNameTable(scan.table(), fileNamer),
+            Lists.append(scan.fields(), scan.table().getSchema().size()),
+            Lists.append(scan.columns(), column)),
+        Lists.append(
+            input.namedColumns(), new NamedColumn(null, FUNCTION_NAME + "()", column, true)));
+  }
+
+  static Expression resolveCall(FunctionAnalyzer call) {
+    if (!call.call().arguments().isEmpty()) {
+      throw SqlErrors.createInvalid(call.node(), "input_file_name takes no arguments");
+    }
+    return call.analyzer().scope().columns().stream()
+        .filter(
+            named ->
+                named.qualifiedOnly()
+                    && named.qualifier() == null
+                    && named.name().equals(FUNCTION_NAME + "()"))
+        .map(NamedColumn::column)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                SqlErrors.createUnsupported(
+                    call.node(),
+                    "input_file_name() outside a SELECT whose FROM clause is one table of data files"));
+  }
+
+  @Override
+  public List<Field> getSchema() {
+    return Lists.append(table.getSchema(), InputFile.NAME_COLUMN);
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return table.estimateRowCount();
+  }
+
+  @Override
+  public Catalog.ColumnStatistics estimateStatistics(int column) {
+    return column < table.getSchema().size()
+        ? table.estimateStatistics(column)
+        : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
+  }
+
+  @Override
+  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+    TableScan scan =
+        table.planScan(List.of(), AddressedTable.selectConjuncts(pruningPredicate, table));
+    return scan.withSchema(getSchema(), columns, pruningPredicate)
+        .withFiles(
+            Lists.map(
+                scan.files(),
+                file ->
+                    file.addPartitionValue(
+                        InputFile.NAME_COLUMN.name(),
+                        new Expression.Literal(fileNamer.apply(file), DataType.STRING))));
+  }
+}
