@@ -110,8 +110,12 @@ final class BatchAcceptance {
           && run.claims.pending.getCount() == 0
           && run.claims.getClaims().stream().allMatch(claim -> findHeldExecution(claim) != null)
           && hasWaitedForBacklog(run)) {
-        for (TaskClaims.Claim claim : List.copyOf(run.claims.getClaims())) {
-          Execution execution = Objects.requireNonNull(findHeldExecution(claim));
+        // All are chosen first, because an acceptance can mark another holder as slow.
+        List<Execution> executions =
+            run.claims.getClaims().stream()
+                .map(claim -> Objects.requireNonNull(findHeldExecution(claim)))
+                .toList();
+        for (Execution execution : executions) {
           acceptBatch(run, execution, Objects.requireNonNull(execution.findReport()));
         }
       }
