@@ -150,6 +150,10 @@ final class LoadGenerator {
       // A local cluster has no network, so the default would never do this.
       settings.put("shuffle.copartition", "always");
     }
+    if (marker % 7 < 4) {
+      // The default filters an outer join's preserved rows only on a cluster with remote workers.
+      settings.put("join.shared_filter", "always");
+    }
     settings.putAll(workload.getSettings());
     List<ExpectedOutput> outputs = data.getExpectedOutputs(workload, clientIndex);
     String script =
