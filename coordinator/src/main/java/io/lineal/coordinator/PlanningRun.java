@@ -16,6 +16,7 @@ import io.lineal.core.type.Field;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -80,6 +81,11 @@ final class PlanningRun {
   /** Exempts listing and pruning, whose time grows with the tables and not with the SQL text. */
   Catalog exemptCatalog(Catalog catalog) {
     return new Catalog() {
+      @Override
+      public Set<String> findAliases(String name) {
+        return catalog.findAliases(name);
+      }
+
       @Override
       public @Nullable Table findTable(String name, @Nullable TableVersion version) {
         Table table =

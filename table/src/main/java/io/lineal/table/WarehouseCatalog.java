@@ -24,6 +24,7 @@ import io.lineal.table.iceberg.RestCatalog;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -58,6 +59,8 @@ public final class WarehouseCatalog implements Catalog {
   // These are keyed by MetadataCatalog.getAddress().
   private final Map<String, Optional<TableMetadata>> pinnedMetadata = new HashMap<>();
   private final Map<String, TableMetadata> plannedMetadata = new HashMap<>();
+  private final Map<String, Set<String>> readNames = new HashMap<>();
+  private final Map<String, String> writtenNames = new HashMap<>();
 
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
@@ -110,12 +113,30 @@ public final class WarehouseCatalog implements Catalog {
       return null;
     }
     MetadataCatalog catalog = resolver.findCatalog(name, definition);
-    if (catalog != null && mayFollowWrites(version)) {
+    if (catalog != null
+        && mayFollowWrites(version)
+        && !definition.options().containsKey("snapshot")) {
       checkUnwritten(name, catalog);
+      readNames
+          .computeIfAbsent(catalog.getAddress(), _ -> new HashSet<>())
+          .add(name.toLowerCase(Locale.ROOT));
     }
     return tables.computeIfAbsent(
         new TableKey(name.toLowerCase(Locale.ROOT), version),
         _ -> openTable(name, definition, catalog, version));
+  }
+
+  @Override
+  public Set<String> findAliases(String name) {
+    Set<String> names = new HashSet<>();
+    writtenNames.forEach(
+        (address, writtenName) -> {
+          if (writtenName.equalsIgnoreCase(name)) {
+            names.addAll(readNames.getOrDefault(address, Set.of()));
+          }
+        });
+    names.remove(name.toLowerCase(Locale.ROOT));
+    return names;
   }
 
   /** Returns whether a write of this job could change what {@code version} selects. */
@@ -162,6 +183,13 @@ public final class WarehouseCatalog implements Catalog {
           ErrorCode.INVALID_ARGUMENT,
           "Table %s has the option snapshot, so it is read-only; write it under another name, or read it with VERSION AS OF"
               .formatted(name));
+    }
+    // The planner combines a table's writes by name.
+    String firstName = writtenNames.computeIfAbsent(catalog.getAddress(), _ -> name);
+    if (!firstName.equalsIgnoreCase(name)) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The job writes one table as both %s and %s; use one name".formatted(firstName, name));
     }
     TableMetadata pinned = pinMetadata(catalog);
     String location = catalog.resolveWriteLocation(pinned);

@@ -3,6 +3,7 @@ package io.lineal.core.table;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ public interface Catalog {
 
   /** Returns the table at a version (null: the current one), or null if no table has the name. */
   @Nullable Table findTable(String name, @Nullable TableVersion version);
+
+  /** Returns the other names, in lower case, by which the job has read a table that it writes. */
+  default Set<String> findAliases(String name) {
+    return Set.of();
+  }
 
   /**
    * Describes a write, and changes nothing. Unless {@code mode} defines the table, the result has

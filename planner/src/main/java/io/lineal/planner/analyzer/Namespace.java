@@ -99,6 +99,9 @@ final class Namespace {
   private final Map<String, SharedRelation> writtenTables = new HashMap<>();
   private final Map<String, Optional<Catalog.Table>> pinnedTables = new HashMap<>();
 
+  /** The name under which the script has written a table, by each other name of that table. */
+  private final Map<String, String> writtenKeysByAlias = new HashMap<>();
+
   Namespace(Catalog catalog) {
     this.catalog = catalog;
   }
@@ -149,6 +152,10 @@ final class Namespace {
   void setTableContent(SqlIdentifier name, Relation content) {
     writtenTables.put(getKey(name), new SharedRelation(getKey(name), content));
     invalidateViews(new Dependency(getKey(name), false));
+    for (String alias : catalog.findAliases(String.join(".", name.names))) {
+      writtenKeysByAlias.put(alias, getKey(name));
+      invalidateViews(new Dependency(alias, false));
+    }
   }
 
   private void invalidateViews(Dependency changed) {
@@ -201,6 +208,13 @@ final class Namespace {
   }
 
   private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
+    String writtenKey = writtenKeysByAlias.get(getKey(name));
+    if (writtenKey != null) {
+      throw SqlErrors.createUnsupported(
+          name,
+          "Using the name '%s' for a table that an earlier statement writes as '%s'"
+              .formatted(getKey(name), writtenKey));
+    }
     return pinnedTables.computeIfAbsent(
         getKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
   }

@@ -1,0 +1,80 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripts in which {@code t} and {@code u} are names of one table. */
+class TableAliasTest {
+  @TempDir static Path directory;
+  private static LinealWarehouse warehouse;
+
+  @BeforeAll
+  static void startEngine() throws IOException {
+    warehouse = new LinealWarehouse(directory);
+  }
+
+  @AfterAll
+  static void stopEngine() throws IOException {
+    warehouse.close();
+  }
+
+  @BeforeEach
+  void createTable() {
+    warehouse.runJob("CREATE OR REPLACE TABLE t AS SELECT * FROM VALUES (1), (2) v(id)");
+  }
+
+  private static void runScript(String sql, String options) {
+    warehouse.runJob(sql, Map.of("u", warehouse.getUri() + "/t" + options));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE id = 1; DELETE FROM u WHERE id = 2",
+        "INSERT INTO t VALUES (9); DELETE FROM u WHERE id = 9",
+        "DELETE FROM t WHERE id = 1; INSERT INTO t SELECT id FROM U",
+        "DELETE FROM u WHERE id = 1; COMMIT; CREATE TABLE c AS SELECT id FROM t",
+        "UPDATE t SET id = 0; INSERT INTO t SELECT id FROM v",
+        "INSERT OVERWRITE t VALUES (7); INSERT OVERWRITE u VALUES (8); DELETE FROM t WHERE id = 8"
+      })
+  void refusesTheOtherNameAfterAWrite(String sql) {
+    assertThatThrownBy(() -> runScript("CREATE TEMP VIEW v AS TABLE u UNION TABLE t; " + sql, ""))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.SQL_UNSUPPORTED));
+
+    assertThat(warehouse.readRows("TABLE t")).containsExactly("1", "2");
+  }
+
+  @Test
+  void readsTheOtherNameBeforeAWrite() {
+    runScript("INSERT INTO t SELECT id + 2 FROM u; DELETE FROM t WHERE id = 3", "");
+
+    assertThat(warehouse.readRows("TABLE t")).containsExactly("1", "2", "4");
+  }
+
+  @Test
+  void readsAFixedSnapshotAfterAWrite() {
+    long snapshotId = warehouse.loadMetadata("t").currentSnapshot().snapshotId();
+
+    runScript(
+        "INSERT OVERWRITE t SELECT id + 2 FROM u; INSERT INTO t TABLE u",
+        "?snapshot=" + snapshotId);
+
+    assertThat(warehouse.readRows("TABLE t")).containsExactly("1", "2", "3", "4");
+  }
+}
