@@ -21,6 +21,8 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [failure-agreement](failure-agreement.md) | Whether the worker or the job is at fault |
 | [unloadable-plans](unloadable-plans.md) | A plan that a new leader cannot load |
 | [table-writes](table-writes.md) | What a write may change in a table |
+| [row-level-statements](row-level-statements.md) | `DELETE`, `UPDATE` and `MERGE` |
+| [delete-files](delete-files.md) | Reading Iceberg's deletes |
 | [table-directories](table-directories.md) | Table directories that other engines change |
 | [closed-defaults](closed-defaults.md) | Tokens by default, private files and renewable credentials |
 
@@ -37,6 +39,9 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [sorting-and-windows](sorting-and-windows.md) | Prefix sorts and window frames |
 | [operator-memory](operator-memory.md) | Spilling, also when one key has most of the rows |
 | [late-materialization](late-materialization.md) | Keeping wide columns out of every shuffle, and the main job's roofline |
+| [keyed-digest](keyed-digest.md) | A one-pass hash with a proven collision bound |
+| [shared-plan-reduction](shared-plan-reduction.md) | Filtering a shared view by the keys of its readers |
+| [copartitioning](copartitioning.md) | Partitioning an aggregation like the next join |
 | [parallel-windows](parallel-windows.md) | Large window partitions on all cores |
 | [grouping-sets](grouping-sets.md) | Aggregating before grouping sets |
 | [star-schemas](star-schemas.md) | Runtime pruning, join filters, shared aggregations and partition counts |
@@ -52,6 +57,8 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [shuffle-strings](shuffle-strings.md) | Compressing short strings in small pages |
 | [shuffle-compression](shuffle-compression.md) | When compressing is faster than sending |
 | [shuffle-scale-out](shuffle-scale-out.md) | The shuffle on 100 machines and beyond the page cache |
+| [owner-prefetch](owner-prefetch.md) | Fetching partitions while their producer runs, and two-level routing |
+| [shuffle-vector-loops](shuffle-vector-loops.md) | Packing identifiers in vectorized loops |
 | [shuffle-memory-traffic](shuffle-memory-traffic.md) | Cache misses in sorting and decoding |
 | [shuffle-recovery](shuffle-recovery.md) | Reading past dead, paused and damaged sources |
 | [transport](transport.md) | Connections, authentication and TLS |
@@ -60,10 +67,13 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [legacy-timestamps](legacy-timestamps.md) | Spark's Julian timestamps in every zone |
 | [large-parquet-pages](large-parquet-pages.md) | Splitting and streaming pages of 100 MB |
 | [parquet-string-writer](parquet-string-writer.md) | Encoding and compressing long strings |
+| [string-clustering](string-clustering.md) | Ordering rows for the compressor |
+| [buffer-reuse](buffer-reuse.md) | Reusing the arrays of scans and writers, and their roofline |
 | [text-formats](text-formats.md) | Splitting and inferring CSV and JSON Lines |
 | [csv-detection](csv-detection.md) | Choosing a reading only when no other is plausible |
 | [json-parsers](json-parsers.md) | Our JSON parsers against Jackson |
 | [s3-store](s3-store.md) | The S3 client's CPU cost, its timeouts, and sharded buckets |
+| [store-traffic](store-traffic.md) | The input cache, read-ahead and the placement of uploads |
 
 ## Start-up
 
