@@ -45,6 +45,11 @@ public final class VerifyCommand implements Callable<Integer> {
                 verification.snapshot().snapshotId(),
                 verification.rowCount(),
                 verification.fileCount()));
+    String deleteFileCount =
+        verification.snapshot().summary().getOrDefault("total-delete-files", "0");
+    if (!deleteFileCount.equals("0")) {
+      lines.add("  That includes the rows that %s delete files remove".formatted(deleteFileCount));
+    }
     verification
         .snapshot()
         .summary()
