@@ -64,10 +64,7 @@ final class StatementSequence implements Sequence {
     for (int i = 0; i < stepCount; i++) {
       compareMetadata(true);
       if (random.nextBoolean()) {
-        runWrite(
-            "static",
-            new RandomChanges(random, lineal.loadMetadata(expectedName)).createStatement());
-        compareMetadata(true);
+        runRowChange();
       }
       TableMetadata table = lineal.loadMetadata(expectedName);
       String mode = random.nextBoolean() ? "static" : "dynamic";
@@ -92,6 +89,23 @@ final class StatementSequence implements Sequence {
     runScript();
   }
 
+  private void runRowChange() {
+    useCopyOnWrite();
+    Snapshot snapshot = lineal.loadMetadata(actualName).currentSnapshot();
+    if (snapshot != null && !snapshot.summary().getOrDefault("total-delete-files", "0").equals("0")) {
+      addCount("row changes of a table with delete files");
+    }
+    runWrite("static", new RandomChanges(random, lineal.loadMetadata(expectedName)).createStatement());
+    compareMetadata(true);
+  }
+
+  /** Spark fails to write delete files after the source of a former partition field is dropped. */
+  private void useCopyOnWrite() {
+    if (lineal.loadMetadata(expectedName).properties().containsValue("merge-on-read")) {
+      runInSpark(MERGE_ON_READ.replace("merge-on-read", "copy-on-write"));
+    }
+  }
+
   /** Lineal merges the writes of a script into one snapshot, so only the rows are compared. */
   private void runScript() {
     TableMetadata table = lineal.loadMetadata(expectedName);
@@ -103,6 +117,7 @@ final class StatementSequence implements Sequence {
               + statements.createInsertSource(table));
     }
     if (random.nextBoolean()) {
+      useCopyOnWrite();
       script.replaceAll(statement -> statement.replace("INSERT OVERWRITE", "INSERT INTO"));
       for (int i = 0; i < 3; i++) {
         script.add(
