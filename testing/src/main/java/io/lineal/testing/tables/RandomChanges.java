@@ -149,7 +149,8 @@ final class RandomChanges {
     NestedField column = values.choose(columns);
     String name = alias + "." + column.name();
     return isKey(column.name()) && random.nextInt(4) > 0
-        ? "%s %s %s"
+        // Without the second test, Spark's DELETE with <> also removes a NULL partition.
+        ? "(%1$s %2$s %3$s AND (%1$s IS NOT NULL OR '%2$s' <> '<>'))"
             .formatted(
                 name,
                 values.choose(List.of("=", "<>", "<=>", ">=")),
