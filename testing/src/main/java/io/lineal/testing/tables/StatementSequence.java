@@ -92,10 +92,12 @@ final class StatementSequence implements Sequence {
   private void runRowChange() {
     useCopyOnWrite();
     Snapshot snapshot = lineal.loadMetadata(actualName).currentSnapshot();
-    if (snapshot != null && !snapshot.summary().getOrDefault("total-delete-files", "0").equals("0")) {
+    if (snapshot != null
+        && !snapshot.summary().getOrDefault("total-delete-files", "0").equals("0")) {
       addCount("row changes of a table with delete files");
     }
-    runWrite("static", new RandomChanges(random, lineal.loadMetadata(expectedName)).createStatement());
+    runWrite(
+        "static", new RandomChanges(random, lineal.loadMetadata(expectedName)).createStatement());
     compareMetadata(true);
   }
 
