@@ -90,3 +90,28 @@ and was correct. That shows no more than that it works. At 1,000 workers it shou
 
 ## Beyond the page cache
 
+One-core VMs were bound by their cores, so the query of [experiment 1](shuffle-scale-out.md) ran on 8 workers of 8 cores: 640 million rows, 42.5 GB in 60,000 partitions, heaps of 4 GiB,
+and disks capped at 3,000 operations and 125 MiB per second. Files in memory were sized to leave 1,350 MiB for the page cache, so a worker's data was about 3.7 times that. Writing and reading it
+sequentially takes 81 s. The shuffle exceeds the heaps' quarter, so it has no owners. The checksums equalled one computed with NumPy.
+
+| Build | Job s | Reading stage s | Over the sequential time |
+| --- | --- | --- | --- |
+| 0.2.0, alternating with the last row | 103.5, 98.9, 98.0 | 60.5, 59.6, 57.0 | 1.21 to 1.28 |
+| Before `ReadRate`, one run | 175.3 | 131.2 | 2.16 |
+| With it (df3f6c46) | 88.8, 83.8, 84.3 | 43.2, 43.1, 43.2 | 1.03 to 1.10 |
+
+**The break-even rule took saturated disks for faulty ones.** When all sources are equally loaded, the requests queue at whichever is slightly the slowest, and it gets all the blame.
+The leader recomputed such workers' segments on the other disks, including finished tasks of the reading stage, whose input had left the page cache. A source is now not charged while its
+consumer reads at least half as fast as the producer wrote, and at least 40 MB/s per worker. The second bound is a guess: it keeps a CPU-bound producer from hiding a slow link. The three runs then
+bypassed no worker, but still duplicated 4 to 7% of the reading batches. A truly slow source still has the running consumer's own small segments recomputed, which gains nothing.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| 20,000 simulated schedules, half of their jobs prefetching everything | None failed; 1,386 read a prefetched segment that was no longer listed |
+| 5,000 with the segment list sent before its records are durable | 2,279 failed |
+| 5,000 with a prefetched segment used for a part of its tasks | 17 failed. At first none did, because the model skipped a task that it had already read |
+| `bin/fault-test --seed 31 --jobs 150`; half of the jobs prefetch, an eighth through relays | 86 faults, 0 violations |
+
+The simulator does not model relays or memory.

@@ -95,8 +95,8 @@ forget a flow. This saves one handshake per peer and job. Its gain was not measu
 
 | Item | State |
 | --- | --- |
-| Owner prefetch | Not built. It could fill the idle time at a stage's end, at most about 30% in this short job and little in a stage of many waves. But it adds serving to the very workers that the stage waits for. Its other benefit, that owners need not wait for a repair, is untested |
-| Two-level routing, Netty, overlapping the store's transfers | Not tried |
+| Owner prefetch, two-level routing | Built later: see [owners and prefetch](owner-prefetch.md) |
+| Netty, overlapping the store's transfers | Not tried in these experiments |
 | 1,000 workers, workers of 8 cores, realistic data, stores, Spark, doubling the workers | Not run |
 | One idle machine | Only timed under load: 40 million simple clicks on 2 x 2 cores took 78.6, 72.4 and 72.8 CPU s, alternating with 82.8, 76.3 and 72.6 without the page grid, read-ahead and alignment |
 | Spilled input at 30 TB | By arithmetic, the floor of 16 KiB per slice makes batches of about 640 MB, over twice the fetch budget of a slot with 4 GiB. That input spills, and is read back a page at a time |

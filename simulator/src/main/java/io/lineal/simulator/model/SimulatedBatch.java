@@ -183,6 +183,10 @@ final class SimulatedBatch {
               ? Counter.PREFETCHED_READ
               : Counter.PREFETCHED_READ_OF_LOST_SEGMENT);
     }
+    for (SegmentLocation entry : division.remaining()) {
+      Violation.checkThat(
+          !isConsumed(consumed, entry.id()), "Invariant 3: %s was also prefetched", entry.id());
+    }
     return division.remaining();
   }
 
