@@ -115,6 +115,8 @@ The first count was not written down item by item, so this one is. Like the firs
 | Copies | 9 | 7 | Prior rate and its horizon, latency, least throughput, copyset size, the factor that marks a store-bound scan, share of memory after disk damage |
 | All | 36 | 28 | |
 
+Five of 200,000 new schedules found a fault that the 200,000 before them had not: accepting one held batch marked the next one's worker as slow, and the leader failed. They pass at 7c15a272.
+
 Three scripted tests changed with the rules that they described: a replacement's small batches (a third, once the cluster has worked), its late batch (now any slow processor), and the list update after an unreachable source, which now
 includes the other workers' new copies. `FirstJobTest` allowed a one-minute job 1.03 without copies; it now requires the copy, and 1.08.
 

@@ -255,6 +255,7 @@ Those two are not explained; a burst can take both holders before the second cop
 
 - **30 TB on links of 240 MB/s: 1.22 without faults and 1.30 with spread losses** (targets 1.08 and 1.2; one seed). The scan's copy is no longer the cause: on 100 workers it prolongs the scan by 0.4%. The random stage's output needs
   90 s of all uplinks, 9% of the job, and the prior demands that copy. Hedges, needless duplicates of held batches and the copies of later stages add the rest.
+- The same study gave 1.05 and **1.31** on fast links, and 1.05 and 1.13 with the slow store. Its hardware is that of the tables above; [performance](../docs/performance.md) has the later runs on three seeds.
 - **Silent losses on VMs: 1.5 to 1.65** (target 1.3), without a rollback. The last stage takes 33 to 40 s in place of 20 s: lost workers take their input caches with them, and their replacements start cold.
   All faults together take 2.3 (target 1.6). In these runs the scan was copied at its very end, just when a repair needed the store; the comparison now leaves out the outages during such a backlog.
 - A stage that is copied only after its probe has accepted its first wave without copies. A link that slowed in those 2 s cost 1.8 in the model.
