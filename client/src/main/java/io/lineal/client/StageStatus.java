@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param attemptCount 1 plus the number of rollbacks that included the stage
  * @param recomputedTaskCount tasks run again within an attempt, because their output was lost
  * @param checkpointed whether most of its completed tasks have a copy in the store
- * @param checkpointReadCount reads of an input segment from its copy in the store
+ * @param checkpointReadCount reads of an input segment from its copy in the store, and restores of
+ *     the stage's own segments from there
  * @param batchCount the accepted batches of the current attempt
  * @param skewSplitCount the tasks added to {@code taskCount} by splitting oversized partitions
  * @param startSeconds since submit, or null if no task has started

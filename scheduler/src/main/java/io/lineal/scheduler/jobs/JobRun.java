@@ -74,6 +74,7 @@ public final class JobRun {
   private final @Nullable StageRun[] runs;
   private final BatchMetrics[] discardedMetrics;
   private final int[] speculativeBatchCounts;
+  private final int[] restoreCounts;
   private final Map<TimelineKind, Integer> timelineCounts = new EnumMap<>(TimelineKind.class);
 
   /** The repairs since the job last processed new rows. */
@@ -105,6 +106,7 @@ public final class JobRun {
     this.runs = new StageRun[size];
     this.discardedMetrics = new BatchMetrics[size];
     this.speculativeBatchCounts = new int[size];
+    this.restoreCounts = new int[size];
     Arrays.fill(discardedMetrics, BatchMetrics.ZERO);
   }
 
@@ -200,6 +202,10 @@ public final class JobRun {
     speculativeBatchCounts[stageId]++;
   }
 
+  public void countRestore(int stageId) {
+    restoreCounts[stageId]++;
+  }
+
   public JobStatusFactory createStatusFactory() {
     return new JobStatusFactory(state, this::getActivity);
   }
@@ -210,6 +216,7 @@ public final class JobRun {
         run == null ? 0 : run.claims.getClaimedTaskCount(),
         run == null ? 0 : run.getMissingTaskCount(),
         speculativeBatchCounts[stageId],
+        restoreCounts[stageId],
         discardedMetrics[stageId]);
   }
 

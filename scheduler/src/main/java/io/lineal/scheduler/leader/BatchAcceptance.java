@@ -168,6 +168,9 @@ final class BatchAcceptance {
     StageRun run = jobs.findCurrentRun(copy.segment().stage());
     if (run != null) {
       reports.recordPeerCopy(run, copy);
+      if (copy.source() == null) {
+        run.job.countRestore(run.stage.getId());
+      }
     }
   }
 

@@ -116,7 +116,7 @@ public final class JobStatusFactory {
         attempt != null ? attempt.getMetrics().outputBytes() : 0,
         metrics.shuffleReadBytes(),
         metrics.spilledBytes(),
-        metrics.checkpointReadCount(),
+        metrics.checkpointReadCount() + activity.restoreCount(),
         attempt != null ? attempt.getSegments().size() : 0,
         activity.speculativeBatchCount(),
         splitCount,
