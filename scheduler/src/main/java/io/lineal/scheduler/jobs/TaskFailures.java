@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records which workers have failed which unfinished tasks of a stage attempt, and sends each retry
@@ -39,6 +40,9 @@ public final class TaskFailures {
   private final BitSet failedTasks = new BitSet();
   private final WorkerExclusions exclusions;
 
+  /** The worker that last reported a damaged checkpoint of the input. */
+  private @Nullable String lastDamageReporterId;
+
   TaskFailures(WorkerExclusions exclusions) {
     this.exclusions = exclusions;
   }
@@ -49,6 +53,9 @@ public final class TaskFailures {
     WorkerFailures entry = failures.computeIfAbsent(worker.getId(), _ -> new WorkerFailures());
     entry.tasksByCode.computeIfAbsent(code, _ -> new BitSet()).set(tasks.start(), tasks.end());
     entry.lastError = error;
+    if (code == ErrorCode.SEGMENT_UNAVAILABLE) {
+      lastDamageReporterId = worker.getId();
+    }
     failedTasks.set(tasks.start(), tasks.end());
     outcomes.put(worker.getId(), Outcome.FAILED);
     return repeated;
@@ -85,6 +92,7 @@ public final class TaskFailures {
   /** Forgets the failures with {@code code}, whose cause was not in the workers. */
   public void forgetFailures(ErrorCode code) {
     failures.values().forEach(entry -> entry.tasksByCode.remove(code));
+    lastDamageReporterId = null;
   }
 
   private static boolean intersects(BitSet set, TaskRange tasks) {
@@ -121,7 +129,12 @@ public final class TaskFailures {
     List<Worker> untried =
         exclusions.listVoters().stream().filter(voter -> !hasFailed(voter, taskIndex)).toList();
     if (untried.isEmpty()) {
-      return _ -> true;
+      // A damaged checkpoint needs several readers' reports, so one reader must not get every
+      // retry.
+      Predicate<Worker> isOther = worker -> !worker.getId().equals(lastDamageReporterId);
+      return exclusions.listVoters().stream().anyMatch(isOther.and(Worker::isServing))
+          ? isOther
+          : _ -> true;
     }
     Outcome best = untried.stream().map(this::getOutcome).min(Comparator.naturalOrder()).get();
     List<Worker> candidates = untried.stream().filter(voter -> getOutcome(voter) == best).toList();
