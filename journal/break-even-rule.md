@@ -119,6 +119,10 @@ Five of 200,000 new schedules found a fault that the 200,000 before them had not
 
 Three scripted tests changed with the rules that they described: a replacement's small batches (a third, once the cluster has worked), its late batch (now any slow processor), and the list update after an unreachable source, which now
 includes the other workers' new copies. `FirstJobTest` allowed a one-minute job 1.03 without copies; it now requires the copy, and 1.08.
+A second reader checked these changes. The 1.08 is a looser bound, which is the price of the copy and equals the target. `ScaleTest` now counts only new readers' store requests, as the model did
+before it had running readers, so no test bounds the requests of readers that run during a loss.
+
+Seed 706019 did not end: two workers had both failed a task on a damaged checkpoint, and every retry went to the same one, so no quorum of reports formed. The retry now avoids the last reporter.
 
 ## Checks
 

@@ -34,6 +34,13 @@ class RandomScheduleTest {
         .allMatch(counter -> summary.getScheduleCount(counter) >= 20);
   }
 
+  @Test
+  void twoReadersOfADamagedCheckpointFormAQuorum() {
+    assertThat(
+            ScheduleSummary.runSchedules(706_019, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void eachRemovedProtectionIsDetected(RemovedProtection protection) {
