@@ -32,15 +32,15 @@ public enum JobShape {
 
   /** The default plan for the same rows: the random and the last stage look the clicks up. */
   CACHED_LOOKUPS(
-      3,
-      new StageCost(62, 13_700e6, 0, 0, 2140e6),
-      new StageCost(9, 0, 0, 2280e6, 480e6, 1),
-      new StageCost(38, 0, 3300e6, 550e6, 3920e6, 2),
-      new StageCost(3.2, 140e6, 0, 0, 160e6),
-      new StageCost(23, 0, 0, 3740e6, 228e6, 3, 4),
-      new StageCost(3.2, 0, 0, 227e6, 134e6, 5),
-      new StageCost(20, 0, 0, 3900e6, 555e6, 3, 6),
-      new StageCost(168, 0, 13_700e6, 610e6, 11_850e6, 7));
+      4,
+      new StageCost(64, 13_700e6, 0, 0, 2140e6),
+      new StageCost(9.5, 0, 0, 2250e6, 470e6, 1),
+      new StageCost(4, 140e6, 0, 0, 163e6),
+      new StageCost(58, 0, 3300e6, 690e6, 2000e6, 2),
+      new StageCost(23, 0, 0, 1890e6, 238e6, 3, 4),
+      new StageCost(3.6, 0, 0, 238e6, 134e6, 5),
+      new StageCost(19, 0, 0, 2020e6, 410e6, 4, 6),
+      new StageCost(170, 0, 13_700e6, 430e6, 11_470e6, 7));
 
   /**
    * The costs of one stage. A consumer reads only its columns, so inputs differ from outputs.
