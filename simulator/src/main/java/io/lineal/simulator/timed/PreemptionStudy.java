@@ -37,7 +37,7 @@ public final class PreemptionStudy {
 
   /**
    * Prints the median and the worst slowdown over {@code seedCount} runs with the settings. The
-   * base is the time without faults or checkpoints. Without kills, one run is enough.
+   * base is the faster of two runs without faults: with the settings, and without checkpoints.
    */
   public static void printStudy(int seedCount, Map<String, String> settings) {
     System.out.printf(ROW_FORMAT, "Simulated", "base, s", "NONE", "BURSTS", "SPREAD");
@@ -47,12 +47,13 @@ public final class PreemptionStudy {
   }
 
   private static String formatRow(Cluster cluster, int seedCount, Map<String, String> settings) {
+    double failureFreeSeconds = runJob(cluster, settings, KillPattern.NONE, 0, Integer.MAX_VALUE);
     double baseSeconds =
-        runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE);
+        Math.min(failureFreeSeconds, runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE));
     return ROW_FORMAT.formatted(
         cluster.name(),
         Math.round(baseSeconds),
-        formatSlowdowns(cluster, settings, KillPattern.NONE, 1, baseSeconds),
+        String.format(Locale.ROOT, "%.2f", failureFreeSeconds / baseSeconds),
         formatSlowdowns(cluster, settings, KillPattern.BURSTS, seedCount, baseSeconds),
         formatSlowdowns(cluster, settings, KillPattern.SPREAD, seedCount, baseSeconds));
   }
