@@ -49,7 +49,9 @@ public final class PreemptionStudy {
   private static String formatRow(Cluster cluster, int seedCount, Map<String, String> settings) {
     double failureFreeSeconds = runJob(cluster, settings, KillPattern.NONE, 0, Integer.MAX_VALUE);
     double baseSeconds =
-        Math.min(failureFreeSeconds, runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE));
+        Math.min(
+            failureFreeSeconds,
+            runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE));
     return ROW_FORMAT.formatted(
         cluster.name(),
         Math.round(baseSeconds),
