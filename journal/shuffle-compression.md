@@ -36,6 +36,18 @@ A repartition of 2.4 million realistic URLs on 2 x 2 cores wrote 0.54 GB in plac
 pairs took 22.1, 16.0 and 18.0 CPU s without compression, and 23.9, 21.2 and 15.4 with it. The machine's load hides the
 expected gain of about 3 s, so the gain rests on the first table alone.
 
-- The rule was not compared with "never" on VMs. Their link cost is only 1.5 times the break-even, so little is at stake there.
 - The cost of a byte in a checkpoint, and of disk space, is not counted. One machine now needs up to twice the scratch space for such strings.
 - The codec's cost is a constant for text that halves. Incompressible strings are still compressed on slow links.
+
+## On test VMs
+
+Five one-core workers and two stores ran the main job on 6 million realistic clicks with `scan.late_materialization=never`, so that URLs are shuffled (commit af8fd978).
+A trial build turned compression off in every other minute, and the jobs alternated in the same processes. Every output was verified.
+
+| | Job s | Shuffle reads, MB | Task CPU s | Process CPU s |
+| --- | --- | --- | --- | --- |
+| Never | 31.7, 29.7, 20.2 | 3,114 | 30, 28, 30 | 67, 60, 52 |
+| The rule, each time after "never" | 23.3, 17.6, 19.9 | 1,768 | 33, 33, 30 | 56, 49, 48 |
+
+**The rule chose correctly:** it compressed every run of its three jobs, at measured costs of 23 to 26 ns per fetched byte and 1 to 5 ns per written one. The size of the gain is uncertain,
+because the stores' times varied and the JVMs were still speeding up.
