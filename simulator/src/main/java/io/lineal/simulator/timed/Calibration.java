@@ -24,7 +24,7 @@ public final class Calibration {
   private static final Hardware HARDWARE =
       new Hardware(60, 1, 55e6, 1.25e9, 4000, new Hardware.Disk(200e6, 400_000));
   private static final KillSchedule NO_LOSSES = KillPattern.NONE.createSchedule(1);
-  private static final KillSchedule LOSSES = new KillSchedule(3, 11_000, 17_000, false);
+  private static final KillSchedule LOSSES = new KillSchedule(3, 11_000, 17_000);
 
   private static final List<Run> RUNS =
       List.of(

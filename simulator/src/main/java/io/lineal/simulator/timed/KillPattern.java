@@ -10,7 +10,7 @@ public enum KillPattern {
 
   KillSchedule createSchedule(int workerCount) {
     int killCount = this == BURSTS ? Math.ceilDiv(workerCount, 20) : 1;
-    return new KillSchedule(killCount, getIntervalMillis(workerCount), 60_000, false);
+    return new KillSchedule(killCount, getIntervalMillis(workerCount), 60_000);
   }
 
   private long getIntervalMillis(int workerCount) {

@@ -152,11 +152,6 @@ public final class TimedCluster {
       killCount++;
       segmentLists.markImpaired(killedWorker.getId());
       loop.scheduleAction(kills.replacementMillis(), this::addWorker);
-      if (kills.resetsConnection()) {
-        loop.scheduleAction(
-            MESSAGE_MILLIS,
-            () -> handleEvent(new Event.ConnectionClosed(killedWorker.connectionId)));
-      }
     }
     loop.scheduleAction(kills.intervalMillis(), () -> killWorkers(kills));
   }

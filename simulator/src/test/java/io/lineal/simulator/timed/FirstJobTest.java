@@ -92,7 +92,7 @@ class FirstJobTest {
   @ValueSource(longs = {0, 1, 2, 3, 4})
   void frequentSilentLossesCauseNoRollback(long seed) {
     double baseSeconds = runJob(ONE_MINUTE_CPU_FACTOR, "never", NO_KILLS, 0).wallSeconds();
-    KillSchedule kills = new KillSchedule(3, (long) (1000 * baseSeconds / 6), 2000, false);
+    KillSchedule kills = new KillSchedule(3, (long) (1000 * baseSeconds / 6), 2000);
 
     JobStatus status = runJob(ONE_MINUTE_CPU_FACTOR, "auto", kills, seed);
 
