@@ -475,3 +475,49 @@ Stress seeds 511 and 512 still fail: a job of each did not end within the harnes
 A model that did not write the changes found `HistoryChecker.hasLastingFault` stricter than its predecessor, one of the five scripted tests that became
 `GrayFailureTest` as strict, three weaker and one missing, and the new wait in `BrokenWorkerTest` satisfied by any slow worker at any time. The tests now have
 the lost checks again and pass without a product change; the restored test of a stage's only batch follows the break-even rule, in which CPU time decides and input size does not.
+
+## Fifth audit
+
+A model that wrote none of the code tested the combinations of features that were written side by side: row-level statements,
+delete files, the shared filter, co-partitioning, digests, prefetch and the input cache.
+
+### Differential runs
+
+Spark 4.1 wrote three tables with position and equality deletes, a widened column, a dropped and re-added column, and two or three partition specs.
+They had 40,000 rows before their deletes, except for one of 800,000 on MinIO. Most jobs had `join.shared_filter`, `shuffle.copartition` and
+`scan.late_materialization` forced on. The builds were the commit before the fix below, with the fix, or 9db1f046, which is f3a90ca3 before a rebase.
+
+| Run | Reference | Size | Differences |
+| --- | --- | --- | --- |
+| Scripts of one to three `DELETE`, `UPDATE`, `MERGE` or `INSERT` statements; files, and MinIO with heaps of 172 MiB | DuckDB | 516 jobs, 80 expiries; at least 11 jobs spilled | 0 |
+| Variants of the main job on those tables on MinIO, as a write or a `MERGE` source | DuckDB | 190 jobs: 91 with a lookup, 68 with a digest, 83 with a Bloom filter, 63 co-partitioned | 0 |
+| Generated queries on small Parquet files | DuckDB | 2,100, of which 346 were empty | 0 |
+| Four clients that change one table during expiry; files and MinIO | The statements that reported success | 370 commits, 306 conflicts, 13 expiries | 0 |
+| Rewrites of nested types, early dates, widened partition columns and imported files, then expiry | Spark reads the result | 3 tables | 0 |
+| `GROUP BY window()` in two time zones | Spark | 28 queries | 0 |
+
+### Finding
+
+The planner tracks writes by name. The catalog refused a second `--table` name of a written table only at its first use, so a name that
+the script had already read kept the old rows. `DELETE FROM t ...; DELETE FROM u ...` committed its first half and then reported a conflict with itself.
+A read or write under a second name after a write is now refused (`TableAliasTest`). Combining writes by location would also work, but two names can have different options.
+
+### Wrong guess
+
+Forcing a setting does not show that its rule applies. The first run's plans had no lookup, digest or Bloom filter, since a rewrite ends in a `UNION`
+and its sources had no shared view. The variants of the main job were added for that reason. No row-level statement's plan had a lookup.
+
+### Fault runs
+
+The harness now forces the shared filter in four of seven jobs, besides co-partitioning in two of five. Seeds 901 to 903 ran with `-ea:io.lineal.core...`, which overwrites
+recycled buffers. Seed 904 did not start, because two builds of the audit shared a directory.
+
+| Seed | Commit | Store and workloads | Jobs | Faults | Failed jobs | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 901 | 9db1f046 | Files; realistic | 16 | 51 | | 0 |
+| 902 | 9db1f046 | MinIO, REST; row-level | 40 | 44 | 9 `COMMIT_CONFLICT` | 0 |
+| 903 | 9db1f046 | MinIO, REST; realistic | 35 | 35 | | 0 |
+| 911 | ea9d5d5b | Files; realistic | 112 | 65 | | 0 |
+| 912 | ea9d5d5b | MinIO, REST; row-level | 111 | 57 | 30 `COMMIT_CONFLICT` | 0 |
+| 913 | ea9d5d5b | MinIO, REST; realistic | 89 | 59 | 2 `ACCESS_DENIED`, while a worker had bad credentials | 0 |
+| 914 | ea9d5d5b | Files; row-level | 125 | 74 | 37 `COMMIT_CONFLICT` | 0 |
