@@ -521,3 +521,5 @@ recycled buffers. Seed 904 did not start, because two builds of the audit shared
 | 912 | ea9d5d5b | MinIO, REST; row-level | 111 | 57 | 30 `COMMIT_CONFLICT` | 0 |
 | 913 | ea9d5d5b | MinIO, REST; realistic | 89 | 59 | 2 `ACCESS_DENIED`, while a worker had bad credentials | 0 |
 | 914 | ea9d5d5b | Files; row-level | 125 | 74 | 37 `COMMIT_CONFLICT` | 0 |
+| 921 | 98274149 | Files; all workloads | 152 | 67 | 2 `COMMIT_CONFLICT` | 0 |
+| 922 | 98274149 | MinIO, REST; realistic and row-level | 69 | 41 | 3 `COMMIT_CONFLICT` | 0 |
