@@ -20,33 +20,33 @@ The input is 220 million realistic clicks (seed 161, 27 GB), so that the job las
 
 ## Result
 
-Multiples of the version's fastest run without faults: 71.2 s for 82138a03 and af8fd978, which are pooled, and 107.8 s for 0.2.0. No run of those two commits rolled back.
-**No row has the three runs that the targets ask for.** Each figure of 0.2.0 is one run, except `checkpoint=never`.
+Multiples of the version's fastest run without faults: 69.9 s for 82138a03 and af8fd978, which are pooled, and 107.8 s for 0.2.0. No run of those two commits rolled back.
+**No row with a fault has the three runs that the targets ask for.** A worker VM vanished, which ended series `j` before its runs with losses. Each figure of 0.2.0 is one run, except `checkpoint=never`.
 
 | Condition | Median | Worst | Runs | 0.2.0 | Target |
 | --- | --- | --- | --- | --- | --- |
-| No fault | 1.08 | 1.09 | 2 | 1.03 | 1.08 |
-| `checkpoint=never` | 1.09 | 1.18 | 2 | 1.01 |  |
-| Link of 10 Mbit/s | 1.14 | 1.14 | 1 | 1.89 | 1.15 / 1.3 |
-| Link of 25 Mbit/s | **1.27** | 1.27 | 1 | 1.93, with a rollback | 1.15 / 1.3 |
-| Disk of 2 MiB/s | 1.15 | 1.15 | 1 | 1.08 | 1.15 / 1.3 |
-| Stopped 90% of the time | **1.18** | 1.18 | 1 | 2.64, with a rollback | 1.15 / 1.3 |
-| Peers cannot reach it | **1.28** | 1.28 | 1 | 1.28 | 1.15 / 1.3 |
-| It cannot reach its peers | 1.04 | 1.04 | 1 | 0.92 | 1.15 / 1.3 |
-| Silent losses, on a leader that has seen none | **1.62** | **1.62** | 1 | 2.34 | 1.3 / 1.6 |
-| All together, with a leader kill | **2.20** | **2.20** | 1 | Over 3.37 | 1.6 / 2.0 |
-| `RAND(42)`, no fault | 0.98 | 0.98 | 1 | Not run |  |
-| `RAND(42)`, silent losses | 1.53 | 1.53 | 1 | Not run |  |
+| No fault | 1.08 | 1.11 | 3 | 1.03 | 1.08 |
+| `checkpoint=never` | 1.11 | 1.20 | 2 | 1.01 |  |
+| Link of 10 Mbit/s | **1.16** | 1.16 | 1 | 1.89 | 1.15 / 1.3 |
+| Link of 25 Mbit/s | **1.21** | 1.29 | 2 | 1.93, with a rollback | 1.15 / 1.3 |
+| Disk of 2 MiB/s | **1.17** | 1.17 | 1 | 1.08 | 1.15 / 1.3 |
+| Stopped 90% of the time | **1.20** | 1.20 | 1 | 2.64, with a rollback | 1.15 / 1.3 |
+| Peers cannot reach it | **1.30** | 1.30 | 1 | 1.28 | 1.15 / 1.3 |
+| It cannot reach its peers | 1.06 | 1.06 | 1 | 0.92 | 1.15 / 1.3 |
+| Silent losses, on a leader that has seen none | **1.65** | **1.65** | 1 | 2.34 | 1.3 / 1.6 |
+| All together, with a leader kill | **2.24** | **2.24** | 1 | Over 3.37 | 1.6 / 2.0 |
+| `RAND(42)`, no fault | 1.00 | 1.00 | 1 | Not run |  |
+| `RAND(42)`, silent losses | 1.56 | 1.56 | 1 | Not run |  |
 
-Bold figures miss their target. Duplicated work without faults was 0.5 to 1.5% of the batches' CPU time, against a target of 3%.
+Bold figures miss their target. Duplicated work without faults was 0.3 to 1.5% of the batches' CPU time, against a target of 3%.
 0.2.0's ratios are probably low: its run with a cut worker took 99.7 s, less than any without faults.
 
-**The scan's time is noisy, and it is half of the job.** From series `h` on, the same scan took 27 to 44 s. The host stole about a fifth of the stores' CPU time, and they held 0.9 to 1.7 GB each.
+**The scan's time is noisy, and it is half of the job.** From series `h` on, the same scan took 25 to 44 s. The host stole about a fifth of the stores' CPU time, and they held 0.9 to 1.7 GB each.
 A fault that starts after the scan is therefore better judged by the column "After the salted stage" below. The versions did not alternate.
 
 ## What the runs found
 
-- **The slow link is solved.** Copies of the random stage keep pace with it, and owners have prefetched most of it when it ends.
+- **A gray failure now adds 0 to 6 s** after the salted stage, against 26 to 29 s without faults. With 0.2.0 a link of 10 Mbit/s added about 90 s.
 - **Direct reads of checkpoints made the combined row diverge** (f1). Restores began at 64 slots, and this cluster has 60. One stage made 143,761 slice reads and took 74 s instead of 3.
   With restores on any cluster it made 443 and took 5.5 s (h2).
 - **Silent losses now cost most in the last stage:** 40 s against 20 (h1). By then 18 to 27 workers had been replaced. Their input caches were gone and their JVMs were cold; the two shares were not separated.
@@ -123,3 +123,5 @@ After a rollback, the salted stage's end is that of its last attempt.
 | i7 | 82138a03 | `checkpoint=never` | 71.2 | 3.2 | 33.2 | 26.3 | 0 | 0.6% | verified |
 | i8 | 82138a03 | `none` | 75.8 | 2.3 | 36.5 | 26.0 | 0 | 0.5% | verified |
 | i9 | 82138a03 | `seeded` | 69.8 | 7.1 | 27.1 | 27.3 | 0 | 0.7% | verified |
+| j1 | af8fd978 | `link-25` | 78.1 | 7.7 | 33.5 | 27.0 | 0 | 0.7% | verified |
+| j2 | af8fd978 | `none` | 69.9 | 5.5 | 25.4 | 28.6 | 0 | 0.3% | verified |

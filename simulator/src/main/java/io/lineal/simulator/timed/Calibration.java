@@ -29,16 +29,16 @@ public final class Calibration {
   private static final List<Run> RUNS =
       List.of(
           new Run("no fault", 1.08, false, List.of()),
-          new Run("link of 10 Mbit/s", 1.14, GrayFailure.LINK_10_MEGABITS),
-          new Run("link of 25 Mbit/s", 1.27, GrayFailure.LINK_25_MEGABITS),
-          new Run("disk of 2 MiB/s", 1.15, GrayFailure.DISK_2_MEBIBYTES),
-          new Run("stopped 90% of the time", 1.18, GrayFailure.STOPS),
-          new Run("peers cannot reach it", 1.28, GrayFailure.CUT_INBOUND),
-          new Run("cannot reach its peers", 1.04, GrayFailure.CUT_OUTBOUND),
-          new Run("silent losses", 1.62, true, List.of()),
+          new Run("link of 10 Mbit/s", 1.16, GrayFailure.LINK_10_MEGABITS),
+          new Run("link of 25 Mbit/s", 1.21, GrayFailure.LINK_25_MEGABITS),
+          new Run("disk of 2 MiB/s", 1.17, GrayFailure.DISK_2_MEBIBYTES),
+          new Run("stopped 90% of the time", 1.20, GrayFailure.STOPS),
+          new Run("peers cannot reach it", 1.30, GrayFailure.CUT_INBOUND),
+          new Run("cannot reach its peers", 1.06, GrayFailure.CUT_OUTBOUND),
+          new Run("silent losses", 1.65, true, List.of()),
           new Run(
               "all; no simulated leader kill",
-              2.20,
+              2.24,
               true,
               List.of(
                   GrayFailure.LINK_10_MEGABITS,
