@@ -123,6 +123,7 @@ A second reader checked these changes. The 1.08 is a looser bound, which is the 
 before it had running readers, so no test bounds the requests of readers that run during a loss.
 
 Seed 706019 did not end: two workers had both failed a task on a damaged checkpoint, and every retry went to the same one, so no quorum of reports formed. The retry now avoids the last reporter.
+Seed 2345209, one of the next million, had another cause: each of two workers had prefetched the segment whose checkpoint the other reported. A report now drops that stage's prefetch caches.
 
 ## Checks
 

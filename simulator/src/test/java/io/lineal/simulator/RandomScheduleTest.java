@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixed quick subset of the random schedules. */
 class RandomScheduleTest {
@@ -34,10 +35,10 @@ class RandomScheduleTest {
         .allMatch(counter -> summary.getScheduleCount(counter) >= 20);
   }
 
-  @Test
-  void twoReadersOfADamagedCheckpointFormAQuorum() {
-    assertThat(
-            ScheduleSummary.runSchedules(706_019, 1, 1, RemovedProtection.NONE, true).getFailures())
+  @ParameterizedTest
+  @ValueSource(longs = {706_019, 2_345_209})
+  void twoReadersOfADamagedCheckpointFormAQuorum(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
         .isEmpty();
   }
 

@@ -116,12 +116,15 @@ final class Ownership {
 
   private void updatePrefetch(StageRun producer) {
     Prefetch prefetch = prefetches.get(producer);
-    if (prefetch != null && !producer.isNeeded()) {
+    // A reader with a cached slice never reads its checkpoint, so no quorum would confirm the
+    // damage.
+    boolean isUseful = producer.isNeeded() && !replicas.getStage(producer).hasUnconfirmedDamage();
+    if (prefetch != null && !isUseful) {
       job.channel.multicastMessage(
           new LinkedHashSet<>(prefetch.partitions().keySet()),
           new CoordinatorMessage.PrefetchPartitions(producer.getId(), NO_PARTITIONS, 0, null));
       prefetches.remove(producer);
-    } else if (prefetch == null && producer.isNeeded() && OwnerPlanner.isSampled(producer.stage)) {
+    } else if (prefetch == null && isUseful && OwnerPlanner.isSampled(producer.stage)) {
       List<OwnedRange> plan = findConsumerPlan(producer);
       if (plan != null) {
         prefetches.put(producer, startPrefetch(producer, plan));

@@ -282,4 +282,9 @@ public final class StageReplicas {
   boolean isUnreadable(Segment segment) {
     return unreadableSegments.contains(segment.getTasks().start());
   }
+
+  /** Returns whether fewer readers than a quorum have reported some checkpoint as damaged. */
+  public boolean hasUnconfirmedDamage() {
+    return !checkpointDamageReporters.isEmpty();
+  }
 }
