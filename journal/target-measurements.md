@@ -98,3 +98,46 @@ Another fresh VM of the same type, and three more variants that were not used fo
 - The roofline is [the floor of the late-materialized plan](late-materialization.md#what-remains), 70 s, the only estimate for the whole job with this plan.
   [The later one](buffer-reuse.md#what-remains), 59 s, covers three stages. The CPU time is 1.9 times the 70 s, and 1.8 to 2.9 times the 72 to 45 s estimated before the redesign.
 - `RAND(42)` shuffles 56% more bytes than `RAND()`, in the same time on one machine.
+
+## `af8fd978` against 0.2.0
+
+This commit adds co-partitioning. Simple data is 100 million clicks of seed 305, and 0.2.0 ran first in each round. The series ran on two fresh VMs,
+because the first one's host became overloaded after the first run: its vCPUs then waited 75 to 240 s per version and round, against at most 1.1 s on the second VM.
+The manual uses the second VM's figures.
+
+| VM | Workload | Version | Round 1 | Round 2 | Round 3 | Output GB | Shuffled GB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Overloaded | Simple | 0.2.0 | 9.30 (138.0) | 14.74 (195.4) | 12.64 (184.3) | 2.64 | 6.59 |
+| | | `af8fd978` | 10.29 (149.9) | 16.32 (188.7) | 12.25 (176.3) | 2.67 | 6.73 |
+| | 60,000 partitions | 0.2.0 | 11.12 (165.3) | 16.14 (223.2) | 16.35 (224.9) | 2.62 | 6.63 |
+| | | `af8fd978` | 15.58 (226.8) | 16.91 (228.7) | 16.45 (236.0) | 2.65 | 6.77 |
+| | 512 MiB per core | 0.2.0 | 9.31 (138.5) | 14.68 (202.5) | 14.60 (203.2) | 2.64 | 6.60 |
+| | | `af8fd978` | 14.67 (205.9) | 14.77 (205.6) | 14.21 (207.7) | 2.67 | 6.74 |
+| | Realistic, seed 301 | 0.2.0 | 16.35 (242.0) | 23.93 (339.6) | 22.53 (332.9) | 3.12 | 7.24 |
+| | | `af8fd978` | 12.30 (164.4) | 12.77 (166.8) | 12.04 (167.8) | 3.05 | 1.73 |
+| Idle | Simple | 0.2.0 | 11.52 (172.1) | 11.19 (167.0) | 10.75 (160.5) | 2.64 | 6.59 |
+| | | `af8fd978` | 12.17 (178.9) | 11.20 (163.7) | 10.59 (150.3) | 2.67 | 6.73 |
+| | 60,000 partitions | 0.2.0 | 12.31 (183.9) | 12.98 (194.4) | 11.57 (172.6) | 2.62 | 6.63 |
+| | | `af8fd978` | 13.50 (201.0) | 13.30 (195.9) | 12.44 (181.8) | 2.65 | 6.77 |
+| | 512 MiB per core | 0.2.0 | 10.88 (160.6) | 11.43 (171.0) | 9.85 (146.7) | 2.64 | 6.60 |
+| | | `af8fd978` | 12.43 (184.9) | 11.46 (168.8) | 11.62 (171.2) | 2.67 | 6.75 |
+
+- Simple data now shuffles 2% more bytes than with 0.2.0, down from 37%, and takes the same time by default.
+- With 60,000 partitions or 512 MiB per core it is slower in every round on the idle VM. Neither was profiled.
+- Seed 301 ran only on the overloaded VM. It shuffles as much as at `38c4e71d`, and is 1.87 times as fast as 0.2.0 in rounds 2 and 3, where that commit had 1.72 to 1.91.
+  That shows no change, but would not show a small one.
+
+TPC-H at scale factor 10, in wall s. The idle VM had time for two rounds.
+
+| VM | Version | Queries 1 to 22 | Geometric mean |
+| --- | --- | --- | --- |
+| Overloaded | 0.2.0 | 1.12 0.59 0.81 0.43 0.75 0.28 0.95 0.66 1.13 1.01 0.29 0.40 0.62 0.41 0.50 0.41 0.56 1.13 0.45 0.65 1.21 0.57 | 0.619 |
+| | `af8fd978` | 1.55 0.77 1.16 0.59 1.08 0.35 1.36 1.00 1.40 1.14 0.45 0.53 0.74 0.59 0.71 0.55 0.72 1.45 0.67 0.77 1.61 0.60 | 0.825 |
+| | 0.2.0 | 1.86 0.89 1.21 0.74 1.24 0.47 1.28 1.14 1.60 1.39 0.43 0.62 0.82 0.58 0.73 0.64 0.82 1.59 0.68 0.91 1.76 0.76 | 0.925 |
+| | `af8fd978` | 1.53 0.76 1.08 0.58 1.09 0.40 1.31 0.98 1.51 1.18 0.45 0.47 0.70 0.45 0.56 0.43 0.80 1.44 0.63 0.82 1.59 0.61 | 0.797 |
+| | 0.2.0 | 1.44 0.73 0.96 0.53 0.90 0.38 1.23 0.90 1.33 1.25 0.34 0.55 0.73 0.44 0.53 0.47 0.60 1.31 0.53 0.79 1.31 0.55 | 0.738 |
+| | `af8fd978` | 1.81 0.88 1.32 0.67 1.05 0.39 1.22 1.02 1.45 1.18 0.44 0.53 0.70 0.54 0.59 0.48 0.71 1.37 0.62 0.80 1.71 0.64 | 0.828 |
+| Idle | 0.2.0 | 1.23 0.62 0.84 0.46 0.76 0.30 1.02 0.75 1.16 1.06 0.29 0.46 0.63 0.41 0.48 0.44 0.53 1.27 0.52 0.67 1.24 0.53 | 0.648 |
+| | `af8fd978` | 1.41 0.69 1.02 0.49 0.86 0.33 0.99 0.92 1.18 0.95 0.35 0.44 0.60 0.45 0.51 0.39 0.63 1.18 0.50 0.66 1.37 0.54 | 0.681 |
+| | 0.2.0 | 1.31 0.67 0.94 0.52 0.84 0.35 1.10 0.78 1.22 1.12 0.29 0.54 0.65 0.42 0.50 0.43 0.55 1.26 0.53 0.71 1.32 0.51 | 0.684 |
+| | `af8fd978` | 1.27 0.64 0.93 0.47 0.95 0.29 1.02 0.81 1.10 0.96 0.38 0.53 0.67 0.44 0.53 0.46 0.65 1.44 0.58 0.72 1.38 0.50 | 0.695 |
