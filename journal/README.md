@@ -90,6 +90,7 @@ from the time of the decision; the current ones are in [Performance](../docs/per
 | [main-job-profile](main-job-profile.md) | Where the attribution job's time goes |
 | [target-measurements](target-measurements.md) | Every run of the main job beside its peers on realistic logs |
 | [end-to-end](end-to-end.md) | Spark and the roofline on the same VMs |
+| [recovery-on-vms](recovery-on-vms.md) | Lost and slow workers on 60 VMs, and the timed model's error |
 | [performance-0.2.0](performance-0.2.0.md) | The figures of release 0.2.0 |
 | [spark-compatibility](spark-compatibility.md) | Whole queries compared with Spark |
 | [spark-differential](spark-differential.md) | Every function compared with a running Spark |

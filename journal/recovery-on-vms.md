@@ -65,7 +65,7 @@ A fault that starts after the scan is therefore better judged by the column "Aft
 | A prefetch that follows each segment | 239 s for the test with 10,000 workers. One fetch per increment of the list takes 30 s |
 
 Running readers now read checkpoints too, which the old model had omitted: 520,000 requests in one of `ScaleTest`'s runs. Its request bounds count new readers only, as they did in effect before.
-Its bound of half the timeout on that run's time is gone; the comparison with direct reads stays.
+Its bound of 1,800 s on that run's time is gone, and **the run now takes 2,190 s**, on a store of 500 requests per second; the comparison with direct reads stays.
 
 [The simulator's page](../docs/simulator.md#error-against-real-runs) has the error per row. The model is optimistic about losses, because a new worker is fast at once and the stores are one even resource.
 
