@@ -31,6 +31,9 @@
     <!-- In Spark, two slashes do not start a comment. -->
     <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         token='("//"|"--")' value='"--"'/>
+    <!-- The template's rule for Javadoc consumes the star of the terminator of /***/. -->
+    <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        token='"/**" ~["/"]' value='"/**" ~["/", "*"]'/>
     <!-- In Spark, block comments nest. -->
     <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         match="(&lt;IN_FORMAL_COMMENT,IN_MULTI_LINE_COMMENT>\s+MORE :\s+\{)"

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  */
 final class TokenSource extends SparkGrammarTokenManager {
   private static final int MAX_NESTING_DEPTH = 100;
-  private static final Pattern EMBEDDED_PARAMETER = Pattern.compile("\\$\\{([\\w.]+)}");
+  private static final Pattern EMBEDDED_PARAMETER = Pattern.compile("\\$\\{([^}]*)}");
+  private static final Pattern HIVE_PREFIX = Pattern.compile("^hive(var|conf):");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   private static final Pattern NAME = Pattern.compile("[A-Za-z_]\\w*");
 
@@ -63,6 +64,23 @@ final class TokenSource extends SparkGrammarTokenManager {
   }
 
   private Token readToken() {
+    Token token = scanToken();
+    // The lexer accepts the end of the input directly after the terminator of an inner comment.
+    if (token.kind == EOF
+        && (curLexState == IN_MULTI_LINE_COMMENT || curLexState == IN_FORMAL_COMMENT)) {
+      throw ScriptParser.createSyntaxError(
+          token, "a comment is not closed. Comments nest, so each '/*' in one needs its own '*/'");
+    }
+    if (token.kind == CONTINUED_COMMENT) {
+      throw ScriptParser.createError(
+          ErrorCode.SQL_SYNTAX,
+          token,
+          "The comment ends with a backslash, so Spark skips the next line, which standard SQL runs. Remove the backslash, or start the next line with '--'");
+    }
+    return token;
+  }
+
+  private Token scanToken() {
     try {
       return super.getNextToken();
     } catch (TokenMgrError e) {
@@ -71,7 +89,7 @@ final class TokenSource extends SparkGrammarTokenManager {
       throw SqlErrors.create(
           ErrorCode.SQL_SYNTAX,
           new SourcePosition(line, column, line, column),
-          "Invalid character, or a comment or quoted name that is not closed");
+          "Invalid character, or a comment or quoted name that is not closed. Comments nest");
     }
   }
 
@@ -88,7 +106,7 @@ final class TokenSource extends SparkGrammarTokenManager {
         token.kind = NOT;
         token.image = "NOT";
       }
-      case QUOTED_NAME, BIG_QUERY_BACK_QUOTED_IDENTIFIER -> token.kind = BACK_QUOTED_IDENTIFIER;
+      case QUOTED_NAME, BIG_QUERY_BACK_QUOTED_IDENTIFIER -> bindQuotedName(token);
       default -> {}
     }
     if (Keywords.isWord(token) && followsDirectly(token, tokens.size())) {
@@ -136,6 +154,16 @@ final class TokenSource extends SparkGrammarTokenManager {
     }
   }
 
+  private void bindQuotedName(Token token) {
+    String text = token.image.substring(1, token.image.length() - 1).replace("``", "`");
+    String name = bindEmbeddedParameters(token, text);
+    if (name.isEmpty()) {
+      throw ScriptParser.createSyntaxError(token, "the name is empty");
+    }
+    token.kind = BACK_QUOTED_IDENTIFIER;
+    token.image = "`" + name.replace("`", "``") + "`";
+  }
+
   private String bindEmbeddedParameters(Token token, String text) {
     return EMBEDDED_PARAMETER
         .matcher(text)
@@ -143,7 +171,8 @@ final class TokenSource extends SparkGrammarTokenManager {
   }
 
   private String getParameter(Token token, String name) {
-    String value = parameters.get(name);
+    String value =
+        parameters.getOrDefault(name, parameters.get(HIVE_PREFIX.matcher(name).replaceFirst("")));
     if (value == null) {
       throw ScriptParser.createError(
           ErrorCode.SQL_INVALID,
