@@ -8,6 +8,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableVersion;
@@ -84,6 +85,16 @@ final class PlanningRun {
       @Override
       public Set<String> findAliases(String name) {
         return catalog.findAliases(name);
+      }
+
+      @Override
+      public Set<String> getExcludedColumns(String name) {
+        return catalog.getExcludedColumns(name);
+      }
+
+      @Override
+      public @Nullable TableBase describeBase(String name) {
+        return catalog.describeBase(name);
       }
 
       @Override

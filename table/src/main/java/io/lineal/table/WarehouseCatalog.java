@@ -4,11 +4,13 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.PinnedTables.PinnedTable;
 import io.lineal.table.commit.DeclaredTypes;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.table.commit.WritePlanner;
@@ -24,13 +26,11 @@ import io.lineal.table.iceberg.RestCatalog;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.iceberg.MetadataTableType;
@@ -55,12 +55,10 @@ public final class WarehouseCatalog implements Catalog {
   private final Instant creationTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
 
   private final Map<TableKey, Table> tables = new HashMap<>();
+  private final PinnedTables pinnedTables = new PinnedTables();
 
-  // These are keyed by MetadataCatalog.getAddress().
-  private final Map<String, Optional<TableMetadata>> pinnedMetadata = new HashMap<>();
-  private final Map<String, TableMetadata> plannedMetadata = new HashMap<>();
-  private final Map<String, Set<String>> readNames = new HashMap<>();
-  private final Map<String, String> writtenNames = new HashMap<>();
+  /** By the name in lower case. */
+  private final Map<String, PinnedTable> writtenTables = new HashMap<>();
 
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
@@ -74,7 +72,7 @@ public final class WarehouseCatalog implements Catalog {
   public @Nullable Table findTable(String name, @Nullable TableVersion version) {
     TableSuffix suffix = findSuffix(name);
     if (suffix == null) {
-      return findVersion(name, version);
+      return findVersion(name, name, version);
     }
     TableDefinition definition = resolver.getDefinition(suffix.tableName());
     if (version != null || definition.options().containsKey("snapshot")) {
@@ -84,15 +82,17 @@ public final class WarehouseCatalog implements Catalog {
     }
     MetadataTableType metadataType = suffix.metadataType();
     if (metadataType == null) {
-      return findVersion(suffix.tableName(), suffix.version());
+      return findVersion(name, suffix.tableName(), suffix.version());
     }
-    MetadataCatalog catalog = resolver.getCatalog(suffix.tableName());
-    checkUnwritten(name, catalog);
+    PinnedTable pinned = pinnedTables.pinTable(resolver.getCatalog(suffix.tableName()));
+    checkUnwritten(name, pinned);
+    pinned.readNames.add(name.toLowerCase(Locale.ROOT));
+    // These also show the commits to other branches.
+    pinned.readsAllRefs |=
+        metadataType == MetadataTableType.REFS || metadataType == MetadataTableType.SNAPSHOTS;
     return tables.computeIfAbsent(
         new TableKey(name.toLowerCase(Locale.ROOT), null),
-        _ ->
-            new MetadataTable(
-                store, name, Objects.requireNonNull(pinMetadata(catalog)), metadataType));
+        _ -> new MetadataTable(store, name, Objects.requireNonNull(pinned.metadata), metadataType));
   }
 
   /** Returns null unless {@code name} is an Iceberg table's name and a suffix. */
@@ -104,22 +104,26 @@ public final class WarehouseCatalog implements Catalog {
     TableDefinition definition = resolver.findDefinition(suffix.tableName());
     MetadataCatalog catalog =
         definition == null ? null : resolver.findCatalog(suffix.tableName(), definition);
-    return catalog != null && pinMetadata(catalog) != null ? suffix : null;
+    return catalog != null && pinnedTables.pinTable(catalog).metadata != null ? suffix : null;
   }
 
-  private @Nullable Table findVersion(String name, @Nullable TableVersion version) {
+  /** {@code queriedName} is {@code name} and any suffix. */
+  private @Nullable Table findVersion(
+      String queriedName, String name, @Nullable TableVersion version) {
     TableDefinition definition = resolver.findDefinition(name);
     if (definition == null) {
       return null;
     }
     MetadataCatalog catalog = resolver.findCatalog(name, definition);
-    if (catalog != null
-        && mayFollowWrites(version)
-        && !definition.options().containsKey("snapshot")) {
-      checkUnwritten(name, catalog);
-      readNames
-          .computeIfAbsent(catalog.getAddress(), _ -> new HashSet<>())
-          .add(name.toLowerCase(Locale.ROOT));
+    if (catalog != null) {
+      PinnedTable pinned = pinnedTables.pinTable(catalog);
+      if (mayFollowWrites(version) && !definition.options().containsKey("snapshot")) {
+        checkUnwritten(queriedName, pinned);
+      }
+      pinned.readNames.add(queriedName.toLowerCase(Locale.ROOT));
+      if (version instanceof TableVersion.Reference(String refName)) {
+        pinned.readRefNames.add(refName);
+      }
     }
     return tables.computeIfAbsent(
         new TableKey(name.toLowerCase(Locale.ROOT), version),
@@ -128,15 +132,22 @@ public final class WarehouseCatalog implements Catalog {
 
   @Override
   public Set<String> findAliases(String name) {
-    Set<String> names = new HashSet<>();
-    writtenNames.forEach(
-        (address, writtenName) -> {
-          if (writtenName.equalsIgnoreCase(name)) {
-            names.addAll(readNames.getOrDefault(address, Set.of()));
-          }
-        });
-    names.remove(name.toLowerCase(Locale.ROOT));
-    return names;
+    return Set.copyOf(getWrittenTable(name).readNames);
+  }
+
+  @Override
+  public Set<String> getExcludedColumns(String name) {
+    String option = resolver.getDefinition(name).options().get("exclude_columns");
+    return option == null ? Set.of() : Set.copyOf(List.of(option.split(",", -1)));
+  }
+
+  @Override
+  public @Nullable TableBase describeBase(String name) {
+    return getWrittenTable(name).describeBase();
+  }
+
+  private PinnedTable getWrittenTable(String name) {
+    return Objects.requireNonNull(writtenTables.get(name.toLowerCase(Locale.ROOT)), name);
   }
 
   /** Returns whether a write of this job could change what {@code version} selects. */
@@ -149,12 +160,12 @@ public final class WarehouseCatalog implements Catalog {
     };
   }
 
-  private void checkUnwritten(String name, MetadataCatalog catalog) {
-    if (plannedMetadata.containsKey(catalog.getAddress())) {
+  private static void checkUnwritten(String name, PinnedTable table) {
+    if (table.plannedMetadata != null) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
-          "Table %s is read after an earlier statement of this job writes it; read a temporary view of the written rows, or use two jobs"
-              .formatted(name));
+          "Table %s is read after an earlier statement of this job writes it as %s; read a temporary view of the written rows, or use two jobs"
+              .formatted(name, table.writtenName));
     }
   }
 
@@ -185,15 +196,16 @@ public final class WarehouseCatalog implements Catalog {
               .formatted(name));
     }
     // The planner combines a table's writes by name.
-    String firstName = writtenNames.computeIfAbsent(catalog.getAddress(), _ -> name);
+    PinnedTable table = pinnedTables.pinTable(catalog);
+    String firstName = Objects.requireNonNullElse(table.writtenName, name);
     if (!firstName.equalsIgnoreCase(name)) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
           "The job writes one table as both %s and %s; use one name".formatted(firstName, name));
     }
-    TableMetadata pinned = pinMetadata(catalog);
+    TableMetadata pinned = table.metadata;
     String location = catalog.resolveWriteLocation(pinned);
-    TableMetadata base = plannedMetadata.getOrDefault(catalog.getAddress(), pinned);
+    TableMetadata base = table.plannedMetadata == null ? pinned : table.plannedMetadata;
     WritePlanner planner = new WritePlanner(name, base);
     Schema schema = planner.planSchema(mode, querySchema);
     String defaultDataLocation = location + "/data";
@@ -218,8 +230,11 @@ public final class WarehouseCatalog implements Catalog {
             Uris.normalizeUri(dataLocation),
             catalog instanceof RestCatalog ? catalog.getAddress() : null,
             List.of(),
-            base == null || mode.definesTable() ? Map.of() : DeclaredTypes.readDeclarations(base));
-    plannedMetadata.put(catalog.getAddress(), TableChanges.applyDefinition(base, target));
+            base == null || mode.definesTable() ? Map.of() : DeclaredTypes.readDeclarations(base),
+            table.describeBase());
+    table.plannedMetadata = TableChanges.applyDefinition(base, target);
+    table.writtenName = firstName;
+    writtenTables.put(name.toLowerCase(Locale.ROOT), table);
     return target;
   }
 
@@ -228,19 +243,16 @@ public final class WarehouseCatalog implements Catalog {
       TableDefinition definition,
       @Nullable MetadataCatalog catalog,
       @Nullable TableVersion version) {
-    TableMetadata metadata = catalog == null ? null : pinMetadata(catalog);
+    TableMetadata metadata = catalog == null ? null : pinnedTables.pinTable(catalog).metadata;
     if (metadata != null) {
-
       Map<String, String> options = checkIcebergOptions(name, definition);
-      Set<String> excludedColumns =
-          Set.copyOf(List.of(options.getOrDefault("exclude_columns", "").split(",", -1)));
       return new IcebergTable(
           store,
           name,
           metadata,
           PinnedSnapshot.resolveVersion(
               name, metadata, version != null ? version : parseSnapshotId(options.get("snapshot"))),
-          excludedColumns);
+          getExcludedColumns(name));
     }
     List<ListedFile> files =
         catalog instanceof RestCatalog ? List.of() : listFiles(name, definition);
@@ -293,12 +305,6 @@ public final class WarehouseCatalog implements Catalog {
       files.forEach(file -> filesByUri.putIfAbsent(file.object().uri(), file));
     }
     return List.copyOf(filesByUri.values());
-  }
-
-  private @Nullable TableMetadata pinMetadata(MetadataCatalog catalog) {
-    return pinnedMetadata
-        .computeIfAbsent(catalog.getAddress(), _ -> Optional.ofNullable(catalog.loadMetadata()))
-        .orElse(null);
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

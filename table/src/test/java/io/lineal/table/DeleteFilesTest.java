@@ -305,7 +305,8 @@ class DeleteFilesTest {
             directoryUri,
             null,
             List.of(),
-            Map.of());
+            Map.of(),
+            null);
     return TableRows.writeFiles(store, target, directoryUri, rows).getFirst();
   }
 

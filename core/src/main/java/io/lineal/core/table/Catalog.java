@@ -35,12 +35,28 @@ public interface Catalog {
     TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate);
   }
 
-  /** Returns the table at a version (null: the current one), or null if no table has the name. */
+  /**
+   * Returns the table at a version (null: the current one), or null if no table has the name.
+   * Throws if a planned write would change the result, so a caller asks again after each write.
+   */
   @Nullable Table findTable(String name, @Nullable TableVersion version);
 
-  /** Returns the other names, in lower case, by which the job has read a table that it writes. */
+  /**
+   * Returns the names, in lower case, by which the job has read a table that it writes, or one of
+   * its versions or metadata tables.
+   */
   default Set<String> findAliases(String name) {
     return Set.of();
+  }
+
+  /** Returns the columns that a write of the table has, but that queries do not see. */
+  default Set<String> getExcludedColumns(String name) {
+    return Set.of();
+  }
+
+  /** Returns what the job has read so far of a table that it writes; null if it is missing. */
+  default @Nullable TableBase describeBase(String name) {
+    return null;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 
@@ -19,4 +21,12 @@ public final class RowAddresses {
   public static final int MAX_FILE_COUNT = 1 << (Long.SIZE - 1 - POSITION_BITS);
 
   private RowAddresses() {}
+
+  /** The rows of two manifest entries with one path would share their addresses. */
+  public static LinealException createDuplicateFileException(String tableName, String uri) {
+    return new LinealException(
+        ErrorCode.TABLE_UNSUPPORTED,
+        "Table %1$s lists the data file %2$s more than once, so DELETE, UPDATE and MERGE cannot tell its rows apart; first run INSERT OVERWRITE %1$s SELECT * FROM %1$s"
+            .formatted(tableName, uri));
+  }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param clearedPartitions partitions that OVERWRITE_PARTITIONS replaces even if it has no row for
  *     them; a null element matches every value of its column
  * @param declarations by column name; a column without an entry has none
+ * @param base null if the table did not exist at submit, or if an earlier release made the plan
  */
 public record TableTarget(
     String name,
@@ -33,7 +34,8 @@ public record TableTarget(
     String dataLocation,
     @Nullable String catalogUrl,
     List<List<Expression.@Nullable Literal>> clearedPartitions,
-    Map<String, ColumnDeclaration> declarations) {
+    Map<String, ColumnDeclaration> declarations,
+    @Nullable TableBase base) {
   public enum WriteMode {
     CREATE,
     APPEND,
@@ -85,7 +87,25 @@ public record TableTarget(
         location + "/data",
         null,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
+  }
+
+  public TableTarget withBase(@Nullable TableBase newBase) {
+    return new TableTarget(
+        name,
+        location,
+        mode,
+        schema,
+        fieldIds,
+        partitionColumns,
+        baseSnapshotId,
+        readByJob,
+        dataLocation,
+        catalogUrl,
+        clearedPartitions,
+        declarations,
+        newBase);
   }
 
   public TableTarget withMode(WriteMode newMode, boolean newReadByJob) {
@@ -101,7 +121,8 @@ public record TableTarget(
         dataLocation,
         catalogUrl,
         clearedPartitions,
-        declarations);
+        declarations,
+        base);
   }
 
   public TableTarget withClearedPartitions(List<List<Expression.@Nullable Literal>> partitions) {
@@ -117,7 +138,8 @@ public record TableTarget(
         dataLocation,
         catalogUrl,
         partitions,
-        declarations);
+        declarations,
+        base);
   }
 
   public TableTarget withDeclarations(Map<String, ColumnDeclaration> newDeclarations) {
@@ -133,7 +155,8 @@ public record TableTarget(
         dataLocation,
         catalogUrl,
         clearedPartitions,
-        newDeclarations);
+        newDeclarations,
+        base);
   }
 
   public ColumnDeclaration getDeclaration(String columnName) {

@@ -11,8 +11,10 @@ import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose schema ends with the two columns of {@link RowAddresses}. */
@@ -59,6 +61,12 @@ final class AddressedTable implements Catalog.Table {
     Expression rowPredicate = selectConjuncts(pruningPredicate, table);
     TableScan scan =
         table.planScan(List.of(), filePredicate == null ? rowPredicate : filePredicate);
+    Set<String> uris = new HashSet<>();
+    for (InputFile file : scan.files()) {
+      if (!uris.add(file.uri())) {
+        throw RowAddresses.createDuplicateFileException(scan.tableName(), file.uri());
+      }
+    }
     // filePredicate must not skip the row groups of a selected file.
     return scan.withSchema(getSchema(), columns, rowPredicate)
         .withFiles(Lists.map(scan.files(), this::addFileKey));

@@ -8,9 +8,7 @@ import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;
-import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
@@ -21,10 +19,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +31,11 @@ final class Namespace {
   /** An analyzed view, valid until one of the names that it reads is redefined or written. */
   private record ResolvedView(SharedRelation relation, Set<Dependency> dependencies) {}
 
-  private record Dependency(String key, boolean isView) {}
+  private record Dependency(String key, boolean isView, @Nullable TableVersion version) {
+    Dependency(String key, boolean isView) {
+      this(key, isView, null);
+    }
+  }
 
   /** A view's definition, and what its first analysis fixes for the later ones. */
   private static final class View {
@@ -99,8 +101,13 @@ final class Namespace {
   private final Map<String, SharedRelation> writtenTables = new HashMap<>();
   private final Map<String, Optional<Catalog.Table>> pinnedTables = new HashMap<>();
 
-  /** The name under which the script has written a table, by each other name of that table. */
-  private final Map<String, String> writtenKeysByAlias = new HashMap<>();
+  /** The reads that the catalog has permitted since the last write. */
+  private final Set<Dependency> checkedReads = new HashSet<>();
+
+  /** The first spelling of each table's name. */
+  private final Map<String, SqlIdentifier> namesByKey = new HashMap<>();
+
+  private final Set<String> readKeys = new HashSet<>();
 
   Namespace(Catalog catalog) {
     this.catalog = catalog;
@@ -121,6 +128,15 @@ final class Namespace {
     }
     invalidateViews(new Dependency(key, true));
     resolveView(view, context);
+    // Only a statement that uses the view reads its tables.
+    readKeys.clear();
+  }
+
+  /** Returns the tables that queries have named since the previous call, also through views. */
+  Set<String> takeReadKeys() {
+    Set<String> keys = Set.copyOf(readKeys);
+    readKeys.clear();
+    return keys;
   }
 
   void dropView(Statement.DropView drop) {
@@ -149,13 +165,15 @@ final class Namespace {
     return views.containsKey(getKey(name));
   }
 
-  void setTableContent(SqlIdentifier name, Relation content) {
-    writtenTables.put(getKey(name), new SharedRelation(getKey(name), content));
-    invalidateViews(new Dependency(getKey(name), false));
-    for (String alias : catalog.findAliases(String.join(".", name.names))) {
-      writtenKeysByAlias.put(alias, getKey(name));
-      invalidateViews(new Dependency(alias, false));
+  /** If {@code content} is null, the catalog refuses later reads. */
+  void setTableContent(SqlIdentifier name, @Nullable Relation content) {
+    if (content == null) {
+      writtenTables.remove(getKey(name));
+    } else {
+      writtenTables.put(getKey(name), new SharedRelation(getKey(name), content));
     }
+    invalidateViews(new Dependency(getKey(name), false));
+    checkedReads.clear();
   }
 
   private void invalidateViews(Dependency changed) {
@@ -164,6 +182,15 @@ final class Namespace {
 
   private void addDependencies(Set<Dependency> added) {
     dependenciesOfOpenViews.values().forEach(dependencies -> dependencies.addAll(added));
+    added.stream().filter(item -> !item.isView()).forEach(item -> readKeys.add(item.key()));
+  }
+
+  /** A table that was pinned earlier may since have been written under another name. */
+  private void checkRead(Dependency read) {
+    boolean readsWrite = read.version() == null && writtenTables.containsKey(read.key());
+    if (!read.isView() && !readsWrite && !checkedReads.contains(read)) {
+      pinTable(Objects.requireNonNull(namesByKey.get(read.key())), read.version());
+    }
   }
 
   Relation readRelation(SqlIdentifier name, QueryContext context) {
@@ -175,6 +202,7 @@ final class Namespace {
     View view = views.get(key);
     if (view != null && (reader == null || !reader.tableKeys.contains(key))) {
       ResolvedView resolved = resolveView(view, context);
+      resolved.dependencies().forEach(this::checkRead);
       addDependencies(resolved.dependencies());
       return resolved.relation().createRead(context.registry());
     }
@@ -195,7 +223,9 @@ final class Namespace {
     if (written != null) {
       return written.createRead(registry);
     }
-    return findStoredTable(name).map(table -> createScan(name, table, registry)).orElse(null);
+    Optional<Catalog.Table> stored = findStoredTable(name);
+    checkRead(new Dependency(getKey(name), false));
+    return stored.map(table -> createScan(name, table, registry)).orElse(null);
   }
 
   /** Returns the table as it was before the script's writes, or throws if it did not exist. */
@@ -208,18 +238,12 @@ final class Namespace {
   }
 
   private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
-    String writtenKey = writtenKeysByAlias.get(getKey(name));
-    if (writtenKey != null) {
-      throw SqlErrors.createUnsupported(
-          name,
-          "Using the name '%s' for a table that an earlier statement writes as '%s'"
-              .formatted(getKey(name), writtenKey));
-    }
     return pinnedTables.computeIfAbsent(
         getKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
   }
 
   Relation readSnapshot(SqlIdentifier name, TableVersion version, ColumnRegistry registry) {
+    addDependencies(Set.of(new Dependency(getKey(name), false, version)));
     Catalog.Table table = pinTable(name, version);
     if (table == null) {
       throw createTableNotFoundError(name);
@@ -227,26 +251,16 @@ final class Namespace {
     return createScan(name, table, registry);
   }
 
-  /**
-   * Returns whether one of {@code nodes} reads the current snapshot at {@code location}, by any
-   * name.
-   */
-  boolean readsLocation(List<LogicalNode> nodes, String location) {
-    return nodes.stream()
-        .flatMap(node -> node instanceof Scan scan ? Stream.of(scan.table()) : Stream.empty())
-        .distinct()
-        .filter(table -> pinnedTables.containsValue(Optional.of(table)))
-        .anyMatch(
-            table -> table.planScan(List.of(), Expressions.FALSE).location().equals(location));
-  }
-
   private Catalog.@Nullable Table pinTable(SqlIdentifier name, @Nullable TableVersion version) {
-    return SqlErrors.callAt(
+    Optional<Catalog.Table> table =
+        SqlErrors.callAt(
             name,
             () ->
                 Optional.<Catalog.Table>ofNullable(
-                    catalog.findTable(String.join(".", name.names), version)))
-        .orElse(null);
+                    catalog.findTable(String.join(".", name.names), version)));
+    namesByKey.putIfAbsent(getKey(name), name);
+    checkedReads.add(new Dependency(getKey(name), false, version));
+    return table.orElse(null);
   }
 
   private ResolvedView resolveView(View view, QueryContext context) {

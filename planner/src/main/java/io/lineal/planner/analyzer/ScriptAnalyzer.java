@@ -56,6 +56,7 @@ public final class ScriptAnalyzer {
                 query, "Only the last statement of a script may return rows");
           }
           results.add(analyzeResult(query, context, commitGroup));
+          writes.addQuery(commitGroup);
         }
       }
     }
@@ -68,7 +69,7 @@ public final class ScriptAnalyzer {
       throw new LinealException(
           ErrorCode.SQL_INVALID, "The script has no query, INSERT or CREATE TABLE");
     }
-    return Lists.concat(writes.createOutputs(results), results);
+    return Lists.concat(writes.createOutputs(), results);
   }
 
   private static QueryOutput analyzeResult(SqlNode query, QueryContext context, int commitGroup) {

@@ -11,14 +11,14 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.analyzer.TableDependencies.Removal;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
-import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.parser.RowChange;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
@@ -38,23 +38,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteAnalyzer {
   /**
-   * {@code rewritten} is null unless the mode is REWRITE, in which {@code rows} are the new rows.
+   * The statements on one table between two commits.
+   *
+   * @param rewritten null unless the mode is REWRITE, in which {@code rows} are the new rows
+   * @param usesDefinition whether the write replaces a definition that an earlier statement used
    */
   private record PendingWrite(
       String key,
       int commitGroup,
       TableTarget target,
       SharedRelation rows,
-      @Nullable RewrittenTable rewritten) {}
+      @Nullable RewrittenTable rewritten,
+      boolean usesDefinition) {}
 
   private final Catalog catalog;
   private final QueryContext context;
   private final List<PendingWrite> writes = new ArrayList<>();
+  private final TableDependencies dependencies;
   private PartitionOverwriteMode overwriteMode;
 
   WriteAnalyzer(Catalog catalog, QueryContext context, PartitionOverwriteMode overwriteMode) {
     this.catalog = catalog;
     this.context = context;
+    this.dependencies = new TableDependencies(catalog);
     this.overwriteMode = overwriteMode;
   }
 
@@ -66,6 +72,11 @@ final class WriteAnalyzer {
     return writes.stream().anyMatch(write -> write.commitGroup() == commitGroup);
   }
 
+  /** Records the reads of the query that was just analyzed. */
+  void addQuery(int commitGroup) {
+    dependencies.addQuery(commitGroup, context.namespace().takeReadKeys());
+  }
+
   void addWrite(Statement.Write statement, int commitGroup) {
     SqlIdentifier name = statement.table();
     checkNotView(name);
@@ -73,6 +84,8 @@ final class WriteAnalyzer {
     Relation content =
         needsContent(statement) ? context.namespace().findTable(name, context.registry()) : null;
     if (content != null && statement.ifNotExists() && statement.mode() == WriteMode.CREATE) {
+      // The query does not run.
+      context.namespace().takeReadKeys();
       return;
     }
     List<String> queryNames = query.getNames();
@@ -94,13 +107,24 @@ final class WriteAnalyzer {
     SharedRelation rows =
         new SharedRelation(
             target.name(), StoreAssignment.convertColumns(query, target, name, context));
-    context.namespace().setTableContent(name, applyWrite(content, rows, target));
+    context.namespace().setTableContent(name, findVisibleContent(content, rows, target));
+    dependencies.addWrite(
+        commitGroup,
+        context.namespace().takeReadKeys(),
+        Namespace.getKey(name),
+        target.mode() == WriteMode.APPEND
+            ? Removal.NONE
+            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL);
+    boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
+      usesDefinition =
+          earlier.usesDefinition()
+              || (target.mode().definesTable() && !earlier.target().mode().definesTable());
       writes.remove(earlier);
       rows =
           new SharedRelation(
               target.name(),
-              applyWrite(earlier.rows().createRead(context.registry()), rows, target));
+              applyWrite(earlier.rows().createRead(context.registry()), rows, target, Set.of()));
       target =
           target
               .withMode(
@@ -110,7 +134,9 @@ final class WriteAnalyzer {
     }
     RewrittenTable rewritten =
         earlier != null && target.mode() == WriteMode.REWRITE ? earlier.rewritten() : null;
-    writes.add(new PendingWrite(Namespace.getKey(name), commitGroup, target, rows, rewritten));
+    writes.add(
+        new PendingWrite(
+            Namespace.getKey(name), commitGroup, target, rows, rewritten, usesDefinition));
   }
 
   /** Applies DELETE, UPDATE or MERGE to the stored rows and to those of the pending write. */
@@ -135,11 +161,27 @@ final class WriteAnalyzer {
     ChangedTable changed =
         new ChangedTable(stored, earlier == null ? null : earlier.rows())
             .applyStatement(statement, target, source, statementContext);
-    context.namespace().setTableContent(name, changed.readRows(context));
+    context
+        .namespace()
+        .setTableContent(
+            name,
+            hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
+    boolean deletesAllRows =
+        statement.condition() == null && statement.clauses().stream().allMatch(RowChange::deletes);
+    dependencies.addWrite(
+        commitGroup,
+        context.namespace().takeReadKeys(),
+        key,
+        deletesAllRows ? Removal.ALL : Removal.SOME);
     writes.remove(earlier);
     writes.add(
         new PendingWrite(
-            key, commitGroup, target, Objects.requireNonNull(changed.newRows()), changed.stored()));
+            key,
+            commitGroup,
+            target,
+            Objects.requireNonNull(changed.newRows()),
+            changed.stored(),
+            earlier != null && earlier.usesDefinition()));
   }
 
   /**
@@ -215,28 +257,34 @@ final class WriteAnalyzer {
     return write.rewritten() == null ? rows : write.rewritten().createOutput(rows, context);
   }
 
-  /** Returns the writes in statement order; {@code results} are the script's other outputs. */
-  List<QueryOutput> createOutputs(List<QueryOutput> results) {
-    List<Relation> reads = Lists.map(writes, this::createInput);
-    List<LogicalNode> roots =
-        Lists.concat(Lists.map(reads, Relation::plan), Lists.map(results, QueryOutput::plan));
-    List<LogicalNode> nodes =
-        Lists.flatMap(
-            Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan)),
-            Plans::listNodes);
+  /** Returns the writes in the order of their commits. */
+  List<QueryOutput> createOutputs() {
     List<QueryOutput> outputs = new ArrayList<>();
-    for (int i = 0; i < writes.size(); i++) {
-      PendingWrite write = writes.get(i);
-      boolean readByJob =
-          write.rewritten() != null
-              || context.namespace().readsLocation(nodes, write.target().location());
-      StageOutput destination =
-          new StageOutput.TableWrite(write.target().withMode(write.target().mode(), readByJob));
-      outputs.add(
-          new QueryOutput(
-              reads.get(i).plan(), reads.get(i).getColumns(), destination, write.commitGroup()));
+    for (int commitGroup = 0; hasWrite(commitGroup); commitGroup++) {
+      for (String key : dependencies.orderCommits(commitGroup)) {
+        for (PendingWrite write : writes) {
+          if (write.commitGroup() == commitGroup && write.key().equals(key)) {
+            outputs.add(createOutput(write));
+          }
+        }
+      }
     }
     return outputs;
+  }
+
+  private QueryOutput createOutput(PendingWrite write) {
+    Relation input = createInput(write);
+    boolean readByJob =
+        write.rewritten() != null
+            || write.usesDefinition()
+            || dependencies.isRead(write.key(), write.commitGroup());
+    TableTarget target =
+        write
+            .target()
+            .withMode(write.target().mode(), readByJob)
+            .withBase(catalog.describeBase(write.key()));
+    return new QueryOutput(
+        input.plan(), input.getColumns(), new StageOutput.TableWrite(target), write.commitGroup());
   }
 
   /** Returns the fields of {@code relation}, with STRING for an untyped NULL. */
@@ -361,16 +409,42 @@ final class WriteAnalyzer {
             .formatted(column.name(), column.type()));
   }
 
-  /** Returns the rows that result from writing {@code rows} over {@code content}. */
-  private Relation applyWrite(@Nullable Relation content, SharedRelation rows, TableTarget target) {
-    Relation written = rows.createRead(context.registry());
+  /** Returns what queries see after a write, or null if hidden partition values decide that. */
+  private @Nullable Relation findVisibleContent(
+      @Nullable Relation content, SharedRelation rows, TableTarget target) {
+    Set<String> excludedNames = catalog.getExcludedColumns(target.name());
+    return target.mode() == WriteMode.OVERWRITE_PARTITIONS
+            && getPartitionColumnNames(target).stream().anyMatch(excludedNames::contains)
+        ? null
+        : applyWrite(content, rows, target, excludedNames);
+  }
+
+  private static Relation hideColumns(Relation rows, Set<String> excludedNames) {
+    return new Relation(
+        rows.plan(),
+        Lists.filter(rows.namedColumns(), column -> !excludedNames.contains(column.name())));
+  }
+
+  /**
+   * Returns the rows that result from writing {@code rows} over {@code content}, which like the
+   * result lacks the columns {@code excludedNames}.
+   */
+  private Relation applyWrite(
+      @Nullable Relation content,
+      SharedRelation rows,
+      TableTarget target,
+      Set<String> excludedNames) {
+    Relation written = hideColumns(rows.createRead(context.registry()), excludedNames);
     if (content == null || !target.mode().keepsRows()) {
       return written;
     }
     Relation kept = content;
     if (target.mode() == WriteMode.OVERWRITE_PARTITIONS) {
       Relation replacing = rows.createRead(context.registry());
-      List<ColumnReference> keys = Lists.select(content.getColumns(), target.partitionColumns());
+      List<ColumnReference> keys =
+          Lists.select(
+              content.getColumns(),
+              Lists.map(getPartitionColumnNames(target), written.getNames()::indexOf));
       List<Expression> notCleared =
           Lists.map(
               target.clearedPartitions(),

@@ -2,17 +2,21 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergSchemas;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +30,18 @@ final class ConflictChecker {
 
   static void checkConflicts(@Nullable TableMetadata base, CommitRequest request) {
     TableTarget target = request.target();
-    String jobId = request.jobId();
-    if (isReadByJob(base, request)
-        && !Objects.equals(findLastForeignSnapshotId(base, jobId), target.baseSnapshotId())) {
-      throw createConflictException(
-          target,
-          "the job read snapshot %s, and another writer has since made snapshot %s current"
-              .formatted(target.baseSnapshotId(), findLastForeignSnapshotId(base, jobId)));
+    TableBase planned = target.base();
+    if (planned != null && (base == null || !Objects.equals(base.uuid(), planned.uuid()))) {
+      throw createConflictException(target, "the table that it was planned for no longer exists");
+    }
+    if (isReadByJob(base, request)) {
+      checkUnchanged(base, request);
     }
     if (base == null) {
       return;
+    }
+    if (planned != null) {
+      checkReadRefs(base, target, planned);
     }
     if (target.mode() == WriteMode.CREATE) {
       throw createConflictException(target, "another writer has created it");
@@ -48,6 +54,9 @@ final class ConflictChecker {
       throw createConflictException(
           target, "another writer has changed its schema, partitioning or format version");
     }
+    if (target.mode() == WriteMode.REPLACE) {
+      checkBranches(base, target);
+    }
   }
 
   static LinealException createConflictException(TableTarget target, String cause) {
@@ -57,7 +66,7 @@ final class ConflictChecker {
             .formatted(target.name(), cause));
   }
 
-  /** The job may have read the table under another name. */
+  /** A scan of one of the table's metadata files has the table's location, but is no alias. */
   private static boolean isReadByJob(@Nullable TableMetadata table, CommitRequest request) {
     return request.target().readByJob()
         || (table != null
@@ -65,27 +74,81 @@ final class ConflictChecker {
                 .anyMatch(scan -> scan.location().equals(Uris.normalizeUri(table.location()))));
   }
 
-  /** Skips the snapshots of the job's own earlier statements. */
-  private static @Nullable Long findLastForeignSnapshotId(
-      @Nullable TableMetadata table, String jobId) {
-    if (table == null || table.currentSnapshot() == null) {
-      return null;
+  /** The table must be as the job's previous commit left it, or else as it was at submit. */
+  private static void checkUnchanged(@Nullable TableMetadata table, CommitRequest request) {
+    TableTarget target = request.target();
+    Snapshot own = table == null ? null : findLastSnapshot(table, request.jobId());
+    Long expectedId = own == null ? target.baseSnapshotId() : Long.valueOf(own.snapshotId());
+    Long currentId =
+        table == null || table.currentSnapshot() == null
+            ? null
+            : table.currentSnapshot().snapshotId();
+    if (!Objects.equals(currentId, expectedId)) {
+      throw createConflictException(
+          target,
+          "the job read snapshot %s, and another writer has since made snapshot %s current"
+              .formatted(expectedId, currentId));
     }
-    if (!isFromJob(table.currentSnapshot(), jobId)) {
-      return table.currentSnapshot().snapshotId();
+    Integer expectedSchemaId =
+        own != null
+            ? own.schemaId()
+            : target.base() == null ? null : Integer.valueOf(target.base().schemaId());
+    if (table != null && expectedSchemaId != null && table.currentSchemaId() != expectedSchemaId) {
+      throw createConflictException(
+          target, "the job read it, and another writer has since changed its schema");
     }
-    for (HistoryEntry entry : table.snapshotLog().reversed()) {
-      if (!isFromJob(table.snapshot(entry.snapshotId()), jobId)) {
-        return entry.snapshotId();
-      }
-    }
-    return null;
   }
 
-  private static boolean isFromJob(@Nullable Snapshot snapshot, String jobId) {
-    return snapshot != null
-        && snapshot.summary() != null
-        && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
+  private static @Nullable Snapshot findLastSnapshot(TableMetadata table, String jobId) {
+    return table.snapshots().stream()
+        .filter(
+            snapshot ->
+                snapshot.summary() != null
+                    && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY)))
+        .max(Comparator.comparingLong(Snapshot::sequenceNumber))
+        .orElse(null);
+  }
+
+  private static void checkReadRefs(TableMetadata table, TableTarget target, TableBase planned) {
+    Set<String> names = new TreeSet<>(planned.readRefs().keySet());
+    if (planned.readsAllRefs()) {
+      names.addAll(table.refs().keySet());
+      names.remove(SnapshotRef.MAIN_BRANCH);
+    }
+    for (String name : names) {
+      SnapshotRef ref = table.ref(name);
+      if (ref == null || !Objects.equals(planned.readRefs().get(name), ref.snapshotId())) {
+        throw createConflictException(
+            target,
+            "the job read its branch or tag %s, which another writer has since changed"
+                .formatted(name));
+      }
+    }
+  }
+
+  /** A branch is read with the new schema, which must neither hide nor restore its values. */
+  private static void checkBranches(TableMetadata table, TableTarget target) {
+    String branch = WritePlanner.findOtherBranch(table);
+    if (branch == null) {
+      return;
+    }
+    Map<String, Types.NestedField> oldFields = IcebergSchemas.indexFields(table.schema());
+    IcebergSchemas.indexFields(IcebergSchemas.createSchema(target))
+        .forEach(
+            (path, field) -> {
+              Types.NestedField oldField = oldFields.get(path);
+              boolean isDropped =
+                  field.fieldId() <= table.lastColumnId()
+                      && table.schema().findField(field.fieldId()) == null;
+              if (isDropped
+                  || (oldField != null
+                      && !IcebergSchemas.canPromote(oldField.type(), field.type()))) {
+                throw createConflictException(
+                    target,
+                    "after another writer's commit, the write would change the values of column %s in branch %s"
+                        .formatted(path, branch));
+              }
+            });
   }
 
   /** Returns whether the rows were checked against the limits that the table has now. */

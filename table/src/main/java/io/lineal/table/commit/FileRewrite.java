@@ -11,6 +11,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.Manifests;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +38,14 @@ final class FileRewrite {
             manifests.listLiveManifests(metadata.currentSnapshot(), ManifestContent.DATA),
             file ->
                 uris.contains(Uris.normalizeUri(file.location())) ? file.copyWithoutStats() : null);
-    if (files.size() < uris.size()) {
+    Set<String> liveUris = new HashSet<>();
+    for (org.apache.iceberg.DataFile file : files) {
+      // Iceberg would also remove an entry that the scan pruned.
+      if (!liveUris.add(Uris.normalizeUri(file.location()))) {
+        throw RowAddresses.createDuplicateFileException(target.name(), file.location());
+      }
+    }
+    if (liveUris.size() < uris.size()) {
       throw ConflictChecker.createConflictException(
           target, "another write has removed a file that this one rewrites");
     }

@@ -59,6 +59,10 @@ public final class SnapshotWriter {
   /** Returns the intent to commit after {@code base}, the current metadata of {@code catalog}. */
   public CommitIntent writeSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
     ConflictChecker.checkConflicts(base, request);
+    if (base == null && catalog instanceof DirectoryCatalog && !hasOwnDataDirectory()) {
+      // Files may have appeared since planning, and the new table would hide them.
+      catalog.resolveWriteLocation(null);
+    }
     checkFilesExist();
     long snapshotId = chooseSnapshotId(catalog, base);
     TableMetadata table = TableChanges.applyDefinition(base, target);
@@ -76,6 +80,12 @@ public final class SnapshotWriter {
         new TableCommit(target.name(), snapshotId, record.rowCount(), recordUri, base == null),
         proposal.key(),
         proposal.content());
+  }
+
+  /** Returns whether the job has put its files elsewhere in the table than in {@code data}. */
+  private boolean hasOwnDataDirectory() {
+    return (target.dataLocation() + "/").startsWith(target.location() + "/")
+        && !target.dataLocation().equals(target.location() + "/data");
   }
 
   private void putRecord(MetadataCatalog catalog, String uri, byte[] content) {

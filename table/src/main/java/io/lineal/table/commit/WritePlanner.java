@@ -141,17 +141,21 @@ public final class WritePlanner {
 
   /** A branch is read with the table's current schema, in which the field would have a new id. */
   private void checkNoOtherBranch(TableMetadata table, String path, Type oldType, Type newType) {
-    table
-        .refs()
-        .forEach(
-            (refName, ref) -> {
-              if (ref.isBranch() && !refName.equals(SnapshotRef.MAIN_BRANCH)) {
-                throw IcebergErrors.createUnsupportedException(
-                    name,
-                    "has branch %s, which would read column %s as NULL after its change from %s to %s; keep the type, rename the column or drop the branch"
-                        .formatted(refName, path, oldType, newType));
-              }
-            });
+    String branch = findOtherBranch(table);
+    if (branch != null) {
+      throw IcebergErrors.createUnsupportedException(
+          name,
+          "has branch %s, which would read column %s as NULL after its change from %s to %s; keep the type, rename the column or drop the branch"
+              .formatted(branch, path, oldType, newType));
+    }
+  }
+
+  static @Nullable String findOtherBranch(TableMetadata table) {
+    return table.refs().entrySet().stream()
+        .filter(ref -> ref.getValue().isBranch() && !ref.getKey().equals(SnapshotRef.MAIN_BRANCH))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
   }
 
   private List<String> getPartitionColumnNames() {

@@ -6,12 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.table.commit.StagingOperations;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -202,5 +209,37 @@ class RowChangeTest {
     // The expected count is 60000 * (1 - 0.85 * 0.8) = 19200, with a deviation of 115.
     assertThat(warehouse.readRows("SELECT sum(n) BETWEEN 18000 AND 20400 FROM r"))
         .containsExactly("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM twice WHERE p = 1",
+        "MERGE INTO twice t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET id = 0"
+      })
+  void refusesAFileThatTwoManifestEntriesList(String sql) {
+    warehouse.runJob("CREATE OR REPLACE TABLE twice PARTITIONED BY (p) AS SELECT 2 id, 1 p");
+    MetadataCatalog catalog = warehouse.openCatalog("twice");
+    TableMetadata base = catalog.loadMetadata();
+    Table table =
+        StagingOperations.createTable(
+            PlanRunner.STORE, base, base.location() + "/metadata", base.lastSequenceNumber());
+    DataFile file = table.newScan().planFiles().iterator().next().file();
+    DataFile duplicate =
+        DataFiles.builder(base.spec())
+            .withPath(file.location())
+            .withFileSizeInBytes(file.fileSizeInBytes())
+            .withRecordCount(1)
+            .withPartitionPath("p=2")
+            .build();
+    Snapshot snapshot = table.newAppend().appendFile(duplicate).apply();
+    catalog.applyProposal(
+        catalog.proposeChange(
+            base, TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, "main").build()));
+
+    assertThatThrownBy(() -> warehouse.runJob(sql)).hasMessageContaining("more than once");
+    warehouse.runJob("INSERT OVERWRITE twice SELECT * FROM twice");
+    assertThat(warehouse.readRows("SELECT id FROM twice")).containsExactly("2", "2");
+    warehouse.runJob(sql);
   }
 }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.Uris;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts in which {@code t} and {@code u} are names of one table. */
@@ -58,6 +62,51 @@ class TableAliasTest {
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.SQL_UNSUPPORTED));
 
     assertThat(warehouse.readRows("TABLE t")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"t.branch_main", "t.snapshots", "t VERSION AS OF 'main'", "u.files", "link"})
+  void refusesAStaleReadAfterAWrite(String relation, @TempDir Path linkDirectory)
+      throws IOException {
+    Path link =
+        Files.createSymbolicLink(
+            linkDirectory.resolve("link"), Uris.convertToPath(warehouse.getUri()));
+    Map<String, String> tables =
+        Map.of("u", warehouse.getUri() + "/t", "link", link.resolve("t").toString());
+
+    for (String laterRelation : List.of(relation, "v", "w")) {
+      String sql =
+          """
+          CREATE TEMP VIEW v AS SELECT 1 x FROM %s; CREATE TEMP VIEW w AS TABLE v;
+          DELETE FROM t WHERE id = 1; SELECT count(*) FROM %s"""
+              .formatted(relation, laterRelation);
+      assertThatThrownBy(() -> warehouse.runJob(sql, tables))
+          .hasMessageContaining("after an earlier statement");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "==>",
+      textBlock =
+          """
+          INSERT INTO p SELECT 2, 'b', 7 ==> 1|5 2|7
+          INSERT INTO p SELECT 2, 'b', 7; INSERT INTO p SELECT 3, 'c', 8 ==> 1|5 2|7 3|8
+          INSERT OVERWRITE p SELECT 2, 'b', 7 ==> 2|7
+          CREATE OR REPLACE TABLE p AS SELECT 'b' email, 2 id ==> 2
+          INSERT OVERWRITE p SELECT 2, 'b', 7; UPDATE p SET id = 3 ==> 3|7
+          SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT OVERWRITE p SELECT 2, 'b', 5 ==> 2|5
+          """)
+  void hidesExcludedColumnsAfterAWrite(String sql, String expectedRows) {
+    warehouse.runJob(
+        "CREATE OR REPLACE TABLE p PARTITIONED BY (region) AS SELECT 1 id, 'a' email, 5 region");
+
+    warehouse.runJob(
+        sql + "; CREATE OR REPLACE TABLE report AS TABLE p",
+        Map.of("p", warehouse.getUri() + "/p?exclude_columns=email"));
+
+    assertThat(warehouse.readRows("TABLE report")).containsExactly(expectedRows.split(" ", -1));
   }
 
   @Test

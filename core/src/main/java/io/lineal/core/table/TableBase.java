@@ -1,0 +1,18 @@
+package io.lineal.core.table;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a write depends on, besides the current snapshot, of a table that existed at submit.
+ *
+ * @param uuid null if the table has none, as format version 1 permits
+ * @param readRefs the snapshot id of each branch or tag besides main that the job read
+ * @param readsAllRefs whether the job has listed the references, so that a new one is a change
+ */
+public record TableBase(
+    @Nullable String uuid,
+    long lastSequenceNumber,
+    int schemaId,
+    Map<String, Long> readRefs,
+    boolean readsAllRefs) {}

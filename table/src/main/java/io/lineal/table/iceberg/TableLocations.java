@@ -1,0 +1,43 @@
+package io.lineal.table.iceberg;
+
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Compares directories, which symbolic links and mounts give several paths. */
+public final class TableLocations {
+  private TableLocations() {}
+
+  /** Resolves the symbolic links in the part of a file URI that exists. */
+  public static String resolveLinks(String uri) {
+    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+      return uri;
+    }
+    Path path = Uris.convertToPath(uri);
+    try {
+      return Uris.convertToUri(path.toRealPath());
+    } catch (IOException _) {
+      Path parent = path.getParent();
+      return parent == null
+          ? uri
+          : Uris.resolveUri(resolveLinks(Uris.convertToUri(parent)), Uris.getFileName(uri));
+    }
+  }
+
+  /** {@code location} is spelled as in Iceberg metadata, and may be in an unsupported store. */
+  public static boolean isSameDirectory(String uri, String location) {
+    if (!location.matches("(?i)(file:|s3[an]?:)?/.*")) {
+      return false;
+    }
+    String otherUri = Uris.normalizeUri(location);
+    if (!uri.startsWith(Uris.FILE_PREFIX) || !otherUri.startsWith(Uris.FILE_PREFIX)) {
+      return uri.equals(otherUri);
+    }
+    try {
+      return Files.isSameFile(Uris.convertToPath(uri), Uris.convertToPath(otherUri));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,298 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Uris;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.TableCommitter;
+import io.lineal.table.WarehouseCatalog;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Plans a script, lets another writer commit, and then commits the script's targets without rows.
+ * {@code $T} is a table of the test's own, and {@code link} is its name through a symbolic link.
+ */
+class SerializableWriteTest {
+  @TempDir static Path directory;
+  private static LinealWarehouse warehouse;
+  private static int tableCount;
+
+  private String table;
+
+  @BeforeAll
+  static void startEngine() throws IOException {
+    warehouse = new LinealWarehouse(directory);
+    warehouse.runJob(
+        "CREATE TABLE a (id INT); CREATE TABLE b (id INT); CREATE TABLE c (id INT); CREATE TABLE s (id INT)");
+    Files.createSymbolicLink(directory.resolve("link"), Uris.convertToPath(warehouse.getUri()));
+  }
+
+  @AfterAll
+  static void stopEngine() throws IOException {
+    warehouse.close();
+  }
+
+  @BeforeEach
+  void chooseTable() {
+    table = "t" + ++tableCount;
+  }
+
+  @Test
+  void readOfAnAppendToAMissingTableConflictsWithItsCreation() {
+    TableTarget target =
+        planTargets("INSERT INTO $T SELECT 1 id; INSERT OVERWRITE $T SELECT DISTINCT * FROM $T")
+            .getFirst();
+    runJob("INSERT INTO $T SELECT 2 id");
+
+    assertConflict(target);
+  }
+
+  @Test
+  void readOfAnOverwriteConflictsOnlyWithLaterCommits() {
+    createTable();
+    List<TableTarget> targets =
+        planTargets(
+            "INSERT OVERWRITE $T SELECT 1, 1; COMMIT; INSERT OVERWRITE $T TABLE $T; COMMIT; INSERT INTO $T TABLE $T");
+    runJob("INSERT INTO $T SELECT 2, 2");
+    commitTarget(targets.get(0));
+    commitTarget(targets.get(1));
+    runJob("INSERT INTO $T SELECT 3, 3");
+
+    assertConflict(targets.get(2));
+  }
+
+  @Test
+  void rollbackOfTheJobsEarlierCommitIsAConflict() {
+    createTable();
+    long snapshotId = warehouse.loadMetadata(table).currentSnapshot().snapshotId();
+    List<TableTarget> targets =
+        planTargets("INSERT INTO $T SELECT 1, 1; COMMIT; INSERT OVERWRITE $T TABLE $T");
+    commitTarget(targets.getFirst());
+    changeMetadata((_, builder) -> builder.setBranchSnapshot(snapshotId, "main"));
+
+    assertConflict(targets.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO $T SELECT 1, 1 WHERE NOT EXISTS (SELECT 1 FROM $T.files)",
+        "INSERT INTO $T SELECT count(*), 1 FROM link.snapshots",
+        "CREATE TEMP VIEW v AS TABLE $T.history; INSERT INTO $T SELECT count(*), 1 FROM v",
+        "INSERT INTO $T TABLE $T.branch_main",
+        "INSERT OVERWRITE $T TABLE link"
+      })
+  void anyReadConflictsWithAnAppend(String sql) {
+    createTable();
+    TableTarget target = planTargets(sql).getLast();
+    runJob("INSERT INTO $T SELECT 2, 2");
+
+    assertConflict(target);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMP VIEW unused AS TABLE $T; INSERT INTO $T SELECT 1, 1",
+        "INSERT OVERWRITE $T SELECT 1, 1; INSERT INTO $T TABLE $T; DELETE FROM $T WHERE id = 1"
+      })
+  void writeThatUsesNoStoredRowIsRebased(String sql) {
+    createTable();
+    TableTarget target = planTargets(sql).getLast();
+    runJob("INSERT INTO $T SELECT 2, 2");
+    commitTarget(target);
+
+    assertThat(warehouse.loadMetadata(table).snapshots()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE $T AS TABLE $T",
+        "INSERT OVERWRITE $T SELECT 1, 1; CREATE OR REPLACE TABLE $T AS TABLE $T",
+        "INSERT OVERWRITE $T SELECT 1, 1; COMMIT; CREATE OR REPLACE TABLE $T AS TABLE $T"
+      })
+  void replacementFromTheTableConflictsWithADroppedColumn(String sql) {
+    createTable();
+    List<TableTarget> targets = planTargets(sql);
+    targets.subList(0, targets.size() - 1).forEach(SerializableWriteTest::commitTarget);
+    dropColumn();
+
+    assertConflict(targets.getLast());
+  }
+
+  @Test
+  void replacementOfATypeConflictsWithANewBranch() {
+    createTable();
+    TableTarget target = planTargets("CREATE OR REPLACE TABLE $T AS SELECT 'x' id").getLast();
+    setBranch();
+
+    assertConflict(target);
+  }
+
+  @Test
+  void replacementDoesNotRestoreADroppedColumnOfABranch() {
+    createTable();
+    setBranch();
+    TableTarget target = planTargets("CREATE OR REPLACE TABLE $T AS SELECT 1 id, 1 x").getLast();
+    dropColumn();
+
+    assertConflict(target);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE $T.branch_audit",
+        "SELECT * FROM $T VERSION AS OF 'audit'",
+        "SELECT count(*), 1 FROM $T.refs"
+      })
+  void onlyAReadOfABranchConflictsWithItsChange(String query) {
+    createTable();
+    setBranch();
+    runJob("INSERT INTO $T SELECT 2, 2");
+    TableTarget branchReader = planTargets("INSERT INTO $T " + query).getLast();
+    TableTarget mainReader = planTargets("INSERT INTO $T TABLE $T").getLast();
+    setBranch();
+
+    assertConflict(branchReader);
+    commitTarget(mainReader);
+  }
+
+  @Test
+  void appendConflictsWithAnotherTableOfItsName() throws IOException {
+    createTable();
+    TableTarget target = planTargets("INSERT INTO $T SELECT 1, 1").getLast();
+    Files.move(Uris.convertToPath(target.location()), directory.resolve("dropped"));
+    createTable();
+
+    assertConflict(target);
+  }
+
+  @Test
+  void newTableConflictsWithFilesThatAppearInItsDirectory() throws IOException {
+    TableTarget target = planTargets("CREATE TABLE $T AS SELECT 1 id").getLast();
+    Path location = Files.createDirectories(Uris.convertToPath(target.location()));
+    Files.writeString(location.resolve("rows.csv"), "id\n2\n");
+
+    assertThatThrownBy(() -> commitTarget(target)).hasMessageContaining("not an Iceberg table");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "==>",
+      textBlock =
+          """
+          INSERT INTO a TABLE b; DELETE FROM b; INSERT INTO a TABLE c; DELETE FROM c ==> a b c
+          INSERT INTO a TABLE link; INSERT OVERWRITE b SELECT 1; INSERT INTO a SELECT 1 ==> a b
+          CREATE TEMP VIEW v AS TABLE b; INSERT INTO a TABLE v; UPDATE b SET id = 0; INSERT INTO a TABLE v ==> a b
+          INSERT INTO s TABLE b; DELETE FROM b; INSERT INTO a TABLE s; DELETE FROM s ==> a b s
+          INSERT INTO s SELECT 1; INSERT INTO a TABLE s; DELETE FROM s ==> a s
+          INSERT INTO a SELECT 1; INSERT OVERWRITE b SELECT 1; INSERT INTO a SELECT 2 ==> b a
+          DELETE FROM b WHERE id = 1; INSERT INTO a TABLE b ==> b a
+          INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s ==> s a b
+          INSERT INTO s TABLE a; INSERT OVERWRITE a TABLE s; DELETE FROM s ==> a s
+          INSERT INTO a TABLE b; DELETE FROM b; COMMIT; INSERT INTO b TABLE a; INSERT OVERWRITE a SELECT 1 ==> a b b a
+          """)
+  void destinationOfMovedRowsIsPublishedBeforeTheirSource(String sql, String expectedOrder) {
+    table = "b";
+
+    assertThat(planTargets(sql))
+        .extracting(TableTarget::name)
+        .containsExactly(expectedOrder.split(" ", -1));
+  }
+
+  @Test
+  void refusesToMoveRowsInBothDirections() {
+    assertThatThrownBy(
+            () ->
+                planTargets(
+                    "INSERT INTO a TABLE b; DELETE FROM b WHERE id = 1; INSERT INTO b TABLE a; DELETE FROM a WHERE id = 2"))
+        .hasMessageContaining("moves rows in a cycle");
+  }
+
+  private void createTable() {
+    runJob("CREATE TABLE $T AS SELECT 0 id, 0 x");
+  }
+
+  private void runJob(String sql) {
+    warehouse.runJob(sql.replace("$T", table));
+  }
+
+  private void setBranch() {
+    changeMetadata(
+        (base, builder) ->
+            builder.setRef(
+                "audit", SnapshotRef.branchBuilder(base.currentSnapshot().snapshotId()).build()));
+  }
+
+  private void dropColumn() {
+    changeMetadata(
+        (base, builder) ->
+            builder.setCurrentSchema(
+                new Schema(base.schema().findField("id")), base.lastColumnId()));
+  }
+
+  private void changeMetadata(BiConsumer<TableMetadata, TableMetadata.Builder> change) {
+    MetadataCatalog catalog = warehouse.openCatalog(table);
+    TableMetadata base = catalog.loadMetadata();
+    TableMetadata.Builder builder = TableMetadata.buildFrom(base);
+    change.accept(base, builder);
+    assertThat(catalog.applyProposal(catalog.proposeChange(base, builder.build()))).isTrue();
+  }
+
+  private List<TableTarget> planTargets(String sql) {
+    Catalog catalog =
+        new WarehouseCatalog(
+            PlanRunner.STORE,
+            Map.of("link", directory.resolve("link").resolve(table).toString()),
+            warehouse.getUri(),
+            Settings.DEFAULT);
+    List<TableTarget> targets = new ArrayList<>();
+    for (var stage : PlanRunner.planQuery(sql.replace("$T", table), catalog, Map.of()).stages()) {
+      if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
+        targets.add(target);
+      }
+    }
+    return targets;
+  }
+
+  private static void commitTarget(TableTarget target) {
+    TableCommitter committer = new TableCommitter(PlanRunner.STORE);
+    CommitRequest request = new CommitRequest("job", target, List.of(), List.of(), Map.of());
+    assertThat(committer.publishCommit(committer.prepareCommit(request))).isTrue();
+  }
+
+  private static void assertConflict(TableTarget target) {
+    assertThatThrownBy(() -> commitTarget(target))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT));
+  }
+}
