@@ -19,6 +19,7 @@ import io.lineal.coordinator.standalone.StandaloneLeadership;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Stores;
@@ -51,7 +52,7 @@ public final class Coordinator implements AutoCloseable {
     context =
         new LeaderContext(
             UUID.randomUUID().toString(),
-            store,
+            config.standalone() ? store : MountedStore.guardDirectory(store, config.stateUri()),
             new StateLayout(config.stateUri()),
             SchedulerConfig.DEFAULT,
             new CoordinatorMetrics());
@@ -125,7 +126,7 @@ public final class Coordinator implements AutoCloseable {
     }
     String checkpointUri = config.checkpointUri();
     if (checkpointUri != null && checkpointUri.startsWith(Uris.FILE_PREFIX)) {
-      // Workers recognize the mount by the probe. The election probes the state directory.
+      // Workers recognize the mount by the probe. The state directory has its own.
       ConditionalWrites.verifyPutIfAbsent(context.store(), checkpointUri);
     }
     ElectedLeadership elected = new ElectedLeadership(config, context, controlServer, url);

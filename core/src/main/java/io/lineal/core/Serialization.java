@@ -21,6 +21,7 @@ import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
@@ -73,6 +74,30 @@ public final class Serialization {
         }
       }
     }
+  }
+
+  /** Returns the length of the binary form of {@code value}, without holding that form. */
+  public static long measureBinarySize(Object value) {
+    var counter =
+        new OutputStream() {
+          long byteCount;
+
+          @Override
+          public void write(int singleByte) {
+            byteCount++;
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            byteCount += length;
+          }
+        };
+    try {
+      BINARY.writeValue(counter, value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return counter.byteCount;
   }
 
   /** Returns whether the binary form of {@code value} nests at most {@code maxDepth} levels. */

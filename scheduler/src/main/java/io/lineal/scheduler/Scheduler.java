@@ -5,6 +5,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.leader.Leader;
@@ -86,9 +87,9 @@ public final class Scheduler {
         : new JobStatusFactory(job, _ -> StageActivity.NONE).createRunningStatus(nowMillis);
   }
 
-  /** Returns null unless the job's end is durable and the job is still retained. */
+  /** Returns null unless the job's end is durable, and the job is retained and not archived. */
   public @Nullable EndedJob findEndedJob(String jobId) {
-    LogRecord.JobEnded record = jobTable.findEndedJob(jobId);
+    LogRecord.JobEnded record = findUnarchivedJob(jobId);
     return record == null || (leader != null && leader.isEnding(jobId)) ? null : record.job();
   }
 
@@ -98,7 +99,7 @@ public final class Scheduler {
     if (job != null) {
       return job.getSubmission().attachment();
     }
-    LogRecord.JobEnded ended = jobTable.findEndedJob(jobId);
+    LogRecord.JobEnded ended = findUnarchivedJob(jobId);
     return ended == null ? null : ended.job().attachment();
   }
 
@@ -107,12 +108,27 @@ public final class Scheduler {
     return jobTable.findJobIdByKey(submissionKey);
   }
 
-  /** Returns the running and the retained ended jobs. */
+  /** Returns the running jobs, and the retained ended jobs that are not archived. */
   public List<String> getJobIds() {
     return Stream.concat(
             jobTable.getRunningJobs().stream().map(DurableJob::getId),
             jobTable.getEndedJobs().stream().map(LogRecord::jobId))
+        .filter(jobId -> !jobTable.isArchived(jobId))
         .toList();
+  }
+
+  /** Returns what cleanup needs of every retained ended job, archived or not. */
+  public List<EndedJob> getEndedJobs() {
+    return jobTable.getEndedJobs().stream().map(LogRecord.JobEnded::job).toList();
+  }
+
+  /** Returns the encoded size of {@link #getEndedJobs}, as the leader. */
+  public long getEndedJobBytes() {
+    return getLeader().getEndedJobBytes();
+  }
+
+  public List<JobSubmission> getRunningSubmissions() {
+    return jobTable.getRunningJobs().stream().map(DurableJob::getSubmission).toList();
   }
 
   public List<ClusterStatus.WorkerStatus> getWorkerStatuses() {
@@ -122,6 +138,10 @@ public final class Scheduler {
   /** Returns the slots of all connected workers. */
   public int getSlotCount() {
     return leader == null ? 0 : leader.getWorkers().getSlotCount();
+  }
+
+  private LogRecord.@Nullable JobEnded findUnarchivedJob(String jobId) {
+    return jobTable.isArchived(jobId) ? null : jobTable.findEndedJob(jobId);
   }
 
   private Leader getLeader() {

@@ -118,6 +118,7 @@ class JobLifecycleTest {
     }
 
     assertThat(cluster.getRecords(LogRecord.JobCleaned.class)).hasSize(1);
+    cluster.handleEvent(new Event.HistoryWriteFinished(ManualCluster.JOB_ID, true));
     cluster.pauseLeader(24 * 3_600_000);
     assertThat(cluster.getScheduler().createSnapshot()).isEmpty();
   }

@@ -2,7 +2,10 @@ package io.lineal.storage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Decisions by put-if-absent. Log appends and table commits both reduce to {@link #claimKey}. */
 public final class ConditionalWrites {
@@ -42,7 +45,8 @@ public final class ConditionalWrites {
   public static void verifyPutIfAbsent(Store store, String directoryUri) {
     // The probes are permanent, so a check that is killed strands nothing.
     String prefix = Uris.resolveUri(directoryUri, PROBE_NAME);
-    byte[] content = {'1'};
+    // Unique, so that a probe also identifies its directory.
+    byte[] content = UUID.randomUUID().toString().getBytes(StandardCharsets.US_ASCII);
     for (int serverIndex = 0; serverIndex < store.getServerCount(prefix); serverIndex++) {
       String probeUri = ObjectPlacement.selectUri(store, serverIndex, prefix, "");
       if (store.putIfAbsent(probeUri, content)) {
@@ -54,6 +58,10 @@ public final class ConditionalWrites {
   /** Returns whether some process has run {@link #verifyPutIfAbsent} on the directory. */
   public static boolean hasProbe(Store store, String directoryUri) {
     return store.findObject(Uris.resolveUri(directoryUri, PROBE_NAME)) != null;
+  }
+
+  static byte @Nullable [] readProbe(Store store, String directoryUri) {
+    return store.readObject(Uris.resolveUri(directoryUri, PROBE_NAME));
   }
 
   /**

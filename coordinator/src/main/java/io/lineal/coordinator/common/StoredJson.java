@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Records as JSON objects in the store. The directory name carries the format's version. */
+/** Records as JSON objects in the store. */
 public final class StoredJson {
   public static final String SUFFIX = ".json";
 
@@ -36,9 +36,10 @@ public final class StoredJson {
 
   public static <T> @Nullable T readObject(Store store, String uri, Class<T> type) {
     byte[] content = store.readObject(uri);
-    if (content == null) {
-      return null;
-    }
+    return content == null ? null : decodeObject(uri, content, type);
+  }
+
+  public static <T> T decodeObject(String uri, byte[] content, Class<T> type) {
     try {
       return Serialization.JSON
           .readerFor(type)

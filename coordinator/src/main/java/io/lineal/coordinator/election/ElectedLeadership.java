@@ -11,7 +11,6 @@ import io.lineal.coordinator.leader.Standby;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
-import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.log.FencedException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
@@ -59,7 +58,6 @@ public final class ElectedLeadership implements Leadership {
 
   /** Fails at once if the store is unusable; later failures are retried. */
   public void startElection() {
-    ConditionalWrites.verifyPutIfAbsent(context.store(), context.layout().rootUri());
     publisher.startPublishing(PeerDirectory.POLL_INTERVAL);
     electionExecutor.execute(this::runElectionLoop);
     Threads.repeatTask(expiryExecutor, EXPIRY_INTERVAL, EXPIRY_INTERVAL, this::expireHistory);

@@ -9,8 +9,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobHistory {
   private static final int MAX_CACHED_SUMMARY_COUNT = 10_000;
-  private static final int MAX_RECENT_RECORD_COUNT = 1000;
 
   /** A job that outlasted the retention would otherwise lose its jars while it runs. */
   private static final Duration MIN_JAR_RETENTION = Duration.ofDays(30);
@@ -34,7 +33,6 @@ public final class JobHistory {
   private final Store store;
   private final StateLayout layout;
   private final Map<String, JobRecord> unwrittenRecords = new ConcurrentHashMap<>();
-  private final LinkedHashMap<String, JobRecord> recentRecords = new LinkedHashMap<>();
   private final Map<String, JobSummary> summaries = new ConcurrentHashMap<>();
   private final NavigableSet<String> jobIds = new ConcurrentSkipListSet<>();
   private volatile boolean listed;
@@ -45,28 +43,22 @@ public final class JobHistory {
   }
 
   /** Makes a job visible at once; {@link #persistJob} makes it durable. Does not block. */
-  public synchronized void addJob(JobRecord record) {
-    recentRecords.put(record.status().jobId(), record);
-    if (recentRecords.size() > MAX_RECENT_RECORD_COUNT) {
-      recentRecords.pollFirstEntry();
-    }
+  public void addJob(JobRecord record) {
     unwrittenRecords.put(record.status().jobId(), record);
     jobIds.add(record.status().jobId());
   }
 
-  /** Writes an added job, unless this or an earlier leader has. */
-  public void persistJob(String jobId) {
-    JobRecord record = unwrittenRecords.get(jobId);
-    if (record == null) {
-      return;
-    }
+  /** Returns once the job and its key are durable. An object of an earlier leader is kept. */
+  public void persistJob(JobRecord record) {
+    String jobId = record.status().jobId();
     if (store.findObject(getJobUri(jobId)) == null) {
       String key = record.status().submissionKey();
       if (key != null) {
-        StoredJson.writeObject(store, getKeyUri(key), jobId);
+        writeObject(getKeyUri(key), jobId);
       }
-      StoredJson.writeObject(store, getJobUri(jobId), record);
+      writeObject(getJobUri(jobId), record);
     }
+    jobIds.add(jobId);
     unwrittenRecords.remove(jobId);
   }
 
@@ -74,25 +66,38 @@ public final class JobHistory {
   public boolean reserveKey(String submissionKey, String jobId) {
     String uri = getKeyUri(submissionKey);
     // A retried request can find its own object.
-    return store.putIfAbsent(uri, StoredJson.encodeObject(jobId))
-        || jobId.equals(StoredJson.readObject(store, uri, String.class));
-  }
-
-  /** Returns one of the last jobs added, without using the store. */
-  public synchronized @Nullable JobRecord findRecentJob(String jobId) {
-    return recentRecords.get(jobId);
+    return store.putIfAbsent(uri, ChecksummedJson.encodeObject(jobId))
+        || jobId.equals(readObject(uri, String.class));
   }
 
   public @Nullable JobRecord findJob(String jobId) {
     JobRecord record = unwrittenRecords.get(jobId);
     return record != null || !JobIds.isJobId(jobId)
         ? record
-        : StoredJson.readObject(store, getJobUri(jobId), JobRecord.class);
+        : readObject(getJobUri(jobId), JobRecord.class);
   }
 
+  /** Returns null if the key is unused, or is reserved for a job that has no record. */
   public @Nullable JobRecord findJobByKey(String submissionKey) {
-    String jobId = StoredJson.readObject(store, getKeyUri(submissionKey), String.class);
-    return jobId == null ? null : findJob(jobId);
+    String jobId = readObject(getKeyUri(submissionKey), String.class);
+    JobRecord job = jobId == null ? null : findJob(jobId);
+    return job != null && submissionKey.equals(job.status().submissionKey()) ? job : null;
+  }
+
+  /**
+   * Returns null only if the key is unused. Where no key is reserved, a key without its job proves
+   * that a job has run and that an object is damaged or lost.
+   */
+  public @Nullable JobRecord findJobByPersistedKey(String submissionKey) {
+    JobRecord job = findJobByKey(submissionKey);
+    String uri = getKeyUri(submissionKey);
+    if (job == null && store.findObject(uri) != null) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "Submission key '%s' has been used, but the job that %s names is not in history. Restore the objects, or check `lineal table history` and use a new key"
+              .formatted(submissionKey, uri));
+    }
+    return job;
   }
 
   /** Returns up to {@code limit} jobs, newest first, whose ids precede {@code beforeJobId}. */
@@ -113,15 +118,26 @@ public final class JobHistory {
 
   /** Deletes the jobs, keys and jars that were written more than {@code retention} ago. */
   public void expireObjects(Duration retention) {
-    for (String uri : deleteOlderObjects(layout.getHistoryDirectory(), retention)) {
+    long nowMillis = System.currentTimeMillis();
+    // A key is older than its job and is deleted first, so that it never names a deleted job.
+    deleteOlderObjects(layout.getSubmissionKeyDirectory(), nowMillis - retention.toMillis());
+    for (String uri :
+        deleteOlderObjects(layout.getHistoryDirectory(), nowMillis - retention.toMillis())) {
       jobIds.remove(parseJobId(uri));
     }
-    deleteOlderObjects(layout.getSubmissionKeyDirectory(), retention);
-    deleteOlderObjects(layout.getJarDirectory(), MIN_JAR_RETENTION);
+    deleteOlderObjects(layout.getJarDirectory(), nowMillis - MIN_JAR_RETENTION.toMillis());
   }
 
-  private List<String> deleteOlderObjects(String directoryUri, Duration retention) {
-    long limitMillis = System.currentTimeMillis() - retention.toMillis();
+  private void writeObject(String uri, Object value) {
+    store.putObject(uri, List.of(ByteBuffer.wrap(ChecksummedJson.encodeObject(value))));
+  }
+
+  private <T> @Nullable T readObject(String uri, Class<T> type) {
+    byte[] content = store.readObject(uri);
+    return content == null ? null : ChecksummedJson.decodeObject(uri, content, type);
+  }
+
+  private List<String> deleteOlderObjects(String directoryUri, long limitMillis) {
     List<String> uris =
         store.listObjects(directoryUri).stream()
             .filter(object -> object.modifiedTimeMillis() < limitMillis)

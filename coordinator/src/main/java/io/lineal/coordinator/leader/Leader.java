@@ -15,6 +15,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.log.FencedLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,15 +51,21 @@ public final class Leader implements AutoCloseable {
   private final WorkerConnections connections;
   private final StoreTasks storeTasks;
   private final CpuMeter cpuMeter = new CpuMeter();
+  private final JobAdmission admission = new JobAdmission(this::readLogUsage);
   private final PendingCalls calls = new PendingCalls();
   private final AtomicLong lastRequestId = new AtomicLong();
   private final Map<Long, CompletableFuture<Command.Reply>> replies = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> jobEnds = new HashMap<>();
-  private final ExecutorService commitExecutor = Threads.createBoundedExecutor("commit", 16);
-  private final ExecutorService cleanupExecutor = Threads.createBoundedExecutor("cleanup", 4);
-  private final ExecutorService repeatedCleanupExecutor =
-      Threads.createBoundedExecutor("repeated-cleanup", 4);
-  private final ExecutorService loopExecutor = Threads.createBoundedExecutor("leader", 2);
+  private final List<ExecutorService> executors = new ArrayList<>();
+  private final ExecutorService loopExecutor = createExecutor("leader", 2);
+  private final ExecutorService commitExecutor = createExecutor("commit", 16);
+
+  /** An intent holds its table's metadata, so it does not wait for the preparation of others. */
+  private final ExecutorService publishExecutor = createExecutor("publish", 16);
+
+  private final ExecutorService historyExecutor = createExecutor("history", 4);
+  private final ExecutorService cleanupExecutor = createExecutor("cleanup", 4);
+  private final ExecutorService repeatedCleanupExecutor = createExecutor("repeated-cleanup", 4);
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
 
   Leader(LeaderContext context, FencedLog log, Scheduler scheduler) {
@@ -68,7 +75,7 @@ public final class Leader implements AutoCloseable {
     this.events = new EventLoop(scheduler, context.metrics());
     this.logWriter = new LogWriter(log, context.metrics(), events::postEvent);
     this.connections = new WorkerConnections(events::postEvent);
-    this.storeTasks = new StoreTasks(context, history);
+    this.storeTasks = new StoreTasks(context);
   }
 
   /** Starts the term, and announces it to the workers of {@code controlServer}. */
@@ -110,11 +117,22 @@ public final class Leader implements AutoCloseable {
     return Futures.awaitCompletion(endCause, timeout) ? endCause.resultNow() : null;
   }
 
-  /** Returns once the job is durable, with its id or that of an earlier job with the same key. */
-  public String submitJob(JobSubmission submission, long startCpuNanos) {
-    cpuMeter.startJob(submission.jobId(), startCpuNanos);
-    Command.Reply reply = sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
-    return Objects.requireNonNull(reply.jobId());
+  /**
+   * Returns once the job is durable, with its id or that of an earlier job with the same key.
+   *
+   * @param admissionListener runs when the job can no longer be refused, before it is logged
+   */
+  public String submitJob(
+      JobSubmission submission, long startCpuNanos, Runnable admissionListener) {
+    admission.reserveJob(submission);
+    try {
+      admissionListener.run();
+      cpuMeter.startJob(submission.jobId(), startCpuNanos);
+      Command.Reply reply = sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
+      return Objects.requireNonNull(reply.jobId());
+    } finally {
+      admission.releaseJob(submission.jobId());
+    }
   }
 
   /** Returns once the request is durable. An unknown or ended job is ignored. */
@@ -136,17 +154,14 @@ public final class Leader implements AutoCloseable {
   /** Returns null if neither this leader nor history has the job. */
   public @Nullable JobRecord findJob(String jobId) {
     Optional<JobRecord> live = runQuery((state, nowMillis) -> readJob(state, jobId, nowMillis));
-    // A recent record also has the coordinator's CPU time. Neither source needs the store, so an
-    // outage cannot hide an outcome.
-    return live.isPresent()
-        ? Objects.requireNonNullElse(history.findRecentJob(jobId), live.get())
-        : history.findJob(jobId);
+    // The scheduler needs no store, so an outage cannot hide a recent outcome.
+    return live.isPresent() ? live.get() : history.findJob(jobId);
   }
 
   public @Nullable JobRecord findJobByKey(String submissionKey) {
     Optional<String> jobId =
         runQuery((state, _) -> Optional.ofNullable(state.findJobIdByKey(submissionKey)));
-    return jobId.isPresent() ? findJob(jobId.get()) : history.findJobByKey(submissionKey);
+    return jobId.isPresent() ? findJob(jobId.get()) : history.findJobByPersistedKey(submissionKey);
   }
 
   public List<JobStatus> listRunningJobs() {
@@ -155,10 +170,6 @@ public final class Leader implements AutoCloseable {
             streamRunningJobIds(state)
                 .map(jobId -> Objects.requireNonNull(state.findJobStatus(jobId, nowMillis)))
                 .toList());
-  }
-
-  public long countRunningJobs() {
-    return runQuery((state, _) -> streamRunningJobIds(state).count());
   }
 
   public List<ClusterStatus.WorkerStatus> listWorkers() {
@@ -184,13 +195,13 @@ public final class Leader implements AutoCloseable {
     if (!jobIds.stream().allMatch(jobId -> awaitJobEnd(jobId, timeout))) {
       return false;
     }
-    var jobs = runQuery((state, _) -> state.getJobIds().stream().map(state::findEndedJob).toList());
+    List<EndedJob> jobs = runQuery((state, _) -> state.getEndedJobs());
+    List<JobRecord> outcomes =
+        jobs.stream().map(job -> findJob(job.status().jobId())).filter(Objects::nonNull).toList();
     // The preparation of a cancelled commit may still be writing, and no later pass would follow.
     close();
-    for (EndedJob job : jobs) {
-      storeTasks.deleteJobFiles(Objects.requireNonNull(job), true);
-      outcomeListener.accept(new JobRecord(job.status(), job.attachment(), job.resultFiles()));
-    }
+    jobs.forEach(job -> storeTasks.deleteJobFiles(job, true));
+    outcomes.forEach(outcomeListener);
     return true;
   }
 
@@ -198,8 +209,12 @@ public final class Leader implements AutoCloseable {
   @Override
   public void close() {
     endTerm(new IllegalStateException("The coordinator was closed"));
-    List.of(loopExecutor, commitExecutor, cleanupExecutor, repeatedCleanupExecutor)
-        .forEach(ExecutorService::close);
+    executors.forEach(ExecutorService::close);
+  }
+
+  private ExecutorService createExecutor(String name, int threadCount) {
+    executors.add(Threads.createBoundedExecutor(name, threadCount));
+    return executors.getLast();
   }
 
   private void startLoop(Loop loop) {
@@ -236,8 +251,7 @@ public final class Leader implements AutoCloseable {
               ErrorCode.NOT_LEADER,
               "The term of epoch %d has ended: %s".formatted(epoch, cause),
               cause));
-      List.of(loopExecutor, commitExecutor, cleanupExecutor, repeatedCleanupExecutor)
-          .forEach(ExecutorService::shutdownNow);
+      executors.forEach(ExecutorService::shutdownNow);
     }
   }
 
@@ -252,41 +266,64 @@ public final class Leader implements AutoCloseable {
       case Command.PrepareCommit prepare ->
           executeTask(commitExecutor, () -> events.postEvent(storeTasks.prepareCommit(prepare)));
       case Command.PublishCommit publish ->
-          executeTask(commitExecutor, () -> events.postEvent(storeTasks.publishCommit(publish)));
+          executeTask(publishExecutor, () -> events.postEvent(storeTasks.publishCommit(publish)));
       case Command.CleanJob clean ->
           executeTask(
               clean.urgent() ? cleanupExecutor : repeatedCleanupExecutor,
               () -> events.postEvent(storeTasks.finishJob(clean)));
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
+      case Command.WriteHistory write ->
+          executeTask(historyExecutor, () -> events.postEvent(writeHistory(write.job())));
     }
   }
 
   private void announceJobEnd(EndedJob job) {
     String jobId = job.status().jobId();
-    JobStatus status = cpuMeter.addCoordinatorTime(job.status(), scheduler.getWorkerStatuses());
-    cpuMeter.removeJob(jobId);
-    history.addJob(new JobRecord(status, job.attachment(), job.resultFiles()));
+    cpuMeter.endJob(job.status(), scheduler.getWorkerStatuses());
+    history.addJob(createRecord(job));
     CompletableFuture<Boolean> end = jobEnds.remove(jobId);
     if (end != null) {
       end.complete(true);
     }
   }
 
+  private Event writeHistory(EndedJob job) {
+    String jobId = job.status().jobId();
+    try {
+      history.persistJob(createRecord(job));
+      return new Event.HistoryWriteFinished(jobId, true);
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "history write", e);
+      return new Event.HistoryWriteFinished(jobId, false);
+    }
+  }
+
+  private JobRecord createRecord(EndedJob job) {
+    return new JobRecord(
+        cpuMeter.addCoordinatorTime(job.status()), job.attachment(), job.resultFiles());
+  }
+
   private static Stream<String> streamRunningJobIds(Scheduler state) {
     return state.getJobIds().stream().filter(jobId -> state.findEndedJob(jobId) == null);
   }
 
-  private static Optional<JobRecord> readJob(Scheduler state, String jobId, long nowMillis) {
+  private Optional<JobRecord> readJob(Scheduler state, String jobId, long nowMillis) {
     JobStatus status = state.findJobStatus(jobId, nowMillis);
     if (status == null) {
       return Optional.empty();
     }
     EndedJob ended = state.findEndedJob(jobId);
     return Optional.of(
-        new JobRecord(
-            status,
-            Objects.requireNonNull(state.findAttachment(jobId)),
-            ended == null ? List.of() : ended.resultFiles()));
+        ended != null
+            ? createRecord(ended)
+            : new JobRecord(
+                status, Objects.requireNonNull(state.findAttachment(jobId)), List.of()));
+  }
+
+  private JobAdmission.LogUsage readLogUsage() {
+    return runQuery(
+        (state, _) ->
+            new JobAdmission.LogUsage(state.getRunningSubmissions(), state.getEndedJobBytes()));
   }
 
   private Command.Reply sendRequest(LongFunction<Event> eventFactory) {

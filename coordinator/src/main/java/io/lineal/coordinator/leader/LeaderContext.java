@@ -15,4 +15,8 @@ public record LeaderContext(
   public LeaderContext withLayout(StateLayout otherLayout) {
     return new LeaderContext(coordinatorId, store, otherLayout, schedulerConfig, metrics);
   }
+
+  public LeaderContext withStore(Store otherStore) {
+    return new LeaderContext(coordinatorId, otherStore, layout, schedulerConfig, metrics);
+  }
 }

@@ -3,78 +3,115 @@ package io.lineal.coordinator.leader;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
 import io.lineal.core.Heap;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.scheduler.api.LogRecord;
-import java.io.ByteArrayOutputStream;
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.log.LogPayload;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The payload of a log entry or snapshot: a version byte, then the records in Smile. */
 public final class LogCodec {
   private LogCodec() {}
 
+  /** Measures first, since a buffer that grows takes up to three times the payload's size. */
   public static byte[] encodeRecords(List<LogRecord> records) {
-    ByteArrayOutputStream payload = new ByteArrayOutputStream();
-    payload.write(LogRecord.FORMAT_VERSION);
+    return encodeRecords(records, measureRecords(records));
+  }
+
+  static long measureRecords(List<LogRecord> records) {
+    return 1 + Serialization.measureBinarySize(records.toArray(LogRecord[]::new));
+  }
+
+  static byte[] encodeRecords(List<LogRecord> records, long measuredSize) {
+    ByteBuffer payload = ByteBuffer.allocate(Math.toIntExact(measuredSize));
+    payload.put((byte) LogRecord.FORMAT_VERSION);
     try {
-      Serialization.BINARY.writeValue(payload, records.toArray(LogRecord[]::new));
+      Serialization.BINARY.writeValue(
+          new ByteBufferBackedOutputStream(payload), records.toArray(LogRecord[]::new));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return payload.toByteArray();
+    return payload.array();
   }
 
-  public static List<LogRecord> decodeRecords(byte[] payload) {
-    // Later versions only add record types and optional fields.
-    if (payload[0] < 1 || payload[0] > LogRecord.FORMAT_VERSION) {
-      throw new LinealException(
-          ErrorCode.STORE_UNSUPPORTED,
-          "The job log has format version %d, expected at most %d; run the Lineal version that wrote it"
-              .formatted(payload[0], LogRecord.FORMAT_VERSION));
-    }
+  public static List<LogRecord> decodeRecords(LogPayload payload) {
     List<LogRecord> records = new ArrayList<>();
+    decodeRecords(payload, records::add);
+    return records;
+  }
+
+  /** Holds one record at a time, and not the payload. */
+  static void decodeRecords(LogPayload payload, Consumer<LogRecord> recordConsumer) {
     try {
       int nextIndex = 0;
       while (nextIndex >= 0) {
-        nextIndex = decodeRecordsFrom(payload, nextIndex, records);
+        nextIndex = decodeRecordsFrom(payload, nextIndex, recordConsumer);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return records;
   }
 
   /**
-   * Adds the records from {@code firstIndex} up to the first plan that cannot be loaded, of which
-   * it adds an outline. Returns the index after that one, or -1 at the payload's end.
+   * Passes on the records from {@code firstIndex} up to the first plan that cannot be loaded, for
+   * which it passes an outline. Returns the index after that one, or -1 at the payload's end.
    */
-  private static int decodeRecordsFrom(byte[] payload, int firstIndex, List<LogRecord> records)
-      throws IOException {
+  private static int decodeRecordsFrom(
+      LogPayload payload, int firstIndex, Consumer<LogRecord> recordConsumer) throws IOException {
     try (JsonParser parser = openParser(payload, firstIndex)) {
       for (int index = firstIndex; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        LogRecord record;
         try {
-          records.add(
-              Serialization.BINARY.readValue(new HeapLimitedParser(parser), LogRecord.class));
+          record = Serialization.BINARY.readValue(new HeapLimitedParser(parser), LogRecord.class);
         } catch (IOException | LinealException e) {
+          rethrowReadFailure(e);
           try (JsonParser outlineParser = openParser(payload, index)) {
             outlineParser.nextToken();
-            records.addAll(JobOutline.readRecords(outlineParser, e));
+            JobOutline.readRecords(outlineParser, e).forEach(recordConsumer);
           }
           return index + 1;
         }
+        recordConsumer.accept(record);
       }
     }
     return -1;
   }
 
+  /** A failure of the store says nothing about the plan, which must not be discarded for it. */
+  private static void rethrowReadFailure(Exception failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof LinealException known
+          && (known instanceof ObjectChangedException
+              || known.getCode() == ErrorCode.STORE_UNAVAILABLE
+              || known.getCode() == ErrorCode.ACCESS_DENIED)) {
+        throw known;
+      }
+    }
+  }
+
   /** Smile refers back to earlier names, so a parser cannot start in the middle. */
-  private static JsonParser openParser(byte[] payload, int skippedRecordCount) throws IOException {
-    JsonParser parser = Serialization.BINARY.createParser(payload, 1, payload.length - 1);
+  private static JsonParser openParser(LogPayload payload, int skippedRecordCount)
+      throws IOException {
+    InputStream stream = payload.openStream();
+    int version = stream.read();
+    // Later versions only add record types and optional fields.
+    if (version < 1 || version > LogRecord.FORMAT_VERSION) {
+      throw new LinealException(
+          ErrorCode.STORE_UNSUPPORTED,
+          "The job log has format version %d, expected at most %d; run the Lineal version that wrote it"
+              .formatted(version, LogRecord.FORMAT_VERSION));
+    }
+    JsonParser parser = Serialization.BINARY.createParser(stream);
     parser.nextToken();
     for (int index = 0; index < skippedRecordCount; index++) {
       parser.nextToken();
@@ -90,7 +127,7 @@ public final class LogCodec {
 
     private static final long MIN_AVAILABLE_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
-    /** A leader encodes a plan again, in a buffer that doubles and is then copied. */
+    /** A leader encodes a plan again, for workers, and twice for a snapshot. */
     private static final int ENCODING_FACTOR = 3;
 
     private final long startOffset;

@@ -1,6 +1,7 @@
 package io.lineal.coordinator.leader;
 
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
+import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.scheduler.api.Event;
@@ -37,7 +38,15 @@ final class LogWriter {
   /** A restart reads the entries one by one, so this bounds its duration. */
   private static final int SNAPSHOT_ENTRY_COUNT = 500;
 
-  /** Snapshots take at most 1 / this of the writer's time, however large the state is. */
+  /** Bounds the bytes that a restart reads, in addition to a multiple of the snapshot's. */
+  private static final long SNAPSHOT_ENTRY_BYTES = 64 << 20;
+
+  private static final long MAX_SNAPSHOT_BYTES = Integer.MAX_VALUE - (16 << 20);
+
+  /**
+   * Snapshots by entry count take at most 1 / this of the writer's time, however large the state
+   * is.
+   */
   private static final int SNAPSHOT_PAUSE_FACTOR = 50;
 
   private final FencedLog log;
@@ -48,6 +57,7 @@ final class LogWriter {
   private volatile long lastContactNanos = System.nanoTime();
   private long durableRecordCount;
   private long nextSnapshotSequence;
+  private long nextSnapshotEntryBytes;
   private long nextSnapshotNanos = System.nanoTime();
 
   LogWriter(FencedLog log, CoordinatorMetrics metrics, Consumer<Event> eventSink) {
@@ -56,6 +66,7 @@ final class LogWriter {
     this.eventSink = eventSink;
     this.nextSnapshotSequence =
         Math.ceilDiv(log.getSequence(), SNAPSHOT_ENTRY_COUNT) * SNAPSHOT_ENTRY_COUNT;
+    this.nextSnapshotEntryBytes = SNAPSHOT_ENTRY_BYTES + 2 * log.getSnapshotBytes();
   }
 
   /** Queues the records of one scheduler step, and a snapshot of the state after them if due. */
@@ -106,16 +117,27 @@ final class LogWriter {
     eventSink.accept(new Event.LogDurable(durableRecordCount));
     metrics.recordLogAppend(records, payload.length, System.nanoTime() - startNanos);
     records.forEach(JobLogger::logRecord);
-    if (log.getSequence() >= nextSnapshotSequence && startNanos - nextSnapshotNanos >= 0) {
+    if (log.getEntryBytes() >= nextSnapshotEntryBytes
+        || (log.getSequence() >= nextSnapshotSequence && startNanos - nextSnapshotNanos >= 0)) {
       nextSnapshotSequence = log.getSequence() + SNAPSHOT_ENTRY_COUNT;
+      nextSnapshotEntryBytes = Long.MAX_VALUE;
       snapshotDue.set(true);
     }
   }
 
   private void writeSnapshot(List<LogRecord> records) throws InterruptedException {
     long startNanos = System.nanoTime();
-    byte[] content = LogCodec.encodeRecords(records);
-    retryDuringOutage(() -> log.writeSnapshot(content));
+    long size = LogCodec.measureRecords(records);
+    // The log copies the content once. Without a snapshot it only stays longer.
+    if (size <= MAX_SNAPSHOT_BYTES && Heap.hasAvailableBytes(2 * size)) {
+      byte[] content = LogCodec.encodeRecords(records, size);
+      retryDuringOutage(() -> log.writeSnapshot(content));
+    } else {
+      LOG.log(
+          Level.WARNING,
+          "Postponing a snapshot of %d MiB until jobs have ended".formatted(size >> 20));
+    }
+    nextSnapshotEntryBytes = log.getEntryBytes() + SNAPSHOT_ENTRY_BYTES + 2 * size;
     nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (System.nanoTime() - startNanos);
   }
 

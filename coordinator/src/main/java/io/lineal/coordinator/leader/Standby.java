@@ -2,6 +2,7 @@ package io.lineal.coordinator.leader;
 
 import io.lineal.scheduler.Scheduler;
 import io.lineal.storage.log.FencedLog;
+import io.lineal.storage.log.LogPayload;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class Standby {
 
   public void replayLog() {
     FencedLog.Update update = log.readUpdate();
-    byte[] snapshot = update.snapshot();
+    LogPayload snapshot = update.snapshot();
     if (snapshot != null) {
       scheduler = new Scheduler(context.schedulerConfig());
       replayPayload(snapshot);
@@ -57,7 +58,7 @@ public final class Standby {
     return leader;
   }
 
-  private void replayPayload(byte[] payload) {
-    LogCodec.decodeRecords(payload).forEach(scheduler::replayRecord);
+  private void replayPayload(LogPayload payload) {
+    LogCodec.decodeRecords(payload, scheduler::replayRecord);
   }
 }

@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -30,15 +29,13 @@ final class StoreTasks {
   private final Store store;
   private final TableCommitter committer;
   private final JobCleaner cleaner;
-  private final JobHistory history;
   private final CoordinatorMetrics metrics;
   private final CatalogDenials denials = new CatalogDenials();
 
-  StoreTasks(LeaderContext context, JobHistory history) {
+  StoreTasks(LeaderContext context) {
     this.store = context.store();
     this.committer = new TableCommitter(context.store());
     this.cleaner = new JobCleaner(context.store());
-    this.history = history;
     this.metrics = context.metrics();
   }
 
@@ -118,17 +115,11 @@ final class StoreTasks {
     }
   }
 
-  /** History is written here, so that the scheduler retries it and forgets no job before it. */
   Event finishJob(Command.CleanJob command) {
     String jobId = command.job().status().jobId();
     denials.removeJob(jobId);
     try {
-      try {
-        history.persistJob(jobId);
-      } finally {
-        // In a full store, history can be written only after these files are gone.
-        deleteJobFiles(command.job(), command.deleteResult());
-      }
+      deleteJobFiles(command.job(), command.deleteResult());
       return new Event.CleanupFinished(jobId, true);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);

@@ -28,7 +28,6 @@ import java.util.function.Supplier;
 /** Plans and logs jobs, at most once per submission key. */
 final class JobSubmitter {
   private static final int MAX_KEY_LENGTH = 1024;
-  private static final int MAX_RUNNING_JOB_COUNT = 1000;
 
   private final LeaderContext context;
   private final String jobRootUri;
@@ -118,16 +117,16 @@ final class JobSubmitter {
             submitTime.toEpochMilli(),
             attachment.encodeText());
     Leader leader = leaderSupplier.get();
-    if (leader.countRunningJobs() >= MAX_RUNNING_JOB_COUNT) {
-      throw new LinealException(
-          ErrorCode.TOO_MANY_JOBS,
-          "The cluster already runs %d jobs; submit again when some have ended"
-              .formatted(MAX_RUNNING_JOB_COUNT));
-    }
-    if (submission.submissionKey() != null) {
-      leadership.reserveKey(submission.submissionKey(), submission.jobId());
-    }
-    return Objects.requireNonNull(leader.findJob(leader.submitJob(submission, startCpuNanos)));
+    String jobId =
+        leader.submitJob(
+            submission,
+            startCpuNanos,
+            () -> {
+              if (submission.submissionKey() != null) {
+                leadership.reserveKey(submission.submissionKey(), submission.jobId());
+              }
+            });
+    return Objects.requireNonNull(leader.findJob(jobId));
   }
 
   private static String digestRequest(JobRequest request) {

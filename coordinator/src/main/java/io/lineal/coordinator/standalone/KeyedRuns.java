@@ -37,8 +37,7 @@ final class KeyedRuns {
 
   void recordOutcome(JobRecord job) {
     if (job.status().submissionKey() != null) {
-      history.addJob(job);
-      history.persistJob(job.status().jobId());
+      history.persistJob(job);
     }
   }
 }

@@ -9,7 +9,8 @@ import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.leader.Standby;
-import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.MountedStore;
+import io.lineal.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -84,8 +85,8 @@ public final class StandaloneLeadership implements Leadership {
   }
 
   private static Leader startTerm(LeaderContext context, ControlServer controlServer) {
-    ConditionalWrites.verifyPutIfAbsent(context.store(), context.layout().rootUri());
-    Leader leader = new Standby(context).forceTakeover();
+    Store store = MountedStore.guardDirectory(context.store(), context.layout().rootUri());
+    Leader leader = new Standby(context.withStore(store)).forceTakeover();
     leader.startTerm(controlServer);
     return leader;
   }

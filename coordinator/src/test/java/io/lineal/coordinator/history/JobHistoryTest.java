@@ -74,6 +74,24 @@ class JobHistoryTest {
     assertThat(sharedStore.listObjects("s3://bucket")).hasSize(1);
   }
 
+  @Test
+  void everyFlippedBitIsDetected() throws IOException {
+    storeJob(1, "key");
+    JobHistory history = new JobHistory(store, layout);
+    for (Store.ObjectInfo object : store.listObjects(layout.rootUri())) {
+      Path path = Uris.convertToPath(object.uri());
+      byte[] content = Files.readAllBytes(path);
+      for (int bit = 0; bit < 8 * content.length; bit++) {
+        byte[] damaged = content.clone();
+        damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+        Files.write(path, damaged);
+        assertThatThrownBy(() -> history.findJobByKey("key")).hasMessageContaining(object.uri());
+      }
+      Files.write(path, content);
+    }
+    assertThat(history.findJobByKey("key")).isNotNull();
+  }
+
   private String storeJob(long submitSeconds, String submissionKey) {
     String jobId = JobIds.generateJobId(Instant.ofEpochSecond(submitSeconds));
     JobStatus status =
@@ -94,8 +112,7 @@ class JobHistoryTest {
             null,
             false);
     JobHistory history = new JobHistory(store, layout);
-    history.addJob(new JobRecord(status, "", List.of()));
-    history.persistJob(jobId);
+    history.persistJob(new JobRecord(status, "", List.of()));
     return jobId;
   }
 }

@@ -29,4 +29,9 @@ public record CommitIntent(TableCommit commit, String key, byte[] content) {
   public String toString() {
     return "CommitIntent[commit=" + commit + ", key=" + key + "]";
   }
+
+  /** Returns what is kept of an intent that is resolved, and so is never published again. */
+  public CommitIntent removeContent() {
+    return new CommitIntent(commit, key, new byte[0]);
+  }
 }

@@ -51,8 +51,11 @@ public sealed interface Command {
   /** Makes a logged intent, or finds out that it has been made or never can be. */
   record PublishCommit(JobSubmission job, long requestId, CommitIntent intent) implements Command {}
 
-  /** The job's end is durable. A new leader repeats this for jobs that it still has to clean. */
+  /** The job's end is durable. A new leader repeats this for all jobs that are not archived. */
   record AnnounceJobEnd(EndedJob job) implements Command {}
+
+  /** Makes the job's report and its submission key durable outside the log, unless they are. */
+  record WriteHistory(EndedJob job) implements Command {}
 
   /**
    * Deletes the job's checkpoint directory and the table files that no commit names. It is repeated

@@ -20,4 +20,31 @@ public record EndedJob(
     String attachment,
     List<DataFile> resultFiles,
     List<TableTarget> targets,
-    List<TableCommit> commits) {}
+    List<TableCommit> commits) {
+  /** Returns what cleanup needs: no text, report or key, and only the first result file. */
+  public EndedJob removeDetails() {
+    return new EndedJob(
+        new JobStatus(
+            status.jobId(),
+            status.state(),
+            status.errorCode(),
+            null,
+            "",
+            null,
+            status.submitTimeMillis(),
+            status.wallSeconds(),
+            status.cpuSeconds(),
+            status.rollbackCount(),
+            List.of(),
+            List.of(),
+            status.outputs(),
+            null,
+            false),
+        endTimeMillis,
+        rootUri,
+        "",
+        resultFiles.stream().limit(1).toList(),
+        targets,
+        commits);
+  }
+}

@@ -48,4 +48,7 @@ public sealed interface Event {
 
   /** Answers {@link Command.CleanJob}. The scheduler repeats a pass that has not succeeded. */
   record CleanupFinished(String jobId, boolean succeeded) implements Event {}
+
+  /** Answers {@link Command.WriteHistory}. The scheduler repeats a write that has not succeeded. */
+  record HistoryWriteFinished(String jobId, boolean succeeded) implements Event {}
 }

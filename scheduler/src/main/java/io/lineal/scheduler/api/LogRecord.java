@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LogRecord {
   /** The version of this format, for the writer to store with the records. */
-  int FORMAT_VERSION = 2;
+  int FORMAT_VERSION = 3;
 
   String jobId();
 
@@ -82,6 +82,9 @@ public sealed interface LogRecord {
 
   /** The last cleanup pass has succeeded. */
   record JobCleaned(String jobId) implements LogRecord {}
+
+  /** History has the job's report and key. The log keeps only what its cleanup needs. */
+  record JobArchived(String jobId) implements LogRecord {}
 
   record JobForgotten(String jobId) implements LogRecord {}
 }

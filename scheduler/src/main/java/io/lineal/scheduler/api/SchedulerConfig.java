@@ -31,6 +31,9 @@ public record SchedulerConfig(
     Set<Protection> disabledProtections) {
   public static final long TICK_INTERVAL_MILLIS = 50;
 
+  /** The encoded size of the ended jobs beyond which the log leaves their reports to history. */
+  public static final long MAX_ENDED_JOB_BYTES = 16 << 20;
+
   public static final SchedulerConfig DEFAULT =
       new SchedulerConfig(
           250, 750, 10_000, 1_000, 3_000, 600_000, 16 << 10, 16 << 20, true, Set.of());

@@ -22,6 +22,7 @@ import io.lineal.scheduler.lineage.Cleanup;
 import io.lineal.scheduler.lineage.Commits;
 import io.lineal.scheduler.lineage.JobLifecycle;
 import io.lineal.scheduler.lineage.JobReconciler;
+import io.lineal.scheduler.lineage.JobRetention;
 import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.replicas.CheckpointScopes;
@@ -55,6 +56,7 @@ public final class Leader {
   private final ReplicaReports reports;
   private final ReplicaReconciler replicaReconciler;
   private final Cleanup cleanup;
+  private final JobRetention retention;
   private final JobLifecycle lifecycle;
   private final Commits commits;
   private final JobReconciler jobReconciler;
@@ -92,9 +94,11 @@ public final class Leader {
         new SlowSources(
             config, timers, workers, detector, jobs, replicas, scopes, copySpeeds, peerCopies);
     cleanup = new Cleanup(config, jobTable, outbox, timers, ids);
+    retention = new JobRetention(jobTable, outbox, timers, cleanup);
     lifecycle =
         new JobLifecycle(
-            config, jobTable, outbox, timers, ids, workers, jobs, replicas, scopes, cleanup);
+            config, jobTable, outbox, timers, ids, workers, jobs, replicas, scopes, cleanup,
+            retention);
     Rollbacks rollbacks = new Rollbacks(config, timers, replicas, scopes, lifecycle);
     commits = new Commits(config, timers, ids, jobs, replicas, lifecycle);
     jobReconciler =
@@ -146,6 +150,7 @@ public final class Leader {
         new BatchFailures(
             workers, jobs, replicas, reports, slowSources, lifecycle, membership, backoffs);
     reviewTimeMillis = nowMillis;
+    retention.resumeRetention();
     cleanup.resumeCleanup();
     jobTable.getRunningJobs().forEach(lifecycle::resumeJob);
     reconcileState();
@@ -176,6 +181,7 @@ public final class Leader {
       case Event.CommitOutcomeUnknown unknown ->
           commits.retryLater(unknown.jobId(), unknown.requestId(), unknown.message());
       case Event.CleanupFinished finished -> cleanup.handleFinishedPass(finished);
+      case Event.HistoryWriteFinished finished -> retention.handleFinishedWrite(finished);
     }
     reconcileState();
     dispatcher.dispatchBatches();
@@ -215,7 +221,7 @@ public final class Leader {
       peerCopies.takeStalledCopies().forEach(reports::recordPeerCopyFailure);
       replicaReconciler.reviewCopies();
       scopes.reviewJobs();
-      cleanup.forgetExpiredJobs();
+      retention.forgetExpiredJobs();
       for (JobRun job : List.copyOf(jobs.getJobs())) {
         job.exclusions.removeExpiredEntries();
         lifecycle.checkProgress(job);
@@ -317,6 +323,10 @@ public final class Leader {
   /** Returns whether the job's end is emitted and not yet durable. */
   public boolean isEnding(String jobId) {
     return lifecycle.isEnding(jobId);
+  }
+
+  public long getEndedJobBytes() {
+    return retention.getRetainedBytes();
   }
 
   public WorkerPool getWorkers() {

@@ -14,11 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
- * Schedules the cleanup passes of ended jobs, and forgets the jobs afterwards. A job stays in the
- * log until its last pass has succeeded, so the next leader continues.
+ * Schedules the cleanup passes of ended jobs. A job stays in the log until its last pass has
+ * succeeded, so the next leader continues.
  */
 public final class Cleanup {
   private static final long FIRST_REPEAT_MILLIS = 2_000;
@@ -27,12 +26,9 @@ public final class Cleanup {
   /** How long passes repeat for a paused process. One that registers later starts them again. */
   private static final long LATE_WRITE_WINDOW_MILLIS = 3_600_000;
 
-  private static final long JOB_RETENTION_MILLIS = 24 * 3_600_000;
-  private static final int MAX_RETAINED_JOB_COUNT = 1000;
-
   /** The passes of one job, at doubling intervals. */
   private static final class Schedule {
-    final EndedJob job;
+    final String jobId;
     long repeatUntilMillis;
     long intervalMillis;
     long passTimeMillis;
@@ -40,8 +36,8 @@ public final class Cleanup {
     boolean urgent;
     long timerId;
 
-    Schedule(EndedJob job) {
-      this.job = job;
+    Schedule(String jobId) {
+      this.jobId = jobId;
     }
   }
 
@@ -70,7 +66,6 @@ public final class Cleanup {
         jobTable.getEndedJobs().stream()
             .filter(record -> !jobTable.getCleanedJobIds().contains(record.jobId()))
             .toList();
-    records.forEach(record -> outbox.issueNow(new Command.AnnounceJobEnd(record.job())));
     records.reversed().forEach(record -> startSchedule(record, record.lateWritesPossible(), false));
   }
 
@@ -81,7 +76,7 @@ public final class Cleanup {
 
   private void startSchedule(
       LogRecord.JobEnded record, boolean lateWritesPossible, boolean urgent) {
-    Schedule schedule = schedules.computeIfAbsent(record.jobId(), _ -> new Schedule(record.job()));
+    Schedule schedule = schedules.computeIfAbsent(record.jobId(), Schedule::new);
     schedule.urgent = urgent;
     schedule.intervalMillis = FIRST_REPEAT_MILLIS;
     if (lateWritesPossible && config.isEnabled(Protection.REPEATED_CLEANUP)) {
@@ -96,6 +91,7 @@ public final class Cleanup {
   }
 
   private void startPass(Schedule schedule) {
+    EndedJob job = getJob(schedule);
     schedule.passRunning = true;
     schedule.timerId = 0;
     schedule.passTimeMillis = timers.getNowMillis();
@@ -103,9 +99,7 @@ public final class Cleanup {
         .getSharedChannel()
         .issueCommand(
             new Command.CleanJob(
-                schedule.job,
-                schedule.passTimeMillis >= getResultExpiryMillis(schedule.job),
-                schedule.urgent));
+                job, schedule.passTimeMillis >= getResultExpiryMillis(job), schedule.urgent));
   }
 
   private long getResultExpiryMillis(EndedJob job) {
@@ -119,7 +113,7 @@ public final class Cleanup {
     }
     schedule.passRunning = false;
     schedule.urgent &= !event.succeeded();
-    long resultExpiryMillis = getResultExpiryMillis(schedule.job);
+    long resultExpiryMillis = getResultExpiryMillis(getJob(schedule));
     if (!event.succeeded() || schedule.passTimeMillis < schedule.repeatUntilMillis) {
       schedulePass(schedule, schedule.intervalMillis);
       schedule.intervalMillis = Math.min(2 * schedule.intervalMillis, MAX_REPEAT_MILLIS);
@@ -127,9 +121,7 @@ public final class Cleanup {
       schedulePass(schedule, resultExpiryMillis - schedule.passTimeMillis);
     } else {
       schedules.remove(event.jobId());
-      if (jobTable.containsJob(event.jobId())) {
-        outbox.emitRecord(new LogRecord.JobCleaned(event.jobId()));
-      }
+      outbox.emitRecord(new LogRecord.JobCleaned(event.jobId()));
     }
   }
 
@@ -145,18 +137,13 @@ public final class Cleanup {
         });
   }
 
-  /** Forgets the oldest cleaned jobs, and with them their submission keys. */
-  public void forgetExpiredJobs() {
-    Set<String> jobIds = jobTable.getCleanedJobIds();
-    while (!jobIds.isEmpty()) {
-      String jobId = jobIds.iterator().next();
-      long endTimeMillis =
-          Objects.requireNonNull(jobTable.findEndedJob(jobId)).job().endTimeMillis();
-      if (jobIds.size() <= MAX_RETAINED_JOB_COUNT
-          && timers.getNowMillis() - endTimeMillis < JOB_RETENTION_MILLIS) {
-        return;
-      }
-      outbox.emitRecord(new LogRecord.JobForgotten(jobId));
-    }
+  /** Returns whether passes are outstanding. A returning worker restarts those of a cleaned job. */
+  boolean isCleaning(String jobId) {
+    return schedules.containsKey(jobId);
+  }
+
+  /** A schedule holds no reference to the job, whose details the log may release. */
+  private EndedJob getJob(Schedule schedule) {
+    return Objects.requireNonNull(jobTable.findEndedJob(schedule.jobId)).job();
   }
 }

@@ -37,6 +37,7 @@ public final class Commits {
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final JobLifecycle lifecycle;
+  private final CommitQueue queue = new CommitQueue();
 
   public Commits(
       SchedulerConfig config,
@@ -78,7 +79,7 @@ public final class Commits {
     } else if (staged && verifyConsistency(job)) {
       if (nextTable == null) {
         lifecycle.completeJob(job);
-      } else {
+      } else if (queue.tryLockTable(job, nextTable)) {
         prepareCommit(job, nextTable);
       }
     }
@@ -173,6 +174,8 @@ public final class Commits {
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job != null && isGroupStaged(job)) {
       StageState stage = Objects.requireNonNull(job.state.findNextTableStage());
+      // The table is taken again before any waiter is reconciled, until the publish is answered.
+      queue.tryLockTable(job, stage);
       job.emitDecision(new LogRecord.IntentLogged(job.getId(), stage.getId(), event.intent()));
     }
   }
@@ -189,6 +192,9 @@ public final class Commits {
   }
 
   public void handleResolution(Event.CommitResolved event) {
+    if (event.committed()) {
+      queue.markWaitersProgress(event.jobId());
+    }
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job == null) {
       return;
@@ -209,6 +215,8 @@ public final class Commits {
               + commit.rowCount()
               + " rows.");
     } else {
+      job.setLastError(
+          "other writers kept committing first to table " + intent.intent().commit().tableName());
       // A delayed duplicate of a request can recreate the unused metadata after its deletion.
       job.markLateWritesPossible();
     }
@@ -238,6 +246,10 @@ public final class Commits {
   /** Ends the job's request in flight. Returns null if {@code requestId} is not that request. */
   private @Nullable JobRun takeRequest(String jobId, long requestId) {
     JobRun job = jobs.findJob(jobId);
+    // A rollback abandons a request, whose answer then only frees the table.
+    if (job == null || job.getCommitRequestId() == requestId || job.getCommitRequestId() == 0) {
+      queue.unlockTable(jobId);
+    }
     if (job == null || job.getCommitRequestId() != requestId) {
       return null;
     }

@@ -51,6 +51,7 @@ public final class JobLifecycle {
   private final ReplicaMap replicas;
   private final CheckpointScopes scopes;
   private final Cleanup cleanup;
+  private final JobRetention retention;
 
   /** The last running status of each job whose end is not durable yet. */
   private final Map<String, JobStatus> endingStatuses = new HashMap<>();
@@ -65,7 +66,8 @@ public final class JobLifecycle {
       RunningJobs jobs,
       ReplicaMap replicas,
       CheckpointScopes scopes,
-      Cleanup cleanup) {
+      Cleanup cleanup,
+      JobRetention retention) {
     this.config = config;
     this.jobTable = jobTable;
     this.outbox = outbox;
@@ -76,6 +78,7 @@ public final class JobLifecycle {
     this.replicas = replicas;
     this.scopes = scopes;
     this.cleanup = cleanup;
+    this.retention = retention;
   }
 
   public void submitJob(Event.SubmitJob event) {
@@ -227,7 +230,7 @@ public final class JobLifecycle {
     jobs.removeJob(job);
     job.emitDecision(record);
     job.channel.runWhenDurable(() -> endingStatuses.remove(job.getId()));
-    job.channel.issueCommand(new Command.AnnounceJobEnd(ended));
+    retention.retainJob(ended);
     job.channel.multicastMessage(job.workers, new CoordinatorMessage.EndJob(job.getId()));
     cleanup.startCleanup(record, record.lateWritesPossible());
   }

@@ -70,6 +70,7 @@ public final class DurableJob {
       case LogRecord.JobSubmitted _,
           LogRecord.JobEnded _,
           LogRecord.JobCleaned _,
+          LogRecord.JobArchived _,
           LogRecord.JobForgotten _ ->
           throw new IllegalArgumentException(
               "%s does not apply to running job %s".formatted(record.getClass(), getId()));
@@ -93,8 +94,16 @@ public final class DurableJob {
 
   private void resolveIntent(boolean committed) {
     LogRecord.IntentLogged intent = Objects.requireNonNull(unresolvedIntent);
+    // An intent holds the table's whole metadata, which no snapshot of the log needs any more.
+    int index = records.lastIndexOf(intent);
     if (committed) {
       getStage(intent.stageId()).setCommit(intent.intent().commit());
+      records.set(
+          index,
+          new LogRecord.IntentLogged(getId(), intent.stageId(), intent.intent().removeContent()));
+    } else {
+      records.removeLast();
+      records.remove(index);
     }
     unresolvedIntent = null;
   }

@@ -17,6 +17,7 @@ public final class JobTable {
   private final Map<String, DurableJob> runningJobs = new LinkedHashMap<>();
   private final Map<String, LogRecord.JobEnded> endedJobs = new LinkedHashMap<>();
   private final Set<String> cleanedJobIds = new LinkedHashSet<>();
+  private final Set<String> archivedJobIds = new LinkedHashSet<>();
   private final Map<String, String> jobIdsByKey = new HashMap<>();
 
   public void applyRecord(LogRecord record) {
@@ -32,7 +33,16 @@ public final class JobTable {
         indexKey(ended.job().status().submissionKey(), jobId);
       }
       case LogRecord.JobCleaned _ -> cleanedJobIds.add(jobId);
+      case LogRecord.JobArchived _ -> {
+        LogRecord.JobEnded ended = Objects.requireNonNull(endedJobs.get(jobId), jobId);
+        endedJobs.put(
+            jobId,
+            new LogRecord.JobEnded(jobId, ended.job().removeDetails(), ended.lateWritesPossible()));
+        archivedJobIds.add(jobId);
+        jobIdsByKey.remove(ended.job().status().submissionKey());
+      }
       case LogRecord.JobForgotten _ -> {
+        archivedJobIds.remove(jobId);
         cleanedJobIds.remove(jobId);
         LogRecord.JobEnded ended = Objects.requireNonNull(endedJobs.remove(jobId), jobId);
         jobIdsByKey.remove(ended.job().status().submissionKey());
@@ -51,6 +61,7 @@ public final class JobTable {
   public List<LogRecord> createSnapshot() {
     List<LogRecord> records = new ArrayList<>(endedJobs.values());
     cleanedJobIds.forEach(jobId -> records.add(new LogRecord.JobCleaned(jobId)));
+    archivedJobIds.forEach(jobId -> records.add(new LogRecord.JobArchived(jobId)));
     runningJobs.values().forEach(job -> records.addAll(job.getRecords()));
     return records;
   }
@@ -61,6 +72,11 @@ public final class JobTable {
 
   public LogRecord.@Nullable JobEnded findEndedJob(String jobId) {
     return endedJobs.get(jobId);
+  }
+
+  /** Returns whether the record of an ended job has only what its cleanup needs. */
+  public boolean isArchived(String jobId) {
+    return archivedJobIds.contains(jobId);
   }
 
   public boolean containsJob(String jobId) {

@@ -121,6 +121,7 @@ public final class InvariantChecker {
             yield job != null && job.intents.contains(publish.intent());
           }
           case Command.AnnounceJobEnd announce -> hasEnded(announce.job().status().jobId());
+          case Command.WriteHistory write -> hasEnded(write.job().status().jobId());
           case Command.CleanJob clean -> hasEnded(clean.job().status().jobId());
           case Command.CloseConnection _ -> true;
         };

@@ -15,6 +15,7 @@ import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.engine.PausableExecutor;
 import io.lineal.storage.log.FencedException;
 import io.lineal.storage.log.FencedLog;
+import io.lineal.storage.log.LogPayload;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,8 +78,8 @@ public final class SimulatedCoordinator {
     update.entries().forEach(this::replayPayload);
   }
 
-  private void replayPayload(byte[] payload) {
-    for (LogRecord record : world.logPayloads.get(ByteBuffer.wrap(payload).getInt())) {
+  private void replayPayload(LogPayload payload) {
+    for (LogRecord record : world.logPayloads.get(ByteBuffer.wrap(payload.readBytes()).getInt())) {
       scheduler.replayRecord(record);
       if (world.checkInvariants) {
         checker.replayRecord(record);
@@ -273,6 +274,15 @@ public final class SimulatedCoordinator {
       case Command.WriteMountProbes write -> writeMountProbes(write);
       case Command.PrepareCommit prepare -> prepareCommit(prepare);
       case Command.PublishCommit publish -> publishCommit(publish);
+      case Command.WriteHistory write -> {
+        String jobId = write.job().status().jobId();
+        runInBackground(
+            () -> {
+              world.store.injectError(jobId);
+              return new Event.HistoryWriteFinished(jobId, true);
+            },
+            () -> new Event.HistoryWriteFinished(jobId, false));
+      }
       case Command.CleanJob clean -> {
         String jobId = clean.job().status().jobId();
         runInBackground(

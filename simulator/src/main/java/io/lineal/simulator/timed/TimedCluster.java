@@ -189,7 +189,10 @@ public final class TimedCluster {
       case Command.PublishCommit publish ->
           postEvent(new Event.CommitResolved(JOB_ID, publish.requestId(), true));
       case Command.AnnounceJobEnd _ -> ended = true;
-      case Command.CloseConnection _, Command.Reply _, Command.CleanJob _ -> {}
+      case Command.CloseConnection _,
+          Command.Reply _,
+          Command.CleanJob _,
+          Command.WriteHistory _ -> {}
     }
   }
 

@@ -6,9 +6,11 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.log.SnapshotSeries.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FencedLog {
   /**
-   * The part of the log that a reader has not seen.
+   * The part of the log that a reader has not seen. It holds a bounded part of that in memory.
    *
    * @param snapshot if not null, replaces the reader's state before {@code entries} are applied
    * @param entries the payloads of appends, in order
    */
-  public record Update(byte @Nullable [] snapshot, List<byte[]> entries) {}
+  public record Update(@Nullable LogPayload snapshot, List<LogPayload> entries) {}
 
   private static final int NUMBER_LENGTH = 19;
+  private static final Pattern ENTRY_NAME = Pattern.compile("\\d{" + NUMBER_LENGTH + "}");
 
   private final Store store;
   private final String entriesUri;
@@ -38,6 +41,9 @@ public final class FencedLog {
 
   private LogState state = LogState.EMPTY;
   private long snapshotGeneration;
+  private long snapshotBytes;
+  private long entryBytes;
+  private long gapCheckEpoch = -1;
   private long takeoverAttemptCount;
   private boolean leader;
   private byte @Nullable [] unresolvedPayload;
@@ -65,6 +71,16 @@ public final class FencedLog {
     return state.leaderInfo().clone();
   }
 
+  /** Returns the size of the latest snapshot, or 0. */
+  public long getSnapshotBytes() {
+    return snapshotBytes;
+  }
+
+  /** Returns the size of the payloads after the latest snapshot. */
+  public long getEntryBytes() {
+    return entryBytes;
+  }
+
   public boolean isLeader() {
     return leader;
   }
@@ -74,9 +90,9 @@ public final class FencedLog {
     checkRole(false);
     LogState baseState = state;
     long generation = snapshotGeneration;
-    byte[] snapshotContent = null;
+    LogPayload snapshotContent = null;
     while (true) {
-      List<byte[]> payloads = new ArrayList<>();
+      List<LogPayload> payloads = new ArrayList<>();
       LogState endState = readEntries(baseState, payloads);
       // Checked after the entries: a stale standby may have recreated a truncated number.
       Snapshot snapshot = snapshots.findNewerSnapshot(generation);
@@ -84,6 +100,11 @@ public final class FencedLog {
       if (snapshot == null || snapshot.state().sequence() <= baseState.sequence()) {
         state = endState;
         snapshotGeneration = generation;
+        if (snapshotContent != null) {
+          snapshotBytes = snapshotContent.getSize();
+          entryBytes = 0;
+        }
+        entryBytes += payloads.stream().mapToLong(LogPayload::getSize).sum();
         return new Update(snapshotContent, payloads);
       }
       baseState = snapshot.state();
@@ -96,22 +117,22 @@ public final class FencedLog {
    * success the caller has seen every entry that any leader has appended.
    *
    * @param leaderInfo for {@link #getLeaderInfo} of readers, such as this process's address
+   * @throws io.lineal.core.error.LinealException CORRUPT_INPUT if the log has a gap
    */
   public boolean takeOver(byte[] leaderInfo) {
     checkRole(false);
+    // Only once, so that the listing does not lose every race against a leader that still appends.
+    if (gapCheckEpoch != getEpoch()) {
+      checkNoGap();
+      gapCheckEpoch = getEpoch();
+    }
     // An earlier attempt that arrived late may have been superseded, so it must not count as ours.
     String attemptId = writerId + "#" + ++takeoverAttemptCount;
-    LogObject entry =
-        new LogObject(LogObject.Kind.TAKEOVER, state.sequence() + 1, attemptId, leaderInfo);
-    if (!createEntry(entry)) {
+    // The number may be free only because it has been truncated.
+    if (!createEntry(LogObject.Kind.TAKEOVER, attemptId, leaderInfo) || isNextEntryTruncated()) {
       return false;
     }
-    Snapshot snapshot = snapshots.findNewerSnapshot(snapshotGeneration);
-    if (snapshot != null && snapshot.state().sequence() >= entry.sequence()) {
-      // The number was free only because it had been truncated.
-      return false;
-    }
-    state = state.applyEntry(entry);
+    advanceState(LogObject.Kind.TAKEOVER, leaderInfo);
     leader = true;
     return true;
   }
@@ -127,15 +148,14 @@ public final class FencedLog {
       throw new IllegalStateException(
           "Entry %d has an unknown outcome; repeat its payload".formatted(state.sequence() + 1));
     }
-    LogObject entry =
-        new LogObject(LogObject.Kind.RECORDS, state.sequence() + 1, writerId, payload);
     unresolvedPayload = payload;
-    leader = createEntry(entry);
+    leader = createEntry(LogObject.Kind.RECORDS, writerId, payload);
     unresolvedPayload = null;
     if (!leader) {
       throw new FencedException(entriesUri, getEpoch());
     }
-    state = state.applyEntry(entry);
+    advanceState(LogObject.Kind.RECORDS, payload);
+    entryBytes += payload.length;
   }
 
   /**
@@ -158,8 +178,7 @@ public final class FencedLog {
    */
   public void writeSnapshot(byte[] content) {
     checkRole(true);
-    while (!snapshots.createSnapshot(
-        new Snapshot(snapshotGeneration + 1, state, content), writerId)) {
+    while (!snapshots.createSnapshot(snapshotGeneration + 1, state, content, writerId)) {
       Snapshot latest = Objects.requireNonNull(snapshots.findNewerSnapshot(snapshotGeneration));
       if (latest.state().sequence() > state.sequence()) {
         return;
@@ -167,6 +186,8 @@ public final class FencedLog {
       snapshotGeneration = latest.generation();
     }
     snapshotGeneration++;
+    snapshotBytes = content.length;
+    entryBytes = 0;
     snapshots.emptyOlderSnapshots(snapshotGeneration);
     deleteCoveredEntries();
   }
@@ -183,15 +204,20 @@ public final class FencedLog {
             .toList());
   }
 
-  private LogState readEntries(LogState baseState, List<byte[]> payloads) {
+  private LogState readEntries(LogState baseState, List<LogPayload> payloads) {
     LogState current = baseState;
+    long remainingBufferBytes = LogObject.MAX_BUFFERED_BYTES;
     while (true) {
       String uri = formatEntryUri(current.sequence() + 1);
-      byte[] content = store.readObject(uri);
-      if (content == null) {
+      Store.ObjectInfo info = store.findObject(uri);
+      LogObject entry =
+          info == null ? null : LogObject.readObject(store, info, remainingBufferBytes);
+      if (entry == null) {
         return current;
       }
-      LogObject entry = LogObject.decodeObject(uri, content);
+      if (entry.payload().getSize() <= remainingBufferBytes) {
+        remainingBufferBytes -= entry.payload().getSize();
+      }
       if (entry.sequence() != current.sequence() + 1) {
         throw LogObject.createCorruptionException(uri, "it holds entry " + entry.sequence());
       }
@@ -202,9 +228,40 @@ public final class FencedLog {
     }
   }
 
-  private boolean createEntry(LogObject entry) {
+  /** A leader that took a missing entry for the end would repeat jobs that have ended. */
+  private void checkNoGap() {
+    String nextUri = formatEntryUri(state.sequence() + 1);
+    String lastUri =
+        store.listObjects(entriesUri).stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(uri -> ENTRY_NAME.matcher(Uris.getFileName(uri)).matches())
+            .max(Comparator.naturalOrder())
+            .orElse(nextUri);
+    // In this order: an entry is created before later ones, and deleted after its snapshot.
+    if (lastUri.compareTo(nextUri) > 0
+        && store.findObject(nextUri) == null
+        && !isNextEntryTruncated()) {
+      throw LogObject.createCorruptionException(
+          nextUri, "it is missing, although entry " + Uris.getFileName(lastUri) + " exists");
+    }
+  }
+
+  private boolean isNextEntryTruncated() {
+    Snapshot snapshot = snapshots.findNewerSnapshot(snapshotGeneration);
+    return snapshot != null && snapshot.state().sequence() > state.sequence();
+  }
+
+  private boolean createEntry(LogObject.Kind kind, String entryWriterId, byte[] payload) {
+    long sequence = state.sequence() + 1;
     return ConditionalWrites.claimKey(
-        store, formatEntryUri(entry.sequence()), entry.encodeObject());
+        store,
+        formatEntryUri(sequence),
+        LogObject.encodeObject(kind, sequence, entryWriterId, payload));
+  }
+
+  private void advanceState(LogObject.Kind kind, byte[] payload) {
+    state =
+        state.applyEntry(new LogObject(kind, state.sequence() + 1, LogPayload.wrapBytes(payload)));
   }
 
   private void checkRole(boolean expectedLeader) {

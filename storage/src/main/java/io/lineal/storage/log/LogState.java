@@ -23,6 +23,6 @@ record LogState(long sequence, List<Long> takeoverSequences, byte[] leaderInfo) 
     }
     List<Long> sequences = new ArrayList<>(takeoverSequences);
     sequences.add(entry.sequence());
-    return new LogState(entry.sequence(), sequences, entry.payload());
+    return new LogState(entry.sequence(), sequences, entry.payload().readBytes());
   }
 }

@@ -2,8 +2,12 @@ package io.lineal.storage.log;
 
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * deleted, so one request for the next generation tells a reader whether the log was truncated.
  */
 final class SnapshotSeries {
-  record Snapshot(long generation, LogState state, byte[] content) {}
+  record Snapshot(long generation, LogState state, LogPayload content) {}
 
   private final Store store;
   private final String directoryUri;
@@ -37,28 +41,24 @@ final class SnapshotSeries {
         throw LogObject.createCorruptionException(uri, "the latest snapshot is empty");
       }
       generation = lastGeneration;
-      byte[] content = store.readObject(uri);
-      if (content != null && content.length > 0) {
-        return decodeSnapshot(generation, LogObject.decodeObject(uri, content));
+      Snapshot snapshot = readSnapshot(generation);
+      if (snapshot != null) {
+        return snapshot;
       }
     }
   }
 
   /** Returns false if another snapshot has the generation. */
-  boolean createSnapshot(Snapshot snapshot, String writerId) {
-    LogState state = snapshot.state();
-    int headerBytes =
-        2 * Integer.BYTES
-            + state.takeoverSequences().size() * Long.BYTES
-            + state.leaderInfo().length;
-    ByteBuffer payload = ByteBuffer.allocate(headerBytes + snapshot.content().length);
-    payload.putInt(state.takeoverSequences().size());
-    state.takeoverSequences().forEach(payload::putLong);
-    payload.putInt(state.leaderInfo().length).put(state.leaderInfo()).put(snapshot.content());
-    LogObject object =
-        new LogObject(LogObject.Kind.SNAPSHOT, state.sequence(), writerId, payload.array());
+  boolean createSnapshot(long generation, LogState state, byte[] content, String writerId) {
+    ByteBuffer header = ByteBuffer.allocate(getHeaderSize(state));
+    header.putInt(state.takeoverSequences().size());
+    state.takeoverSequences().forEach(header::putLong);
+    header.putInt(state.leaderInfo().length).put(state.leaderInfo());
     return ConditionalWrites.claimKey(
-        store, formatUri(snapshot.generation()), object.encodeObject());
+        store,
+        formatUri(generation),
+        LogObject.encodeObject(
+            LogObject.Kind.SNAPSHOT, state.sequence(), writerId, header.array(), content));
   }
 
   void emptyOlderSnapshots(long latestGeneration) {
@@ -71,17 +71,37 @@ final class SnapshotSeries {
     }
   }
 
-  private static Snapshot decodeSnapshot(long generation, LogObject object) {
-    ByteBuffer payload = ByteBuffer.wrap(object.payload());
-    List<Long> takeoverSequences = new ArrayList<>();
-    for (int remainingCount = payload.getInt(); remainingCount > 0; remainingCount--) {
-      takeoverSequences.add(payload.getLong());
+  /** Returns null if the snapshot has been emptied. */
+  private @Nullable Snapshot readSnapshot(long generation) {
+    Store.ObjectInfo info = store.findObject(formatUri(generation));
+    LogObject object =
+        info == null || info.size() == 0
+            ? null
+            : LogObject.readObject(store, info, LogObject.MAX_BUFFERED_BYTES);
+    if (object == null) {
+      return null;
     }
-    byte[] leaderInfo = new byte[payload.getInt()];
-    byte[] content = new byte[payload.get(leaderInfo).remaining()];
-    payload.get(content);
-    return new Snapshot(
-        generation, new LogState(object.sequence(), takeoverSequences, leaderInfo), content);
+    LogPayload payload = object.payload();
+    try (DataInputStream input = new DataInputStream(payload.openStream())) {
+      List<Long> takeoverSequences = new ArrayList<>();
+      for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+        takeoverSequences.add(input.readLong());
+      }
+      LogState state =
+          new LogState(object.sequence(), takeoverSequences, input.readNBytes(input.readInt()));
+      return new Snapshot(
+          generation, state, payload.sliceRange(getHeaderSize(state), payload.getSize()));
+    } catch (ObjectChangedException e) {
+      return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static int getHeaderSize(LogState state) {
+    return 2 * Integer.BYTES
+        + state.takeoverSequences().size() * Long.BYTES
+        + state.leaderInfo().length;
   }
 
   private String formatUri(long generation) {

@@ -143,11 +143,11 @@ class FencedLogScheduleTest {
         String base =
             update.snapshot() == null
                 ? history
-                : new String(update.snapshot(), StandardCharsets.UTF_8);
+                : new String(update.snapshot().readBytes(), StandardCharsets.UTF_8);
         setHistory(
             base
                 + update.entries().stream()
-                    .map(entry -> new String(entry, StandardCharsets.UTF_8))
+                    .map(entry -> new String(entry.readBytes(), StandardCharsets.UTF_8))
                     .collect(Collectors.joining()));
         assertThat(history).startsWith(earlierHistory);
       }

@@ -3,11 +3,16 @@ package io.lineal.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.storage.ForwardingStore;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FencedLogTest {
@@ -20,12 +25,16 @@ class FencedLogTest {
     FencedLog first = startLeader("first");
     first.appendEntry(new byte[] {1});
     FencedLog second = new FencedLog(store, DIRECTORY, "second");
-    assertThat(second.readUpdate().entries()).containsExactly(new byte[] {1});
+    assertThat(second.readUpdate().entries())
+        .map(LogPayload::readBytes)
+        .containsExactly(new byte[] {1});
     assertThat(second.getLeaderInfo()).asString().isEqualTo("first");
     first.appendEntry(new byte[] {2});
 
     assertThat(second.takeOver(new byte[0])).isFalse();
-    assertThat(second.readUpdate().entries()).containsExactly(new byte[] {2});
+    assertThat(second.readUpdate().entries())
+        .map(LogPayload::readBytes)
+        .containsExactly(new byte[] {2});
     first.checkLeadership();
     assertThat(second.takeOver(new byte[0])).isTrue();
     assertThat(second.getEpoch()).isEqualTo(2);
@@ -63,8 +72,8 @@ class FencedLogTest {
 
     assertThat(stale.takeOver(new byte[0])).isFalse();
     FencedLog.Update update = reader.readUpdate();
-    assertThat(update.snapshot()).containsExactly(7);
-    assertThat(update.entries()).containsExactly(new byte[] {2});
+    assertThat(update.snapshot().readBytes()).containsExactly(7);
+    assertThat(update.entries()).map(LogPayload::readBytes).containsExactly(new byte[] {2});
     assertThat(reader.getEpoch()).isEqualTo(1);
   }
 
@@ -82,6 +91,53 @@ class FencedLogTest {
         assertThatThrownBy(() -> startLeader("next")).hasMessageContaining(uri + " is corrupt");
       }
     }
+  }
+
+  @Test
+  void logWithAGapIsRefused() {
+    FencedLog leader = startLeader("leader");
+    for (byte payload = 0; payload < 3; payload++) {
+      leader.appendEntry(new byte[] {payload});
+    }
+    String uri = DIRECTORY + "/entries/" + FencedLog.formatNumber(3);
+    store.deleteObjects(List.of(uri));
+
+    assertThatThrownBy(() -> startLeader("next")).hasMessageContaining(uri + " is corrupt");
+    assertThat(store.findObject(uri)).isNull();
+  }
+
+  @Test
+  void readerHoldsOnlyAPartOfALargeLog() {
+    FencedLog leader = startLeader("leader");
+    byte[] snapshot = new byte[9 << 20];
+    new Random(1).nextBytes(snapshot);
+    byte[] entry = Arrays.copyOf(snapshot, 3 << 20);
+    leader.appendEntry(entry);
+    leader.writeSnapshot(snapshot);
+    IntStream.range(0, 5).forEach(_ -> leader.appendEntry(entry));
+    AtomicLong wholeReadBytes = new AtomicLong();
+    Store measuredStore =
+        new ForwardingStore(store) {
+          @Override
+          public byte[] readObject(String uri) {
+            byte[] content = super.readObject(uri);
+            wholeReadBytes.addAndGet(content == null ? 0 : content.length);
+            return content;
+          }
+        };
+
+    FencedLog.Update update = new FencedLog(measuredStore, DIRECTORY, "reader").readUpdate();
+
+    assertThat(Arrays.equals(update.snapshot().readBytes(), snapshot)).isTrue();
+    assertThat(update.entries())
+        .hasSize(5)
+        .allMatch(read -> Arrays.equals(read.readBytes(), entry));
+    assertThat(wholeReadBytes).hasValueLessThan(8 << 20);
+    String uri = store.listObjects(DIRECTORY + "/snapshots").getLast().uri();
+    byte[] corrupted = store.readObject(uri);
+    corrupted[5 << 20] ^= 1;
+    store.putObject(uri, List.of(ByteBuffer.wrap(corrupted)));
+    assertThatThrownBy(() -> startLeader("next")).hasMessageContaining(uri + " is corrupt");
   }
 
   private FencedLog startLeader(String writerId) {

@@ -18,6 +18,7 @@ import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
+import io.lineal.storage.log.LogPayload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,7 +114,8 @@ class UnloadablePlanTest {
     try (Stores store = Stores.create()) {
       FencedLog log = new FencedLog(store, logUri, "test");
       ArrayNode records = Serialization.BINARY.createArrayNode();
-      for (byte[] entry : log.readUpdate().entries()) {
+      for (LogPayload logged : log.readUpdate().entries()) {
+        byte[] entry = logged.readBytes();
         records.addAll((ArrayNode) Serialization.BINARY.readTree(entry, 1, entry.length - 1));
       }
       for (JsonNode record : records) {

@@ -1,0 +1,83 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.core.Heap;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.api.SchedulerConfig;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Refuses a job that would make the log's state too large to snapshot or to replay. */
+final class JobAdmission {
+  /** What the log holds now. */
+  record LogUsage(List<JobSubmission> runningJobs, long endedJobBytes) {}
+
+  private static final int MAX_RUNNING_JOB_COUNT = 1000;
+
+  /** The heap holds a plan's objects, its message to workers, and two copies for a snapshot. */
+  private static final long MAX_STATE_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
+
+  /** Leaves room for the rest of the message that takes the plan to a worker. */
+  private static final long MAX_JOB_BYTES = Math.min(MAX_STATE_BYTES, 500 << 20);
+
+  private static final int COPY_COUNT = 3;
+
+  private final Supplier<LogUsage> usageReader;
+  private final Map<String, Long> pendingSizes = new HashMap<>();
+  private Map<String, Long> knownSizes = Map.of();
+
+  JobAdmission(Supplier<LogUsage> usageReader) {
+    this.usageReader = usageReader;
+  }
+
+  /** Reserves room for a job until {@link #releaseJob}, which follows its submit. */
+  void reserveJob(JobSubmission submission) {
+    long size = Serialization.measureBinarySize(submission);
+    if (size > MAX_JOB_BYTES) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The job's plan has %d MiB, most of it usually file lists, and this coordinator accepts %d MiB: an eighth of its heap, and at most 500 MiB. Read fewer files, split the script, or raise the coordinators' heap"
+              .formatted(Math.ceilDiv(size, 1 << 20), MAX_JOB_BYTES >> 20));
+    }
+    reserveBytes(submission.jobId(), size);
+  }
+
+  synchronized void releaseJob(String jobId) {
+    pendingSizes.remove(jobId);
+  }
+
+  private synchronized void reserveBytes(String jobId, long size) {
+    LogUsage usage = usageReader.get();
+    Map<String, Long> sizes = new HashMap<>(pendingSizes);
+    for (JobSubmission job : usage.runningJobs()) {
+      Long knownSize = knownSizes.get(job.jobId());
+      sizes.put(job.jobId(), knownSize != null ? knownSize : Serialization.measureBinarySize(job));
+    }
+    knownSizes = sizes;
+    if (sizes.size() >= MAX_RUNNING_JOB_COUNT) {
+      throw new LinealException(
+          ErrorCode.TOO_MANY_JOBS,
+          "The cluster already runs %d jobs; submit again when some have ended"
+              .formatted(MAX_RUNNING_JOB_COUNT));
+    }
+    // The scheduler keeps ended jobs within their own limit, unless the store refuses their
+    // history or their cleanup.
+    long usedBytes =
+        sizes.values().stream().mapToLong(Long::longValue).sum()
+            + Math.max(0, usage.endedJobBytes() - SchedulerConfig.MAX_ENDED_JOB_BYTES);
+    if (usedBytes + size > MAX_STATE_BYTES
+        || !Heap.hasAvailableBytes(COPY_COUNT * (usedBytes + size))) {
+      throw new LinealException(
+          ErrorCode.TOO_MANY_JOBS,
+          "Jobs that run or await their cleanup take %d MiB of the job log, and the coordinator's heap has no room for another %d MiB; submit again when some have ended, or raise the heap"
+              .formatted(usedBytes >> 20, Math.ceilDiv(size, 1 << 20)));
+    }
+    sizes.put(jobId, size);
+    pendingSizes.put(jobId, size);
+  }
+}

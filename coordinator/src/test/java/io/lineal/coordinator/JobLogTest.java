@@ -1,0 +1,192 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.TestCluster.TIMEOUT;
+import static io.lineal.coordinator.TestCluster.createRequest;
+import static io.lineal.coordinator.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.leader.LogCodec;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.Directories;
+import io.lineal.storage.log.FencedLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the state directory holds, and what a coordinator makes of damage to it. */
+@Timeout(120)
+class JobLogTest {
+  private static final JobRequest KEYED_APPEND =
+      createRequest("INSERT INTO t SELECT 1 AS id").withSubmissionKey("nightly");
+
+  private TestCluster cluster;
+  private Coordinator leader;
+  private JobService service;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws InterruptedException {
+    cluster = new TestCluster(directory);
+    startLeader();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void newLeaderWritesTheMissingHistoryOfACleanedJob() throws Exception {
+    cluster.startWorker(cluster.createStore(), leader);
+    runJob(KEYED_APPEND);
+    waitForHistory(1);
+    // Its cleanup is logged long before these have run.
+    IntStream.range(0, 5).forEach(_ -> runJob(createRequest("SELECT 1")));
+    leader.close();
+    Directories.deleteRecursively(cluster.directory.resolve("state/history-v1"));
+    Directories.deleteRecursively(cluster.directory.resolve("state/submission-keys-v1"));
+
+    startLeader();
+
+    waitForHistory(6);
+    assertThat(cluster.listFiles("state/submission-keys-v1")).hasSize(1);
+  }
+
+  @Test
+  void keyThatNamesAnUnknownJobStartsNoSecondJob() throws Exception {
+    cluster.startWorker(cluster.createStore(), leader);
+    runJob(KEYED_APPEND);
+    waitForHistory(1);
+    leader.close();
+    Directories.deleteRecursively(cluster.directory.resolve("state/log"));
+    Files.writeString(
+        Uris.convertToPath(cluster.listFiles("state/submission-keys-v1").getFirst()),
+        "\"20270101-000000000-0123456789\"");
+
+    startLeader();
+
+    assertThatThrownBy(() -> service.submitJob(KEYED_APPEND))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_INPUT)
+        .hasMessageContaining("'nightly' has been used");
+  }
+
+  @Test
+  void unmountedStateIsAnOutage() throws Exception {
+    Path state = cluster.directory.resolve("state");
+    Path disk = cluster.directory.resolve("disk");
+    Files.move(state, disk);
+
+    assertThatThrownBy(() -> service.submitJob(KEYED_APPEND))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+
+    // A heartbeat that was being written may have recreated its directory.
+    assertThat(state.resolve("log")).doesNotExist();
+    waitUntil("the state is mounted again", () -> replaceDirectory(state, disk));
+    cluster.startWorker(cluster.createStore(), leader);
+    runJob(KEYED_APPEND);
+    assertThat(service.getClusterStatus().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void logStaysSmallAfterJobsWithLargeScripts() throws InterruptedException {
+    List<JobRequest> requests = new ArrayList<>();
+    List<String> jobIds = new ArrayList<>();
+    String sql = "SELECT 1 -- " + "x".repeat(4_000_000);
+    for (int index = 0; index < 20; index++) {
+      requests.add(createRequest(sql).withSubmissionKey("key" + index));
+      jobIds.add(service.submitJob(requests.getLast()).jobId());
+      service.cancelJob(jobIds.getLast());
+      waitForHistory(index + 1);
+    }
+    leader.close();
+
+    // The jobs have logged 160 MB, and ended jobs alone have 80 MB.
+    assertThat(cluster.createStore().asStore().listObjects(cluster.getUri("state/log")))
+        .satisfies(
+            objects ->
+                assertThat(objects.stream().mapToLong(Store.ObjectInfo::size).sum())
+                    .isLessThan(130_000_000));
+    startLeader();
+    JobStatus first = service.submitJob(requests.getFirst());
+    assertThat(first.jobId()).isEqualTo(jobIds.getFirst());
+    assertThat(first.state()).isEqualTo(JobState.CANCELLED);
+    assertThat(first.sql().equals(sql)).isTrue();
+  }
+
+  @Test
+  void concurrentAppendsToOneTableLoseNoRace() throws InterruptedException {
+    int jobCount = 20;
+    List<String> jobIds =
+        IntStream.range(0, jobCount)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    8,
+                    index ->
+                        service
+                            .submitJob(createRequest("INSERT INTO t SELECT " + index + " AS id"))
+                            .jobId()))
+            .toList();
+    cluster.startWorker(cluster.createStore(), leader);
+
+    assertThat(jobIds)
+        .allMatch(jobId -> service.waitForJob(jobId, TIMEOUT).state() == JobState.SUCCEEDED);
+    waitForHistory(jobCount);
+    assertThat(countLoggedIntents()).isEqualTo(jobCount);
+    assertThat(TestCluster.queryRows(service, "SELECT COUNT(DISTINCT id), COUNT(*) FROM t"))
+        .containsExactly(List.of(20L, 20L));
+  }
+
+  private long countLoggedIntents() {
+    return new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "reader")
+        .readUpdate().entries().stream()
+            .flatMap(entry -> LogCodec.decodeRecords(entry).stream())
+            .filter(LogRecord.IntentLogged.class::isInstance)
+            .count();
+  }
+
+  private static boolean replaceDirectory(Path target, Path source) {
+    try {
+      Directories.deleteRecursively(target);
+      Files.move(source, target);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void startLeader() throws InterruptedException {
+    leader = cluster.startLeader(cluster.createStore());
+    service = leader.getJobService();
+  }
+
+  private void runJob(JobRequest request) {
+    assertThat(service.waitForJob(service.submitJob(request).jobId(), TIMEOUT).state())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private void waitForHistory(int jobCount) throws InterruptedException {
+    waitUntil(
+        "history has " + jobCount + " jobs",
+        () ->
+            cluster.listFiles("state/history-v1").stream().filter(StoredJson::isJsonObject).count()
+                == jobCount);
+  }
+}

@@ -1,0 +1,118 @@
+package io.lineal.scheduler.lineage;
+
+import io.lineal.core.Serialization;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.EndedJob;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.scheduler.effects.Outbox;
+import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.state.JobTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+
+/**
+ * Moves ended jobs from the log to history. The log gives up a job's report and key only after this
+ * leader has been told that history has them.
+ */
+public final class JobRetention {
+  private static final long JOB_RETENTION_MILLIS = 24 * 3_600_000;
+  private static final int MAX_RETAINED_JOB_COUNT = 1000;
+  private static final long RETRY_DELAY_MILLIS = 2_000;
+
+  private final JobTable jobTable;
+  private final Outbox outbox;
+  private final Timers timers;
+  private final Cleanup cleanup;
+
+  /** The jobs that history has and that are not archived, oldest first. */
+  private final SequencedSet<String> writtenJobIds = new LinkedHashSet<>();
+
+  private final Map<String, Long> encodedSizes = new HashMap<>();
+  private long retainedBytes;
+
+  public JobRetention(JobTable jobTable, Outbox outbox, Timers timers, Cleanup cleanup) {
+    this.jobTable = jobTable;
+    this.outbox = outbox;
+    this.timers = timers;
+    this.cleanup = cleanup;
+  }
+
+  /** Takes over the ended jobs of earlier leaders, whose history may be missing. */
+  public void resumeRetention() {
+    for (LogRecord.JobEnded record : jobTable.getEndedJobs()) {
+      if (jobTable.isArchived(record.jobId())) {
+        measureJob(record.jobId());
+      } else {
+        retainJob(record.job());
+      }
+    }
+  }
+
+  /** Announces a job whose end has been emitted, and writes its history. */
+  void retainJob(EndedJob job) {
+    measureJob(job.status().jobId());
+    outbox.getSharedChannel().issueCommand(new Command.AnnounceJobEnd(job));
+    writeHistory(job);
+  }
+
+  public void handleFinishedWrite(Event.HistoryWriteFinished event) {
+    LogRecord.JobEnded record = jobTable.findEndedJob(event.jobId());
+    if (record == null || jobTable.isArchived(event.jobId())) {
+      return;
+    }
+    if (!event.succeeded()) {
+      timers.scheduleAction(RETRY_DELAY_MILLIS, () -> writeHistory(record.job()));
+      return;
+    }
+    writtenJobIds.add(event.jobId());
+    while (retainedBytes > SchedulerConfig.MAX_ENDED_JOB_BYTES && !writtenJobIds.isEmpty()) {
+      String jobId = writtenJobIds.removeFirst();
+      outbox.emitRecord(new LogRecord.JobArchived(jobId));
+      measureJob(jobId);
+    }
+  }
+
+  /** Forgets the oldest jobs that are cleaned and in history. */
+  public void forgetExpiredJobs() {
+    int excessCount = jobTable.getCleanedJobIds().size() - MAX_RETAINED_JOB_COUNT;
+    List<String> expiredJobIds = new ArrayList<>();
+    for (String jobId : jobTable.getCleanedJobIds()) {
+      if (expiredJobIds.size() >= excessCount
+          && retainedBytes <= SchedulerConfig.MAX_ENDED_JOB_BYTES
+          && timers.getNowMillis() - getJob(jobId).endTimeMillis() < JOB_RETENTION_MILLIS) {
+        break;
+      }
+      if (!cleanup.isCleaning(jobId)
+          && (writtenJobIds.remove(jobId) || jobTable.isArchived(jobId))) {
+        expiredJobIds.add(jobId);
+        retainedBytes -= Objects.requireNonNull(encodedSizes.remove(jobId));
+      }
+    }
+    expiredJobIds.forEach(jobId -> outbox.emitRecord(new LogRecord.JobForgotten(jobId)));
+  }
+
+  /** Returns the encoded size of all ended jobs that the log has. */
+  public long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  private void writeHistory(EndedJob job) {
+    outbox.getSharedChannel().issueCommand(new Command.WriteHistory(job));
+  }
+
+  private void measureJob(String jobId) {
+    long size = Serialization.measureBinarySize(getJob(jobId));
+    retainedBytes += size - Objects.requireNonNullElse(encodedSizes.put(jobId, size), 0L);
+  }
+
+  private EndedJob getJob(String jobId) {
+    return Objects.requireNonNull(jobTable.findEndedJob(jobId)).job();
+  }
+}

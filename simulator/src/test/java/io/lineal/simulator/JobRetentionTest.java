@@ -1,0 +1,137 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.Serialization;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableCommit;
+import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the log keeps of jobs and of their intents. */
+class JobRetentionTest {
+  private static final long DAY_MILLIS = 24 * 3_600_000;
+
+  private final ManualCluster cluster = new ManualCluster(4);
+
+  @Test
+  void aCleanedJobIsForgottenOnlyAfterItsHistoryIsWritten() {
+    runCancelledJob("job", "");
+    for (int pass = 0; pass < 2; pass++) {
+      cluster.handleEvent(new Event.CleanupFinished("job", true));
+      cluster.pauseLeader(DAY_MILLIS);
+    }
+    assertThat(cluster.getRecords(LogRecord.JobCleaned.class)).hasSize(1);
+    cluster.commands.clear();
+
+    cluster.replaceLeader();
+    cluster.handleEvent(new Event.HistoryWriteFinished("job", false));
+    cluster.pauseLeader(DAY_MILLIS);
+
+    assertThat(cluster.getCommands(Command.WriteHistory.class)).hasSize(2);
+    assertThat(cluster.getScheduler().findJobIdByKey("job")).isEqualTo("job");
+    cluster.handleEvent(new Event.HistoryWriteFinished("job", true));
+    cluster.pauseLeader(1000);
+    assertThat(cluster.getScheduler().createSnapshot()).isEmpty();
+  }
+
+  @Test
+  void largeJobsLeaveTheLogBeforeTheirCleanupEnds() {
+    String attachment = "x".repeat(1 << 20);
+    for (int index = 0; index < 40; index++) {
+      runCancelledJob("job" + index, attachment);
+      cluster.handleEvent(new Event.HistoryWriteFinished("job" + index, index > 0));
+    }
+    List<LogRecord> snapshot = cluster.getScheduler().createSnapshot();
+    cluster.log.clear();
+    cluster.log.addAll(snapshot);
+    cluster.commands.clear();
+
+    cluster.replaceLeader();
+
+    Scheduler scheduler = cluster.getScheduler();
+    assertThat(Serialization.measureBinarySize(snapshot))
+        .isLessThan(SchedulerConfig.MAX_ENDED_JOB_BYTES);
+    assertThat(scheduler.getJobIds()).contains("job0", "job39").doesNotContain("job1");
+    assertThat(scheduler.findJobIdByKey("job1")).isNull();
+    assertThat(cluster.getCommands(Command.WriteHistory.class))
+        .allMatch(write -> write.job().attachment().length() == attachment.length());
+    assertThat(cluster.getCommands(Command.CleanJob.class))
+        .hasSize(40)
+        .allMatch(pass -> pass.job().targets().size() == 1);
+  }
+
+  @Test
+  void aSnapshotHasNoContentOfResolvedIntents() {
+    PlanBuilder plan = createWrite();
+    plan.addStage(DETERMINISTIC).writeTable("later", 1);
+    cluster.submitJob(plan);
+    cluster.completeBatches(_ -> true);
+    CommitIntent intent =
+        new CommitIntent(new TableCommit("output", 7, 0, "", false), "key", new byte[1 << 20]);
+    for (boolean committed : List.of(false, false, true)) {
+      long prepareId = cluster.getCommands(Command.PrepareCommit.class).getLast().requestId();
+      cluster.handleEvent(new Event.CommitPrepared(ManualCluster.JOB_ID, prepareId, intent));
+      long publishId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
+      cluster.handleEvent(new Event.CommitResolved(ManualCluster.JOB_ID, publishId, committed));
+    }
+
+    List<LogRecord> snapshot = cluster.getScheduler().createSnapshot();
+
+    assertThat(Serialization.measureBinarySize(snapshot)).isLessThan(1 << 20);
+    Scheduler standby = new Scheduler(SchedulerConfig.DEFAULT);
+    snapshot.forEach(standby::replayRecord);
+    assertThat(standby.findJobStatus(ManualCluster.JOB_ID, 0).outputs()).hasSize(1);
+  }
+
+  @Test
+  void commitsToOneTableRunInTheOrderOfArrival() {
+    for (String jobId : List.of("a", "b", "c", "d")) {
+      cluster.submitJob(jobId, createWrite());
+      cluster.completeBatches(_ -> true);
+    }
+    cluster.handleEvent(new Event.CancelJob(1, "b"));
+    CommitIntent intent =
+        new CommitIntent(new TableCommit("output", 7, 0, "", false), "key", new byte[0]);
+
+    // Job a loses a race against another writer, and job c is cancelled during its preparation.
+    for (String jobId : List.of("a", "c", "d", "a")) {
+      Command.PrepareCommit prepare = cluster.getCommands(Command.PrepareCommit.class).getLast();
+      boolean firstAttempt = cluster.getCommands(Command.PrepareCommit.class).size() == 1;
+      assertThat(prepare.job().jobId()).isEqualTo(jobId);
+      if (jobId.equals("c")) {
+        cluster.handleEvent(new Event.CancelJob(2, jobId));
+      }
+      cluster.handleEvent(new Event.CommitPrepared(jobId, prepare.requestId(), intent));
+      if (!jobId.equals("c")) {
+        long publishId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
+        cluster.handleEvent(new Event.CommitResolved(jobId, publishId, !firstAttempt));
+      }
+    }
+
+    assertThat(cluster.getCommands(Command.PrepareCommit.class)).hasSize(4);
+    assertThat(cluster.getScheduler().getRunningSubmissions()).isEmpty();
+  }
+
+  private static PlanBuilder createWrite() {
+    PlanBuilder plan = new PlanBuilder(1);
+    plan.addStage(DETERMINISTIC).writeTable("output", 0);
+    return plan;
+  }
+
+  private void runCancelledJob(String jobId, String attachment) {
+    JobSubmission submission =
+        new JobSubmission(
+            jobId, jobId, createWrite().buildPlan().plan(), "file:///cluster", 0, attachment);
+    cluster.handleEvent(new Event.SubmitJob(0, submission));
+    cluster.handleEvent(new Event.CancelJob(1, jobId));
+  }
+}

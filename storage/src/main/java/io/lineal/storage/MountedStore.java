@@ -1,0 +1,145 @@
+package io.lineal.storage;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports an outage while a directory is not the one that this process started with. Below an empty
+ * mount point, reads would find nothing and writes would succeed on the wrong disk. The directory's
+ * put-if-absent probe identifies it, and is read before and after each request.
+ */
+public final class MountedStore implements Store {
+  private final Store delegate;
+  private final String directoryUri;
+  private final String uriPrefix;
+  private final byte[] probeContent;
+
+  private MountedStore(Store delegate, String directoryUri, byte[] probeContent) {
+    this.delegate = delegate;
+    this.directoryUri = directoryUri;
+    this.uriPrefix = Uris.resolveUri(directoryUri, "");
+    this.probeContent = probeContent;
+  }
+
+  /** Verifies put-if-absent in a directory, and guards it if it is in a file system. */
+  public static Store guardDirectory(Store store, String directoryUri) {
+    ConditionalWrites.verifyPutIfAbsent(store, directoryUri);
+    if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
+      return store;
+    }
+    byte[] probeContent = ConditionalWrites.readProbe(store, directoryUri);
+    if (probeContent == null) {
+      throw createOutage(directoryUri);
+    }
+    return new MountedStore(store, directoryUri, probeContent);
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String uri) {
+    return this.<byte @Nullable []>runRequest(List.of(uri), () -> delegate.readObject(uri));
+  }
+
+  @Override
+  public void readRange(
+      String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+    runAction(List.of(uri), () -> delegate.readRange(uri, expectedVersion, offset, target));
+  }
+
+  @Override
+  public void putObject(String uri, List<ByteBuffer> content) {
+    runAction(List.of(uri), () -> delegate.putObject(uri, content));
+  }
+
+  @Override
+  public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
+    return runRequest(candidateUris, () -> delegate.putEquivalentObject(candidateUris, content));
+  }
+
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    return runRequest(List.of(uri), () -> delegate.putIfAbsent(uri, content));
+  }
+
+  @Override
+  public @Nullable ObjectInfo findObject(String uri) {
+    return this.<@Nullable ObjectInfo>runRequest(List.of(uri), () -> delegate.findObject(uri));
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String uri) {
+    return runRequest(List.of(uri), () -> delegate.listObjects(uri));
+  }
+
+  @Override
+  public DirectoryListing listDirectory(String uri) {
+    return runRequest(List.of(uri), () -> delegate.listDirectory(uri));
+  }
+
+  @Override
+  public void deleteObjects(List<String> uris) {
+    runAction(uris, () -> delegate.deleteObjects(uris));
+  }
+
+  @Override
+  public void deleteEmptyDirectories(String uri) {
+    runAction(List.of(uri), () -> delegate.deleteEmptyDirectories(uri));
+  }
+
+  @Override
+  public void restrictToOwner(String uri) {
+    delegate.restrictToOwner(uri);
+  }
+
+  @Override
+  public int getServerCount(String uri) {
+    return delegate.getServerCount(uri);
+  }
+
+  @Override
+  public int getServerIndex(String uri) {
+    return delegate.getServerIndex(uri);
+  }
+
+  private void runAction(List<String> uris, Runnable action) {
+    runRequest(
+        uris,
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <T extends @Nullable Object> T runRequest(List<String> uris, Supplier<T> request) {
+    if (uris.stream().noneMatch(uri -> uri.startsWith(uriPrefix))) {
+      return request.get();
+    }
+    checkMount();
+    T result;
+    try {
+      result = request.get();
+    } catch (LinealException e) {
+      checkMount();
+      throw e;
+    }
+    checkMount();
+    return result;
+  }
+
+  private void checkMount() {
+    if (!Arrays.equals(ConditionalWrites.readProbe(delegate, directoryUri), probeContent)) {
+      throw createOutage(directoryUri);
+    }
+  }
+
+  private static LinealException createOutage(String directoryUri) {
+    return new LinealException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "%s is not the directory that this process started with. Mount its file system again, or restart the process if the directory was replaced"
+            .formatted(directoryUri));
+  }
+}

@@ -1,0 +1,51 @@
+package io.lineal.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class MountedStoreTest {
+  private static final String DIRECTORY = "file:///state";
+  private static final String PROBE = DIRECTORY + "/put-if-absent-probe";
+
+  private final Store disk = new MemoryStore();
+
+  @Test
+  void writeDuringAnUnmountIsNotAcknowledged() {
+    Store unmounting =
+        new ForwardingStore(disk) {
+          @Override
+          protected <T> T runRequest(String uri, Supplier<T> request) {
+            if (uri.endsWith("/entry")) {
+              disk.deleteObjects(List.of(PROBE));
+            }
+            return request.get();
+          }
+        };
+    Store store = MountedStore.guardDirectory(unmounting, DIRECTORY);
+
+    assertThatThrownBy(() -> store.putIfAbsent(DIRECTORY + "/entry", new byte[0]))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThat(store.putIfAbsent("file:///state2/other", new byte[0])).isTrue();
+  }
+
+  @Test
+  void directoryOfAnotherClusterIsAnOutage() {
+    Store store = MountedStore.guardDirectory(disk, DIRECTORY);
+    disk.deleteObjects(List.of(PROBE));
+    ConditionalWrites.verifyPutIfAbsent(disk, DIRECTORY);
+
+    assertThatThrownBy(() -> store.readObject(DIRECTORY + "/key"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @Test
+  void forwardsEveryMethodWithADefault() {
+    assertThat(MountedStore.class.getMethods()).noneMatch(Method::isDefault);
+  }
+}
