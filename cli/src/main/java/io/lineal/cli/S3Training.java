@@ -53,9 +53,11 @@ final class S3Training {
   private static void sendReply(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
-      boolean isHead = exchange.getRequestMethod().equals("HEAD");
-      exchange.sendResponseHeaders(isHead ? 404 : 200, isHead ? -1 : REPLY.length);
-      if (!isHead) {
+      // The bucket is not sharded, so it lacks the marker, whose name starts with an underscore.
+      boolean isMissing =
+          exchange.getRequestMethod().equals("HEAD") || exchange.getRequestURI().getPath().contains("/_");
+      exchange.sendResponseHeaders(isMissing ? 404 : 200, isMissing ? -1 : REPLY.length);
+      if (!isMissing) {
         exchange.getResponseBody().write(REPLY);
       }
     }

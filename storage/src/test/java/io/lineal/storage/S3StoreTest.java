@@ -11,6 +11,7 @@ import io.lineal.fixtures.MinioServer;
 import io.lineal.storage.s3.S3Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +39,7 @@ class S3StoreTest extends StoreContract {
   /** More than the sockets buffer, so that a stalled upload has an incomplete body. */
   private static final int LARGE_OBJECT_BYTES = 16 << 20;
 
+  @TempDir private static Path serverDirectory;
   private static MinioServer server;
   private static MinioServer secondServer;
 
@@ -47,9 +50,9 @@ class S3StoreTest extends StoreContract {
   private S3Store proxiedStore;
 
   @BeforeAll
-  static void startServers(@TempDir Path directory) throws Exception {
-    server = MinioServer.startServer(directory.resolve("1"), "test", "sharded", "moved");
-    secondServer = MinioServer.startServer(directory.resolve("2"), "sharded", "moved");
+  static void startServers() throws Exception {
+    server = MinioServer.startServer(serverDirectory.resolve("1"), "test", "sharded", "moved");
+    secondServer = MinioServer.startServer(serverDirectory.resolve("2"), "sharded", "moved");
   }
 
   @AfterAll
@@ -74,6 +77,7 @@ class S3StoreTest extends StoreContract {
             new S3Store.Timeouts(Duration.ofSeconds(2), Duration.ofSeconds(30)));
     store = directStore;
     root = "s3://test/" + UUID.randomUUID();
+    readMarkers(proxiedStore, root);
   }
 
   @AfterEach
@@ -238,7 +242,7 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
-  void shardedBucketSpreadsPagesAndDeletesObjects() {
+  void shardedBucketSpreadsPagesAndDeletesObjects() throws IOException {
     List<String> uris =
         IntStream.range(10_000, 12_300).mapToObj(i -> "s3://sharded/directory/" + i).toList();
     uris.stream()
@@ -248,15 +252,13 @@ class S3StoreTest extends StoreContract {
     assertThat(store.listObjects("s3://sharded")).extracting(Store.ObjectInfo::uri).isEqualTo(uris);
     assertThat(store.listDirectory("s3://sharded").directoryUris())
         .containsExactly("s3://sharded/directory");
-    try (Stores singleServerStore = Stores.create(secondServer.getEnvironment())) {
-      assertThat(singleServerStore.listObjects("s3://sharded")).hasSizeBetween(1050, 1250);
-    }
+    assertThat(listSecondServer("directory")).hasSizeBetween(1050, 1250);
     store.deleteObjects(uris);
     assertThat(store.listObjects("s3://sharded")).isEmpty();
   }
 
   @Test
-  void placementSelectsTheServerAndTheStartUpCheckCoversAll() {
+  void placementSelectsTheServerAndTheStartUpCheckCoversAll() throws IOException {
     String directory = "s3://sharded/placement";
     List<String> uris =
         IntStream.range(0, 6)
@@ -265,11 +267,10 @@ class S3StoreTest extends StoreContract {
     uris.forEach(uri -> store.putObject(uri, wrapText("x")));
     ConditionalWrites.verifyPutIfAbsent(store, directory + "/state");
 
-    try (Stores secondStore = Stores.create(secondServer.getEnvironment())) {
-      assertThat(secondStore.listDirectory(directory).objects())
-          .extracting(Store.ObjectInfo::uri)
+    try {
+      assertThat(listSecondServer("placement"))
           .containsExactly(uris.get(1), uris.get(3), uris.get(5));
-      assertThat(secondStore.listObjects(directory + "/state")).hasSize(1);
+      assertThat(listSecondServer("placement/state")).hasSize(1);
       assertThat(store.listObjects(directory + "/state")).hasSize(2);
     } finally {
       store.deleteObjects(
@@ -296,8 +297,30 @@ class S3StoreTest extends StoreContract {
   }
 
   private S3Store createProxiedShardedStore() {
-    return createStore(
-        "LINEAL_S3_ENDPOINTS", "moved=" + proxy.getUrl() + "," + secondProxy.getUrl(), NO_TIMEOUT);
+    S3Store shardedStore =
+        createStore(
+            "LINEAL_S3_ENDPOINTS",
+            "moved=" + proxy.getUrl() + "," + secondProxy.getUrl(),
+            NO_TIMEOUT);
+    readMarkers(shardedStore, "s3://moved/empty");
+    return shardedStore;
+  }
+
+  /** A store's first request reads a marker, which would take the fault of the tested request. */
+  private static void readMarkers(Store newStore, String directoryUri) {
+    newStore.listObjects(directoryUri);
+  }
+
+  /** Lists the second server's part of a directory of the sharded bucket, from its disk. */
+  private static List<String> listSecondServer(String prefix) throws IOException {
+    Path path = serverDirectory.resolve("2/data/sharded/" + prefix);
+    try (Stream<Path> children = Files.list(path)) {
+      return children
+          .filter(child -> Files.exists(child.resolve("xl.meta")))
+          .map(child -> "s3://sharded/" + prefix + "/" + child.getFileName())
+          .sorted()
+          .toList();
+    }
   }
 
   private static List<String> listUris(Store store, String directoryUri) {

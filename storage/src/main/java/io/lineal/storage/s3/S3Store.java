@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -53,17 +54,19 @@ public final class S3Store implements Store, AutoCloseable {
   private final S3Clients clients;
   private final S3Retrier retrier;
   private final S3Transfers transfers;
+  private final ShardMarkers markers;
 
   public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
     this.endpoints = new S3Endpoints(environment);
     this.clients = new S3Clients(environment, timeouts.socketTimeout());
     this.retrier = new S3Retrier(metrics, timeouts.retryTimeout());
     this.transfers = new S3Transfers(endpoints, clients, retrier, metrics);
+    this.markers = new ShardMarkers(endpoints, clients, retrier);
   }
 
   @Override
   public byte @Nullable [] readObject(String uri) {
-    S3Location location = S3Location.parseUri(uri);
+    S3Location location = locateObject(uri);
     GetObjectRequest request =
         GetObjectRequest.builder().bucket(location.bucket()).key(location.key()).build();
     return retrier
@@ -88,7 +91,7 @@ public final class S3Store implements Store, AutoCloseable {
   public void readRange(
       String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
     if (target.hasRemaining()) {
-      transfers.readRange(S3Location.parseUri(uri), expectedVersion, offset, target);
+      transfers.readRange(locateObject(uri), expectedVersion, offset, target);
     }
   }
 
@@ -99,19 +102,19 @@ public final class S3Store implements Store, AutoCloseable {
 
   @Override
   public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
-    return transfers
-        .putObject(candidateUris.stream().map(S3Location::parseUri).toList(), content)
-        .toString();
+    List<S3Location> candidates = candidateUris.stream().map(S3Location::parseUri).toList();
+    // Only the selected server is verified, because another candidate may not answer.
+    return transfers.putObject(candidates, content, this::verifyServer).toString();
   }
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    return transfers.putIfAbsent(S3Location.parseUri(uri), content);
+    return transfers.putIfAbsent(locateObject(uri), content);
   }
 
   @Override
   public @Nullable ObjectInfo findObject(String uri) {
-    S3Location location = S3Location.parseUri(uri);
+    S3Location location = locateObject(uri);
     if (location.key().isEmpty()) {
       return null;
     }
@@ -151,7 +154,7 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public void deleteObjects(List<String> uris) {
     uris.stream()
-        .map(S3Location::parseUri)
+        .map(this::locateObject)
         .collect(
             Collectors.groupingBy(
                 location -> Map.entry(location.bucket(), endpoints.selectEndpoint(location))))
@@ -181,16 +184,18 @@ public final class S3Store implements Store, AutoCloseable {
   private DirectoryListing listPrefix(String directoryUri, @Nullable String delimiter) {
     S3Location prefix = S3Location.parseUri(Uris.resolveUri(directoryUri, ""));
     List<ListObjectsV2Response> pages =
-        endpoints.getEndpoints(prefix.bucket()).stream()
+        IntStream.range(0, endpoints.getEndpoints(prefix.bucket()).size())
+            .boxed()
             .gather(
                 Gatherers.mapConcurrent(
-                    CONCURRENT_LISTING_COUNT, endpoint -> listPages(endpoint, prefix, delimiter)))
+                    CONCURRENT_LISTING_COUNT, index -> listPages(index, prefix, delimiter)))
             .flatMap(List::stream)
             .toList();
     String bucketUri = new S3Location(prefix.bucket(), "").toString();
     return new DirectoryListing(
         pages.stream()
             .flatMap(page -> page.contents().stream())
+            .filter(object -> !ShardMarkers.isMarker(object.key()))
             .map(
                 object ->
                     new ObjectInfo(
@@ -211,7 +216,9 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   private List<ListObjectsV2Response> listPages(
-      URI endpoint, S3Location prefix, @Nullable String delimiter) {
+      int serverIndex, S3Location prefix, @Nullable String delimiter) {
+    markers.verifyServer(prefix.bucket(), serverIndex);
+    URI endpoint = endpoints.getEndpoints(prefix.bucket()).get(serverIndex);
     List<ListObjectsV2Response> pages = new ArrayList<>();
     do {
       ListObjectsV2Request request =
@@ -256,6 +263,16 @@ public final class S3Store implements Store, AutoCloseable {
               .message(error.key() + ": " + error.code())
               .build();
         });
+  }
+
+  private S3Location locateObject(String uri) {
+    S3Location location = S3Location.parseUri(uri);
+    verifyServer(location);
+    return location;
+  }
+
+  private void verifyServer(S3Location location) {
+    markers.verifyServer(location.bucket(), endpoints.computeEndpointIndex(location));
   }
 
   private S3Client getClient(S3Location location) {

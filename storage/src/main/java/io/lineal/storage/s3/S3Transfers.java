@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -94,8 +95,13 @@ final class S3Transfers implements AutoCloseable {
         });
   }
 
-  /** Stores {@code content} at one of {@code candidates}, which are on different servers. */
-  S3Location putObject(List<S3Location> candidates, List<ByteBuffer> content) {
+  /**
+   * Stores {@code content} at one of {@code candidates}, which are on different servers.
+   *
+   * @param serverCheck runs before an upload to a location, and throws to refuse it
+   */
+  S3Location putObject(
+      List<S3Location> candidates, List<ByteBuffer> content, Consumer<S3Location> serverCheck) {
     S3Location first = candidates.getFirst();
     LagDetector detector =
         getDetector(
@@ -109,6 +115,7 @@ final class S3Transfers implements AutoCloseable {
         first,
         () -> {
           S3Location location = ServerSelector.selectCandidate(remaining, this::probeServer);
+          serverCheck.accept(location);
           Transfer transfer = new Transfer(sumSizes(content), System.nanoTime());
           boolean mayAbort = isFirstAttempt[0];
           isFirstAttempt[0] = false;
