@@ -55,7 +55,8 @@ final class S3Training {
       exchange.getRequestBody().readAllBytes();
       // The bucket is not sharded, so it lacks the marker, whose name starts with an underscore.
       boolean isMissing =
-          exchange.getRequestMethod().equals("HEAD") || exchange.getRequestURI().getPath().contains("/_");
+          exchange.getRequestMethod().equals("HEAD")
+              || exchange.getRequestURI().getPath().contains("/_");
       exchange.sendResponseHeaders(isMissing ? 404 : 200, isMissing ? -1 : REPLY.length);
       if (!isMissing) {
         exchange.getResponseBody().write(REPLY);

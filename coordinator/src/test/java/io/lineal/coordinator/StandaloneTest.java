@@ -145,6 +145,39 @@ class StandaloneTest {
   }
 
   @Test
+  void runInACopyOfTheWarehouseLeavesTheOriginalsLiveRunAlone() throws Exception {
+    try (TestCluster original = new TestCluster(directory.resolve("original"));
+        TestCluster copy = new TestCluster(directory.resolve("copy"))) {
+      FaultyStore store = original.createStore();
+      store.blockWritesTo("-m0.avro");
+      Coordinator coordinator = original.startStandalone(store);
+      original.startWorker(original.createStore(), coordinator);
+      JobService service = coordinator.getJobService();
+      String jobId = service.submitJob(createRequest(WRITE_SQL)).jobId();
+      store.awaitBlockedWrite();
+      for (String uri : original.listFiles("warehouse")) {
+        Path source = Uris.convertToPath(uri);
+        // Another name, because one process never opens two lock files of the same name.
+        Path target =
+            copy.directory.resolve(
+                original
+                    .directory
+                    .relativize(source)
+                    .toString()
+                    .replaceAll("(runs/|-run-)", "$1x"));
+        Files.createDirectories(target.getParent());
+        Files.copy(source, target);
+      }
+
+      copy.startStandalone(copy.createStore()).close();
+
+      store.releaseWrites();
+      assertThat(service.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+      assertTableComplete(service);
+    }
+  }
+
+  @Test
   void runOfAnotherMachineIsFencedOnlyOnceItsHeartbeatHasExpired() throws IOException {
     try (TestCluster cluster = new TestCluster(directory)) {
       JobService remote = cluster.startStandalone(cluster.createStore()).getJobService();

@@ -6,6 +6,7 @@ import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.cli.launch.SampleJobs;
 import io.lineal.cli.launch.UserSecrets;
+import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.CoordinatorConfig;
@@ -80,6 +81,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       names = "--history-retention",
       paramLabel = "DURATION",
       defaultValue = "30d",
+      converter = Converters.Age.class,
       description = "How long finished jobs stay listed.")
   Duration historyRetention;
 

@@ -88,11 +88,11 @@ public final class GenerateCommand implements Callable<Integer> {
     }
     GeneratedLogs logs = getLogs();
     String outputUri = Uris.normalizeUri(output);
+    AttributionWorkload.checkNoTableExists(outputUri);
     if (!outputUri.startsWith(Uris.FILE_PREFIX)) {
       return generateTables(logs, outputUri);
     }
     Path outputDirectory = Uris.convertToPath(outputUri);
-    AttributionWorkload.checkNoTableExists(outputDirectory);
     try (ScratchDirectory warehouse = ScratchDirectory.create(outputDirectory)) {
       int exitCode = generateTables(logs, Uris.convertToUri(warehouse.getPath()));
       if (exitCode == ExitCodes.SUCCESS) {

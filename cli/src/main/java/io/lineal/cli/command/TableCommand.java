@@ -1,5 +1,6 @@
 package io.lineal.cli.command;
 
+import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
 import io.lineal.storage.Stores;
@@ -47,6 +48,7 @@ public final class TableCommand {
       @Option(
               names = "--older-than",
               paramLabel = "DURATION",
+              converter = Converters.Age.class,
               description =
                   "The least age of an expired snapshot; exceed the longest job that reads the table. The default is the table property history.expire.max-snapshot-age-ms, or else 7d.")
           @Nullable Duration age,

@@ -4,12 +4,17 @@ import io.lineal.cli.option.TextFiles;
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.Catalog;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.table.WarehouseCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
 
 /** The attribution example: the job, its check and the export of its {@link GeneratedLogs}. */
 public final class AttributionWorkload {
@@ -27,30 +32,47 @@ public final class AttributionWorkload {
     return new JobRequest(TextFiles.readResource("attribution_check.sql"), Map.of(), warehouse);
   }
 
-  /** Replaces each input table of {@code outputDirectory} by a directory of plain Parquet files. */
+  /** Moves the committed files of each input table to a directory of {@code outputDirectory}. */
   public static void exportTables(Path warehouse, Path outputDirectory) throws IOException {
-    for (String table : INPUT_TABLES) {
-      Path exportDirectory = Files.createDirectory(warehouse.resolve(table + "-export"));
-      try (Stream<Path> paths = Files.walk(warehouse.resolve(table))) {
+    try (Stores store = Stores.create()) {
+      Catalog catalog = openCatalog(store, Uris.convertToUri(warehouse));
+      for (String table : INPUT_TABLES) {
+        Path exportDirectory = Files.createDirectory(warehouse.resolve(table + "-export"));
+        // The table's directory can still hold the files of failed attempts.
         List<Path> files =
-            paths.filter(path -> path.toString().endsWith(".parquet")).sorted().toList();
+            Objects.requireNonNull(catalog.findTable(table, null))
+                .planScan(List.of(), null)
+                .files()
+                .stream()
+                .map(file -> Uris.convertToPath(file.uri()))
+                .sorted()
+                .toList();
         for (int index = 0; index < files.size(); index++) {
           Files.move(
               files.get(index), exportDirectory.resolve("part-%05d.parquet".formatted(index)));
         }
+        Files.move(exportDirectory, outputDirectory.resolve(table));
       }
-      Files.move(exportDirectory, outputDirectory.resolve(table));
     }
   }
 
-  /** Refuses a directory whose tables {@link #exportTables} would have to delete. */
-  public static void checkNoTableExists(Path outputDirectory) {
-    for (String table : INPUT_TABLES) {
-      if (Files.exists(outputDirectory.resolve(table))) {
-        throw new LinealException(
-            ErrorCode.INVALID_ARGUMENT,
-            outputDirectory.resolve(table) + " exists; delete it or choose another --output");
+  /** Refuses an output directory in which generating would replace an input table. */
+  public static void checkNoTableExists(String outputUri) {
+    try (Stores store = Stores.create()) {
+      for (String table : INPUT_TABLES) {
+        String tableUri = Uris.resolveUri(outputUri, table);
+        if (outputUri.startsWith(Uris.FILE_PREFIX)
+            ? Files.exists(Uris.convertToPath(tableUri))
+            : openCatalog(store, outputUri).findTable(table, null) != null) {
+          throw new LinealException(
+              ErrorCode.INVALID_ARGUMENT,
+              tableUri + " exists; delete it or choose another --output");
+        }
       }
     }
+  }
+
+  private static Catalog openCatalog(Stores store, String warehouseUri) {
+    return new WarehouseCatalog(store, Map.of(), warehouseUri, Settings.DEFAULT);
   }
 }

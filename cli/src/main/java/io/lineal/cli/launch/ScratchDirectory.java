@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScratchDirectory implements Closeable {
   private static final String PREFIX = "lineal-scratch-";
-  private static final String OWN_PREFIX = PREFIX + ProcessHandle.current().pid() + "-";
+
+  /** A process id would not do, since the first process of every container has the same. */
+  private static final String OWN_PREFIX = PREFIX + UUID.randomUUID() + "-";
+
   private static final String LOCK_FILE = "lock";
   private static final String LOGS_DIRECTORY = "job-logs";
 

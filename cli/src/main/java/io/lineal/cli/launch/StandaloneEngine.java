@@ -34,6 +34,7 @@ public final class StandaloneEngine implements Engine {
   private static final int MAX_START_FAILURE_COUNT = 3;
 
   private final ScratchDirectory scratch;
+  private final boolean recordsKeys;
   private final Coordinator coordinator;
   private final List<SupervisedProcess> workerProcesses = new ArrayList<>();
   private final Stores workerStore = Stores.create();
@@ -46,6 +47,7 @@ public final class StandaloneEngine implements Engine {
       int slotCount)
       throws IOException {
     this.scratch = scratch;
+    this.recordsKeys = hasDurableState(warehouse);
     Function<String, Coordinator> starter =
         rootUri ->
             Coordinator.start(CoordinatorConfig.createStandalone(rootUri, security, slotCount));
@@ -123,10 +125,10 @@ public final class StandaloneEngine implements Engine {
 
   @Override
   public JobStatus runJob(JobRequest request, Consumer<JobStatus> listener) {
-    if (request.submissionKey() != null && !hasDurableState(request.warehouse())) {
+    if (request.submissionKey() != null && !recordsKeys) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "--submission-key needs --coordinator, or a --warehouse directory that records the key");
+          "--submission-key needs --coordinator, or `lineal run` with a --warehouse directory that records the key");
     }
     return Engine.super.runJob(request, listener);
   }

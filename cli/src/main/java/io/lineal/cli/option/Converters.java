@@ -31,6 +31,19 @@ public final class Converters {
                 * Objects.requireNonNull(UNIT_MILLIS.get(matcher.group(2)))));
   }
 
+  /** An age beyond which data is deleted, where a guessed unit would delete too much. */
+  public static final class Age implements CommandLine.ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      Duration age = parseDuration(text);
+      if (!age.isZero() && Character.isDigit(text.strip().charAt(text.strip().length() - 1))) {
+        throw new TypeConversionException(
+            "'%s' needs a unit: ms, s, m, h or d, as in %sd".formatted(text, text.strip()));
+      }
+      return age;
+    }
+  }
+
   /** A process's memory, such as {@code 2g}. */
   public static final class MemorySize implements CommandLine.ITypeConverter<Long> {
     private static final long MIN_BYTES = 256L << 20;

@@ -46,6 +46,10 @@ final class AbandonedRuns {
       // The run is private to another user, whose next run cleans it.
       return;
     }
+    if (run.isCopy()) {
+      // Its lock is free although the original may be running, or may have committed since.
+      return;
+    }
     if (Files.exists(lockPath)) {
       try (RunLock lock = RunLock.tryLock(lockPath)) {
         if (lock != null && (run.findHeartbeat() == null || discardJobs(run))) {

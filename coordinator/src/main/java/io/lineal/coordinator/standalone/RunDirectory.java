@@ -2,7 +2,9 @@ package io.lineal.coordinator.standalone;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +13,31 @@ import org.jspecify.annotations.Nullable;
  * deleted before it, so a log without a heartbeat may be partial and is never replayed.
  */
 record RunDirectory(Store store, String uri) {
+  /** Version 2 of the heartbeat continues with the directory's URI. Version 1 is "1" alone. */
+  private static final String HEARTBEAT_PREFIX = "2 ";
+
   void writeHeartbeat() {
-    store.putObject(getHeartbeatUri(), List.of(ByteBuffer.wrap(new byte[] {'1'})));
+    store.putObject(
+        getHeartbeatUri(), List.of(StandardCharsets.UTF_8.encode(HEARTBEAT_PREFIX + uri)));
+  }
+
+  /** Returns whether the run wrote to another directory, so that its log names other tables. */
+  boolean isCopy() {
+    byte[] heartbeat = store.readObject(getHeartbeatUri());
+    String text = heartbeat == null ? "" : new String(heartbeat, StandardCharsets.UTF_8);
+    return text.startsWith(HEARTBEAT_PREFIX)
+        && !isSameDirectory(text.substring(HEARTBEAT_PREFIX.length()));
+  }
+
+  private boolean isSameDirectory(String otherUri) {
+    if (!uri.startsWith(Uris.FILE_PREFIX) || !otherUri.startsWith(Uris.FILE_PREFIX)) {
+      return uri.equals(otherUri);
+    }
+    try {
+      return Files.isSameFile(Uris.convertToPath(uri), Uris.convertToPath(otherUri));
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   Store.@Nullable ObjectInfo findHeartbeat() {
