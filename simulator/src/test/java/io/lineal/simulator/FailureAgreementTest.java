@@ -114,6 +114,64 @@ class FailureAgreementTest {
     assertThat(workerIds).hasSize(expectedExecutionCount).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastWorkerIsNoQuorumUntilTheOthersHaveStayedAway(boolean othersReturn) {
+    ManualCluster cluster = new ManualCluster(3);
+    cluster.killWorker(2);
+    cluster.killWorker(3);
+    cluster.submitJob(createSingleTask());
+
+    failBatchesFor(cluster, 240);
+    assertThat(cluster.getStatus().errorCode()).isNull();
+
+    if (othersReturn) {
+      long workerId = cluster.addWorker();
+      failBatchesFor(cluster, 1);
+      cluster.reportSuccess(cluster.getAssignmentOn(workerId));
+      cluster.completeCommit();
+      assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
+    } else {
+      failBatchesFor(cluster, 90);
+      assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.ACCESS_DENIED);
+    }
+  }
+
+  private static void failBatchesFor(ManualCluster cluster, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      cluster
+          .findAssignment(assignment -> assignment.workerId() == 1)
+          .ifPresent(assignment -> cluster.reportFailure(assignment, ErrorCode.ACCESS_DENIED));
+      cluster.advanceTime(1000);
+    }
+  }
+
+  @Test
+  void theLastWorkerAloneDropsNoCheckpoint() {
+    ManualCluster cluster = new ManualCluster(2);
+    PlanBuilder plan = new PlanBuilder(1).setSetting("checkpoint", "always");
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    ManualCluster.Assignment producer = cluster.assignments.getFirst();
+    cluster.reportSuccess(producer);
+    cluster.completeCheckpoints();
+    cluster.killWorker(producer.workerId());
+
+    ManualCluster.Assignment reader = cluster.assignments.getFirst();
+    cluster.sendMessage(
+        reader.workerId(),
+        new WorkerMessage.FetchFailed(
+            reader.getBatch(),
+            producer.getBatch(),
+            null,
+            WorkerMessage.FetchError.CHECKPOINT_DAMAGED));
+    cluster.advanceTime(1000);
+
+    assertThat(listMessages(cluster.getStatus(), "COPY_DAMAGED")).isEmpty();
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
   @Test
   void aReaderWithCorruptReadsDropsNoCheckpoint() {
     for (int seed = 0; seed < 40; seed++) {

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.dispatch;
 
+import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,16 @@ import org.jspecify.annotations.Nullable;
  * and other jobs do not, so a further crash has one possible cause and costs the other jobs little.
  */
 public final class CrashIsolation {
+  private static final long MIN_LONG_BATCH_MILLIS = 5000;
+
+  private final Timers timers;
   private final WorkerPool workers;
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final Map<Worker, JobRun> reservations = new HashMap<>();
 
-  public CrashIsolation(WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
+  public CrashIsolation(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
+    this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
     this.replicas = replicas;
@@ -53,9 +59,12 @@ public final class CrashIsolation {
   }
 
   private static long countOtherExecutions(Worker worker, JobRun job) {
+    return streamOtherExecutions(worker, job).count();
+  }
+
+  private static Stream<Execution> streamOtherExecutions(Worker worker, JobRun job) {
     return worker.getExecutions().values().stream()
-        .filter(execution -> !execution.getBatch().stage().jobId().equals(job.getId()))
-        .count();
+        .filter(execution -> !execution.getBatch().stage().jobId().equals(job.getId()));
   }
 
   /** Chooses again for each job that runs nothing in isolation, because a new worker is best. */
@@ -80,10 +89,20 @@ public final class CrashIsolation {
     }
   }
 
+  /**
+   * The limit grows with the job's wait, so the reservation leaves a worker with an endless batch,
+   * and in the end stays on one long enough for its batches to finish.
+   */
+  private boolean hasLongBatch(Worker worker, JobRun job) {
+    long limitMillis = Math.max(MIN_LONG_BATCH_MILLIS, job.getSlotWaitMillis() / 2);
+    return streamOtherExecutions(worker, job)
+        .anyMatch(execution -> execution.getAgeMillis(timers.getNowMillis()) > limitMillis);
+  }
+
   private boolean isInUse(Worker worker, JobRun job) {
     return worker.isServing()
         && worker.getExecutions().values().stream()
-            .anyMatch(execution -> isIsolated(execution, job));
+            .anyMatch(execution -> execution.hasStarted() && isIsolated(execution, job));
   }
 
   private boolean isIsolated(Execution execution, JobRun job) {
@@ -102,7 +121,8 @@ public final class CrashIsolation {
         .filter(worker -> worker.isEligible() && !reservations.containsKey(worker))
         .filter(run.createWorkerFilter(run.getNextTaskIndex()))
         .min(
-            Comparator.<Worker>comparingLong(worker -> countOtherExecutions(worker, job))
+            Comparator.<Worker, Boolean>comparing(worker -> hasLongBatch(worker, job))
+                .thenComparingLong(worker -> countOtherExecutions(worker, job))
                 .thenComparing(worker -> !replicas.getSegments(worker).isEmpty())
                 .thenComparing(worker -> !job.equals(previous.get(worker)))
                 .thenComparingInt(worker -> replicas.getSegments(worker).size()))

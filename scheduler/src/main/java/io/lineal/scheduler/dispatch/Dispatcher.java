@@ -27,7 +27,10 @@ import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns batches to workers. The job with the fewest executions goes first, for a fair share. */
+/**
+ * Assigns batches to workers. For a fair share the job with the fewest executions goes first, and
+ * of equal ones that which has waited longest.
+ */
 public final class Dispatcher {
   /** Up to this weight per slot, a stage counts as part of a small, latency-bound job. */
   private static final long SMALL_STAGE_BYTES_PER_SLOT = 4L << 20;
@@ -46,7 +49,10 @@ public final class Dispatcher {
   private final WorkStealer stealer;
   private final Map<JobRun, Ownership> ownerships = new LinkedHashMap<>();
   private final PriorityQueue<JobRun> candidates =
-      new PriorityQueue<>(Comparator.comparingInt(JobRun::getExecutionCount));
+      new PriorityQueue<>(
+          Comparator.comparingInt(JobRun::getExecutionCount)
+              .thenComparingLong(JobRun::getTurnIndex));
+  private long turnCount;
 
   public Dispatcher(
       IdAllocator ids,
@@ -73,9 +79,7 @@ public final class Dispatcher {
     long reviewMillis = 1L + workers.getConnectedWorkerCount() / REVIEWED_WORKERS_PER_MILLI;
     List<StageRun> reviewedRuns = new ArrayList<>();
     for (JobRun job : jobs.getJobs()) {
-      ownerships
-          .computeIfAbsent(job, _ -> new Ownership(workers, replicas, job))
-          .updateOwners(timers.getNowMillis());
+      ownerships.computeIfAbsent(job, this::admitJob).updateOwners(timers.getNowMillis());
       for (StageRun run : job.blockedStages) {
         changedWorkers.forEach(run.claims.pending.owners::addCandidate);
         var _ = run.claims.pending.owners.tryStartReview(timers.getNowMillis(), reviewMillis);
@@ -96,6 +100,11 @@ public final class Dispatcher {
             run, createOwnerFilter(run), (tasks, thief) -> assignBatch(run, tasks, thief, false));
       }
     }
+  }
+
+  private Ownership admitJob(JobRun job) {
+    job.setTurnIndex(turnCount++);
+    return new Ownership(workers, replicas, job);
   }
 
   /** Makes the tasks of a batch that waits behind a slow one pending again, for the idle slots. */
@@ -133,6 +142,7 @@ public final class Dispatcher {
     while (!candidates.isEmpty()) {
       JobRun job = candidates.remove();
       if (tryAssignNextBatch(job)) {
+        job.setTurnIndex(turnCount++);
         candidates.add(job);
       }
     }
@@ -148,7 +158,8 @@ public final class Dispatcher {
         return tryAssignUnownedTasks(run, first && mayQueue(run));
       }
       if (run.claims.pending.getCount() > 0) {
-        if (tryAssignOwnTasks(run, first && mayQueue(run))) {
+        if (tryAssignOwnTasks(run, first && mayQueue(run))
+            || (!candidates.isEmpty() && tryAssignOwnedTasksElsewhere(run))) {
           return true;
         }
         first = false;
@@ -200,6 +211,29 @@ public final class Dispatcher {
       }
     }
     return false;
+  }
+
+  /**
+   * Ownership is only a preference. A job that waited for its owners, which may be lost or busy
+   * with long batches, would leave every other slot to the jobs after it.
+   */
+  private boolean tryAssignOwnedTasksElsewhere(StageRun run) {
+    // Checked first, because building the filter can visit every worker.
+    Worker leastLoaded = workers.findLeastLoadedWorker(_ -> true);
+    if (leastLoaded == null || !leastLoaded.hasQueueCapacity()) {
+      return false;
+    }
+    Predicate<Worker> permitted = createOwnerFilter(run);
+    Worker worker = workers.findLeastLoadedWorker(permitted);
+    if (worker == null || !worker.hasQueueCapacity()) {
+      return false;
+    }
+    TaskRange tasks =
+        run.claims.pending.owners.isOwner(worker)
+            ? selector.selectOwnTasks(run, worker)
+            : stealer.selectLatestTasks(run, permitted, worker);
+    assignBatch(run, tasks, worker, false);
+    return true;
   }
 
   /** Owned tasks have never run, so the same workers may run all of them. */

@@ -53,9 +53,7 @@ final class WorkStealer {
     if (thieves.isEmpty()) {
       return;
     }
-    PriorityQueue<Victim> victims =
-        new PriorityQueue<>(Comparator.comparingDouble(victim -> -victim.finishMillis()));
-    owners.getOwners().forEach(owner -> addVictim(run, owner, permitted, victims));
+    PriorityQueue<Victim> victims = findOwnerVictims(run, permitted);
     run.executingWorkers.stream()
         .filter(worker -> !owners.isOwner(worker))
         .forEach(worker -> addVictim(run, worker, permitted, victims));
@@ -73,6 +71,27 @@ final class WorkStealer {
         addVictim(run, victims.remove().worker(), permitted, victims);
       }
     }
+  }
+
+  /** Returns a batch for {@code thief} from the owner that would finish last, whatever it gains. */
+  TaskRange selectLatestTasks(StageRun run, Predicate<Worker> permitted, Worker thief) {
+    TaskOwners owners = run.claims.pending.owners;
+    PriorityQueue<Victim> victims = findOwnerVictims(run, permitted);
+    return selectLastTasks(
+        run,
+        owners.getLastRange(victims.element().worker()),
+        selector.getTargetWeight(run, thief, run.claims.pending.getWeight()));
+  }
+
+  private PriorityQueue<Victim> findOwnerVictims(StageRun run, Predicate<Worker> permitted) {
+    PriorityQueue<Victim> victims =
+        new PriorityQueue<>(Comparator.comparingDouble(victim -> -victim.finishMillis()));
+    run.claims
+        .pending
+        .owners
+        .getOwners()
+        .forEach(owner -> addVictim(run, owner, permitted, victims));
+    return victims;
   }
 
   private void addVictim(

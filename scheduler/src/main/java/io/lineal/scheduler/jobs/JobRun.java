@@ -67,6 +67,14 @@ public final class JobRun {
   /** The executions that count toward the job's fair share. */
   private int executionCount;
 
+  /** The position of the job's latest turn among those of all jobs. */
+  private long turnIndex;
+
+  private long previousTurnIndex;
+
+  /** How long it has run no batch because other jobs held the slots. */
+  private long slotWaitMillis;
+
   private final Outbox outbox;
   private final Timers timers;
   private final Consumer<JobRun> changeListener;
@@ -284,6 +292,34 @@ public final class JobRun {
 
   public int getExecutionCount() {
     return executionCount;
+  }
+
+  public long getTurnIndex() {
+    return turnIndex;
+  }
+
+  public void setTurnIndex(long index) {
+    previousTurnIndex = turnIndex;
+    turnIndex = index;
+  }
+
+  /** Restores the job's position after a turn whose batch never started. */
+  public void undoTurn() {
+    turnIndex = previousTurnIndex;
+  }
+
+  /** Waiting for other jobs does not count toward the progress timeout. */
+  public void addSlotWait(long millis) {
+    slotWaitMillis += millis;
+    lastProgressMillis = Math.min(timers.getNowMillis(), lastProgressMillis + millis);
+  }
+
+  public void endSlotWait() {
+    slotWaitMillis = 0;
+  }
+
+  public long getSlotWaitMillis() {
+    return slotWaitMillis;
   }
 
   void changeExecutionCount(int change) {

@@ -11,7 +11,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,19 +104,22 @@ public final class TaskFailures {
 
   /** Returns whether a quorum of the voters has failed one of the tasks with {@code code}. */
   public boolean hasQuorum(TaskRange tasks, ErrorCode code) {
-    List<Worker> voters = exclusions.listVoters();
-    int quorum = WorkerExclusions.getQuorum(voters);
-    int[] voteCounts = new int[tasks.getTaskCount()];
-    for (Worker voter : voters) {
-      WorkerFailures entry = failures.get(voter.getId());
-      BitSet failed = entry == null ? null : entry.tasksByCode.get(code);
-      for (int index = 0; failed != null && index < voteCounts.length; index++) {
-        if (failed.get(tasks.start() + index) && ++voteCounts[index] >= quorum) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return IntStream.range(tasks.start(), tasks.end())
+        .mapToObj(taskIndex -> findReporterIds(taskIndex, code))
+        .distinct()
+        .anyMatch(exclusions::containsQuorum);
+  }
+
+  private Set<String> findReporterIds(int taskIndex, ErrorCode code) {
+    Set<String> workerIds = new HashSet<>();
+    failures.forEach(
+        (workerId, entry) -> {
+          BitSet failed = entry.tasksByCode.get(code);
+          if (failed != null && failed.get(taskIndex)) {
+            workerIds.add(workerId);
+          }
+        });
+    return workerIds;
   }
 
   /**

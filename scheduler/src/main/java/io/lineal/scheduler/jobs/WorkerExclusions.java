@@ -69,16 +69,17 @@ public final class WorkerExclusions {
     return voters.isEmpty() ? List.copyOf(workers.getWorkers()) : voters;
   }
 
-  static int getQuorum(List<Worker> voters) {
-    return Math.min(voters.size() / 2 + 1, MAX_QUORUM);
-  }
-
-  /** A new leader does not know the size of the cluster until the workers have registered. */
+  /**
+   * Returns whether the reports of these workers count against the job. One worker alone is a
+   * quorum only in a cluster of one, not while the others are absent, draining or excluded. A new
+   * leader does not know the size of the cluster until the workers have registered.
+   */
   public boolean containsQuorum(Set<String> workerIds) {
     List<Worker> voters = listVoters();
     return !job.isAwaitingRegistrations()
+        && workerIds.size() > (workers.expectsSeveralWorkers() ? 1 : 0)
         && voters.stream().filter(voter -> workerIds.contains(voter.getId())).count()
-            >= getQuorum(voters);
+            >= Math.min(voters.size() / 2 + 1, MAX_QUORUM);
   }
 
   public void removeExpiredEntries() {

@@ -85,7 +85,7 @@ final class BatchFailures {
         code != ErrorCode.SEGMENT_UNAVAILABLE
             && run.failures.recordFailure(worker, batch.tasks(), code, code + ": " + message);
     if (WORKER_INDEPENDENT_CODES.contains(code)
-        || (!transientFailure && isAgreed(run, batch.tasks(), code))) {
+        || (!transientFailure && run.failures.hasQuorum(batch.tasks(), code))) {
       lifecycle.stopJob(run.job, code, message);
       return;
     }
@@ -121,14 +121,9 @@ final class BatchFailures {
     }
   }
 
-  /** A new leader does not know the size of the cluster until the workers have registered. */
-  private static boolean isAgreed(StageRun run, TaskRange tasks, ErrorCode code) {
-    return !run.job.isAwaitingRegistrations() && run.failures.hasQuorum(tasks, code);
-  }
-
   private void countFailure(StageRun run, TaskRange tasks, ErrorCode code, String description) {
     int failureCount = run.failureCounts.incrementCounts(tasks);
-    if (failureCount >= MAX_FAILURE_COUNT && isAgreed(run, tasks, code)) {
+    if (failureCount >= MAX_FAILURE_COUNT && run.failures.hasQuorum(tasks, code)) {
       String remedy =
           switch (code) {
             case OUT_OF_MEMORY ->

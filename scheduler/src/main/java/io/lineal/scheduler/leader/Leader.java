@@ -11,6 +11,7 @@ import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.dispatch.CrashIsolation;
 import io.lineal.scheduler.dispatch.Dispatcher;
+import io.lineal.scheduler.dispatch.SlotWaits;
 import io.lineal.scheduler.dispatch.Speculator;
 import io.lineal.scheduler.effects.IdAllocator;
 import io.lineal.scheduler.effects.Outbox;
@@ -61,6 +62,7 @@ public final class Leader {
   private final Commits commits;
   private final JobReconciler jobReconciler;
   private final CrashIsolation isolation;
+  private final SlotWaits slotWaits;
   private final Dispatcher dispatcher;
   private final Speculator speculator;
   private final Membership membership;
@@ -103,7 +105,8 @@ public final class Leader {
     commits = new Commits(config, timers, ids, jobs, replicas, lifecycle);
     jobReconciler =
         new JobReconciler(config, timers, workers, jobs, replicas, lifecycle, rollbacks, commits);
-    isolation = new CrashIsolation(workers, jobs, replicas);
+    isolation = new CrashIsolation(timers, workers, jobs, replicas);
+    slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
     dispatcher = new Dispatcher(ids, timers, workers, detector, jobs, replicas, isolation);
     speculator = new Speculator(timers, workers, detector, replicas, copySpeeds, dispatcher);
     membership =
@@ -217,6 +220,7 @@ public final class Leader {
       workers.decaySlowdowns(intervalMillis);
       slowSources.reviewSources();
       reconcileState();
+      slotWaits.reviewJobs(intervalMillis);
       jobs.getJobs().forEach(speculator::reviewBatches);
       peerCopies.takeStalledCopies().forEach(reports::recordPeerCopyFailure);
       replicaReconciler.reviewCopies();

@@ -13,6 +13,7 @@ public final class Execution {
   private final BatchId batch;
   private final Worker worker;
   private final boolean immediate;
+  private long assignmentTimeMillis;
   private long startTimeMillis = Long.MAX_VALUE;
   private boolean cancelled;
   private WorkerMessage.@Nullable BatchSucceeded report;
@@ -38,6 +39,15 @@ public final class Execution {
   /** Returns the time since it got a slot, or 0 while it is queued. */
   public long getAgeMillis(long nowMillis) {
     return nowMillis < startTimeMillis ? 0 : nowMillis - startTimeMillis;
+  }
+
+  public long getAssignmentTimeMillis() {
+    return assignmentTimeMillis;
+  }
+
+  /** Returns false while it is queued. */
+  public boolean hasStarted() {
+    return hasStartedBefore(Long.MAX_VALUE);
   }
 
   public boolean hasStartedBefore(long timeMillis) {
@@ -89,6 +99,10 @@ public final class Execution {
 
   boolean isImmediate() {
     return immediate;
+  }
+
+  void markAssigned(long nowMillis) {
+    assignmentTimeMillis = nowMillis;
   }
 
   void markStarted(long nowMillis) {

@@ -50,6 +50,9 @@ public final class Worker {
   /** How many times longer than expected its recent work has taken, at least 1. */
   double slowdown = 1;
 
+  /** Whether its running batches have lasted so long that no batch should wait for them. */
+  boolean queueClosed;
+
   int slotBatchCount;
   int immediateBatchCount;
 
@@ -103,7 +106,16 @@ public final class Worker {
 
   /** Returns whether a batch may wait on it, ready for the next free slot. */
   public boolean hasQueueCapacity() {
-    return slotBatchCount < slotCount + Math.ceilDiv(slotCount, 4);
+    return getLoad() < getCapacity();
+  }
+
+  /** Returns the occupied slots and queue positions. A closed queue counts as full. */
+  int getLoad() {
+    return queueClosed && !hasFreeSlot() ? Math.max(slotBatchCount, getCapacity()) : slotBatchCount;
+  }
+
+  private int getCapacity() {
+    return slotCount + Math.ceilDiv(slotCount, 4);
   }
 
   /**

@@ -28,6 +28,9 @@ public final class WorkerPool {
     }
   }
 
+  /** How long the replacement of a lost worker may take. */
+  private static final long REPLACEMENT_MILLIS = 300_000;
+
   private final LongSupplier clock;
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
   private final Map<Long, Worker> workersByConnection = new HashMap<>();
@@ -48,6 +51,9 @@ public final class WorkerPool {
   private double medianSlowdown = 1;
   private boolean warm;
 
+  /** Until when the cluster counts as having several workers, although at most one is left. */
+  private long replacementDeadlineMillis = Long.MIN_VALUE;
+
   public WorkerPool(LongSupplier clock) {
     this.clock = clock;
   }
@@ -64,6 +70,9 @@ public final class WorkerPool {
 
   /** Stops the worker's messages and assignments. It stays known until {@link #removeWorker}. */
   public void disconnectWorker(Worker worker) {
+    if (getConnectedWorkerCount() > 1) {
+      replacementDeadlineMillis = clock.getAsLong() + REPLACEMENT_MILLIS;
+    }
     workersByConnection.remove(worker.getConnectionId());
     connectedWorkers.remove(worker.getConnectionId());
     placement.removeWorker(worker);
@@ -84,7 +93,14 @@ public final class WorkerPool {
 
   public void addExecution(Execution execution) {
     execution.getWorker().getExecutions().put(execution.getBatch().executionId(), execution);
+    execution.markAssigned(clock.getAsLong());
     changeLoad(execution, 1);
+  }
+
+  /** Queues no batch on the worker until one of its running batches ends. */
+  public void closeQueue(Worker worker) {
+    worker.queueClosed = true;
+    updateRank(worker);
   }
 
   /** Frees the slot of an execution that has succeeded and now waits for its checkpoint. */
@@ -109,8 +125,8 @@ public final class WorkerPool {
       worker.slotBatchCount += change;
       if (change > 0) {
         worker.queue.add(execution);
-      } else {
-        worker.queue.remove(execution);
+      } else if (!worker.queue.remove(execution)) {
+        worker.queueClosed = false;
       }
       while (worker.queue.size() > Math.max(0, worker.slotBatchCount - worker.getSlotCount())) {
         worker.queue.removeFirst().markStarted(clock.getAsLong());
@@ -129,7 +145,7 @@ public final class WorkerPool {
     if (worker.isEligible()) {
       Rank rank =
           new Rank(
-              (double) worker.slotBatchCount / worker.getSlotCount(),
+              (double) worker.getLoad() / worker.getSlotCount(),
               nextSequence++,
               Math.max(0, worker.getSlotCount() - worker.slotBatchCount));
       ranks.put(worker, rank);
@@ -162,7 +178,7 @@ public final class WorkerPool {
   /** Returns an execution that waits for a slot on one of the most loaded workers, or null. */
   public @Nullable Execution findQueuedExecution() {
     for (Worker worker : eligibleWorkers.descendingMap().values()) {
-      if (worker.slotBatchCount <= worker.getSlotCount()) {
+      if (worker.getLoad() <= worker.getSlotCount()) {
         break;
       }
       for (Execution queued : worker.queue.reversed()) {
@@ -200,6 +216,11 @@ public final class WorkerPool {
 
   public int getConnectedWorkerCount() {
     return workersByConnection.size();
+  }
+
+  /** Returns whether it has several workers, or had them so recently that some may return. */
+  public boolean expectsSeveralWorkers() {
+    return getConnectedWorkerCount() > 1 || clock.getAsLong() < replacementDeadlineMillis;
   }
 
   /** Returns the slots of all connected workers. */

@@ -1,0 +1,14 @@
+# One worker is a quorum while the others are absent
+
+Known bugs K2 and K18, from a model's fault audit and from reading; neither has a script.
+
+A worker with bad credentials failed a job with `ACCESS_DENIED`, and one with corrupt reads dropped an intact checkpoint, whenever the
+other workers were dead, draining or excluded. The quorum was a majority of the voters of that moment, which can be 1.
+
+Task failures and damaged checkpoints now share one rule, `WorkerExclusions.containsQuorum`. It also needs two different workers,
+unless the cluster has had only one for 5 minutes.
+
+Cost: on a cluster that has just shrunk to one worker, a faulty job retries for up to 5 minutes before it fails.
+Not covered: a new leader knows only the workers that have registered with it, and a broken worker that restarts votes again under its new id.
+
+Tests: `FailureAgreementTest.theLastWorkerIsNoQuorumUntilTheOthersHaveStayedAway` and `theLastWorkerAloneDropsNoCheckpoint`; both fail without the fix.

@@ -1,0 +1,88 @@
+package io.lineal.scheduler.dispatch;
+
+import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.JobRun;
+import io.lineal.scheduler.jobs.RunningJobs;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.workers.Execution;
+import io.lineal.scheduler.workers.FailureDetector;
+import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Reviews the jobs that wait for slots which other jobs hold. */
+public final class SlotWaits {
+  private final Timers timers;
+  private final WorkerPool workers;
+  private final FailureDetector detector;
+  private final RunningJobs jobs;
+  private final CrashIsolation isolation;
+
+  public SlotWaits(
+      Timers timers,
+      WorkerPool workers,
+      FailureDetector detector,
+      RunningJobs jobs,
+      CrashIsolation isolation) {
+    this.timers = timers;
+    this.workers = workers;
+    this.detector = detector;
+    this.jobs = jobs;
+    this.isolation = isolation;
+  }
+
+  /** Takes back the queued batches that hold up their jobs, and records each job's wait. */
+  public void reviewJobs(long intervalMillis) {
+    Set<JobRun> activeJobs =
+        jobs.getJobs().stream()
+            .filter(job -> job.getRuns().stream().anyMatch(SlotWaits::hasStartedExecution))
+            .collect(Collectors.toSet());
+    for (JobRun job : jobs.getJobs()) {
+      if (activeJobs.size() > (activeJobs.contains(job) ? 1 : 0)) {
+        job.runnableStages.forEach(this::revokeDelayedBatches);
+      }
+      if (activeJobs.contains(job)) {
+        job.endSlotWait();
+      } else if (!activeJobs.isEmpty() && job.runnableStages.stream().anyMatch(this::lacksSlot)) {
+        job.addSlotWait(intervalMillis);
+      }
+    }
+  }
+
+  private static boolean hasStartedExecution(StageRun run) {
+    return run.claims.listExecutions().stream().anyMatch(Execution::hasStarted);
+  }
+
+  /**
+   * Other jobs refill every queue, so no slot is ever free to take over a batch that waits behind a
+   * long one. A stage that advances on other tasks keeps such a batch and its prefetched input.
+   */
+  private void revokeDelayedBatches(StageRun run) {
+    if (run.claims.pending.getCount() > 0 && hasStartedExecution(run)) {
+      return;
+    }
+    long limitMillis = timers.getNowMillis() - detector.getRule().reactionMillis();
+    for (Execution execution : run.claims.listExecutions()) {
+      if (!execution.hasStarted()
+          && execution.getAssignmentTimeMillis() < limitMillis
+          && run.claims.getExecutions(execution.getBatch().tasks()).equals(List.of(execution))) {
+        workers.closeQueue(execution.getWorker());
+        run.claims.revokeExecution(execution);
+        run.job.undoTurn();
+      }
+    }
+  }
+
+  /** Returns whether the stage has work for some worker, and only other jobs keep it from it. */
+  private boolean lacksSlot(StageRun run) {
+    if (run.claims.pending.getCount() == 0) {
+      return !run.claims.getClaims().isEmpty();
+    }
+    int taskIndex = run.getNextTaskIndex();
+    Worker usable = workers.findLeastLoadedWorker(isolation.createWorkerFilter(run, taskIndex));
+    return (usable == null || !usable.hasFreeSlot())
+        && workers.findLeastLoadedWorker(run.createWorkerFilter(taskIndex)) != null;
+  }
+}

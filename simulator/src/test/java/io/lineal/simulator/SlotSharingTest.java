@@ -1,0 +1,243 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.task.TaskResults;
+import io.lineal.scheduler.api.Command;
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every runnable job advances, whatever other jobs run and whichever workers are replaced. */
+class SlotSharingTest {
+  private static final int SLOT_COUNT = 2;
+  private static final int TASK_COUNT = 120;
+  private static final long TASK_BYTES = 1 << 20;
+  private static final long STEP_MILLIS = 250;
+  private static final String ENDLESS = "endless";
+
+  private final ManualCluster cluster = new ManualCluster(3);
+  private final Map<Assignment, Long> runningMillis = new HashMap<>();
+  private final List<String> backgroundJobIds = new ArrayList<>();
+  private int backgroundJobCount;
+  private int submittedJobCount;
+  private int answeredCommandCount;
+  private long batchMillis = 500;
+
+  @Test
+  void tasksOfALostOwnerRunBesideOtherJobs() {
+    submitShuffleJob("job");
+    while (cluster.getStage(2).runningTaskCount() == 0) {
+      runStep();
+    }
+    backgroundJobCount = 3;
+    runFor(STEP_MILLIS);
+
+    replaceWorker(1);
+
+    assertSucceeds("job", 120_000);
+  }
+
+  @Test
+  void isolatedJobLeavesTheWorkerOfAnEndlessTask() {
+    submitScanJob(ENDLESS, 3 * SLOT_COUNT, 64 * TASK_BYTES);
+    long workerId = cluster.addWorker();
+    submitScanJob("job", TASK_COUNT, TASK_BYTES);
+
+    cluster.disconnectWorker(workerId);
+    runStep();
+    cluster.addWorker();
+
+    assertSucceeds("job", 120_000);
+  }
+
+  @Test
+  void smallJobDoesNotWaitInTheQueuesOfEndlessTasks() {
+    submitScanJob(ENDLESS, 3 * SLOT_COUNT, 64 * TASK_BYTES);
+    assertThat(listStartedBatches()).hasSize(3 * SLOT_COUNT);
+
+    submitScanJob("job", 16, TASK_BYTES);
+
+    assertSucceeds("job", 10_000);
+  }
+
+  @Test
+  void moreJobsThanSlotsTakeTurnsAndNoneTimesOutWhileItWaits() {
+    batchMillis = 10_000;
+    List<String> jobIds = IntStream.range(0, 30).mapToObj(index -> "job" + index).toList();
+    jobIds.forEach(jobId -> submitScanJob(jobId, 5000, 1024 * TASK_BYTES));
+
+    runFor(90_000);
+
+    for (String jobId : jobIds) {
+      assertThat(getStatus(jobId).errorCode()).as(jobId).isNull();
+      assertThat(getStatus(jobId).stages().getFirst().completedTaskCount()).as(jobId).isPositive();
+    }
+  }
+
+  @Test
+  void blockedJobStillTimesOutBesideOtherJobs() {
+    backgroundJobCount = 3;
+    batchMillis = Long.MAX_VALUE;
+    submitScanJob("job", 1, TASK_BYTES);
+
+    runFor(31_000);
+
+    assertThat(getStatus("job").errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 60);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyJobEndsBesideEndlessTasksAndReplacedWorkers(int seed) {
+    Random random = new Random(seed);
+    // At least one worker stays without an endless task, as isolation needs.
+    submitScanJob(ENDLESS, 1 + random.nextInt(2), 64 * TASK_BYTES);
+    backgroundJobCount = random.nextInt(8);
+    List<String> jobIds =
+        IntStream.range(0, 1 + random.nextInt(3)).mapToObj(index -> "job" + index).toList();
+    for (String jobId : jobIds) {
+      submitShuffleJob(jobId);
+      runFor(random.nextInt(4000));
+    }
+    Set<Long> workerIds = new HashSet<>(List.of(1L, 2L, 3L));
+    cluster.assignments.stream()
+        .filter(this::isEndless)
+        .map(Assignment::workerId)
+        .forEach(workerIds::remove);
+    long workerId = workerIds.iterator().next();
+    for (int count = random.nextInt(3); count > 0; count--) {
+      workerId = replaceWorker(workerId);
+      runFor(random.nextInt(8000));
+    }
+
+    jobIds.forEach(jobId -> assertSucceeds(jobId, 600_000));
+  }
+
+  private void submitScanJob(String jobId, int taskCount, long taskBytes) {
+    PlanBuilder plan = createPlan(jobId, taskCount);
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(taskCount * taskBytes).writeResult(0);
+    cluster.submitJob(jobId, plan);
+  }
+
+  /** The second stage is large enough to have owners. */
+  private void submitShuffleJob(String jobId) {
+    PlanBuilder plan = createPlan(jobId, TASK_COUNT);
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * TASK_BYTES);
+    plan.addStage(DETERMINISTIC, 1).writeResult(0);
+    cluster.submitJob(jobId, plan);
+  }
+
+  private static PlanBuilder createPlan(String jobId, int taskCount) {
+    return new PlanBuilder(taskCount)
+        .setSetting("checkpoint", "never")
+        .setSetting("progress.timeout_seconds", jobId.equals(ENDLESS) ? "100000" : "30");
+  }
+
+  private long replaceWorker(long workerId) {
+    cluster.disconnectWorker(workerId);
+    return cluster.addWorker();
+  }
+
+  private void assertSucceeds(String jobId, long timeoutMillis) {
+    for (long millis = 0;
+        millis < timeoutMillis && !getStatus(jobId).state().isTerminal();
+        millis += STEP_MILLIS) {
+      runStep();
+    }
+    assertThat(getStatus(jobId).state())
+        .as("%s: %s", jobId, getStatus(jobId).errorMessage())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private JobStatus getStatus(String jobId) {
+    return Objects.requireNonNull(cluster.getScheduler().findJobStatus(jobId, 0));
+  }
+
+  private void runFor(long millis) {
+    for (long elapsed = 0; elapsed < millis; elapsed += STEP_MILLIS) {
+      runStep();
+    }
+  }
+
+  private void runStep() {
+    backgroundJobIds.removeIf(jobId -> getStatus(jobId).state().isTerminal());
+    while (backgroundJobIds.size() < backgroundJobCount) {
+      backgroundJobIds.add("background" + submittedJobCount++);
+      submitScanJob(backgroundJobIds.getLast(), 32, 16 * TASK_BYTES);
+    }
+    cluster.advanceTime(STEP_MILLIS);
+    answerCancellations();
+    for (Assignment batch : listStartedBatches()) {
+      long millis = runningMillis.merge(batch, STEP_MILLIS, Long::sum);
+      // Reported work keeps the leader from duplicating the batch.
+      cluster.reportProgress(batch, millis * 1_000_000, isEndless(batch) ? millis : 0);
+      if (!isEndless(batch) && millis >= batchMillis) {
+        completeBatch(batch);
+      }
+    }
+  }
+
+  private void completeBatch(Assignment batch) {
+    int taskCount = batch.getBatch().tasks().getTaskCount();
+    long[] partitionBytes = new long[TASK_COUNT];
+    Arrays.fill(partitionBytes, TASK_BYTES * taskCount / TASK_COUNT);
+    cluster.setBatchNanos(batchMillis * 1_000_000);
+    cluster.reportSuccess(
+        batch,
+        new TaskResults(new long[taskCount], new long[taskCount]),
+        batch.run().outputDirectory() == null
+            ? PartitionSizes.summarize(partitionBytes)
+            : PartitionSizes.NONE);
+  }
+
+  private void answerCancellations() {
+    while (answeredCommandCount < cluster.commands.size()) {
+      if (cluster.commands.get(answeredCommandCount++) instanceof Command.SendMessage send) {
+        for (Assignment batch : List.copyOf(cluster.assignments)) {
+          if (send.message().equals(new CoordinatorMessage.CancelBatch(batch.getBatch()))
+              || send.message()
+                  .equals(new CoordinatorMessage.EndJob(batch.getBatch().stage().jobId()))) {
+            cluster.reportFailure(batch, ErrorCode.CANCELLED);
+          }
+        }
+      }
+    }
+  }
+
+  /** A worker starts its batches in arrival order, and the immediate ones beside its slots. */
+  private List<Assignment> listStartedBatches() {
+    Map<Long, Integer> slotCounts = new HashMap<>();
+    return cluster.assignments.stream()
+        .filter(
+            batch ->
+                batch.run().immediate()
+                    || slotCounts.merge(batch.workerId(), 1, Integer::sum) <= SLOT_COUNT)
+        .toList();
+  }
+
+  private boolean isEndless(Assignment batch) {
+    return batch.getBatch().stage().jobId().equals(ENDLESS);
+  }
+}
