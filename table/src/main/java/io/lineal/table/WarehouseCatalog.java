@@ -17,11 +17,13 @@ import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.files.FileLister;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
+import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.MetadataTable;
 import io.lineal.table.iceberg.PinnedSnapshot;
+import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.RestCatalog;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -205,6 +207,12 @@ public final class WarehouseCatalog implements Catalog {
     }
     TableMetadata pinned = table.metadata;
     String location = catalog.resolveWriteLocation(pinned);
+    if (pinned != null && Relocation.create(pinned).isCopy()) {
+      throw IcebergErrors.createUnsupportedException(
+          name,
+          "is a copy of %s, whose files its metadata names, so it is read-only; move it to that location, or write its rows to a new table"
+              .formatted(pinned.location()));
+    }
     TableMetadata base = table.plannedMetadata == null ? pinned : table.plannedMetadata;
     WritePlanner planner = new WritePlanner(name, base);
     Schema schema = planner.planSchema(mode, querySchema);

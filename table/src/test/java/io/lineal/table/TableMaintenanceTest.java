@@ -5,12 +5,14 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
+import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -18,16 +20,22 @@ import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.Verification;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableMaintenanceTest {
   private static final Instant FUTURE = Instant.parse("2200-01-01T00:00:00Z");
@@ -167,5 +175,153 @@ class TableMaintenanceTest {
 
     assertThat(file.uri()).contains("/bulk/");
     assertThat(warehouse.store.findObject(file.uri())).isNull();
+  }
+
+  @Test
+  void nextExpiryCompletesOneThatStoppedAtAnyRequest() {
+    int faultIndex = 0;
+    AtomicInteger remainingCount = new AtomicInteger();
+    do {
+      TestWarehouse reliable = new TestWarehouse(new MemoryStore(), "s3://bucket");
+      reliable.commitRow(CREATE, "a", 1);
+      reliable.commitRow(APPEND, "b", 2);
+      reliable.commitRow(OVERWRITE, "c", 3);
+      remainingCount.set(faultIndex++);
+      TestWarehouse stopping =
+          reliable.interceptRequests(
+              _ -> {
+                if (remainingCount.decrementAndGet() < 0) {
+                  throw new IllegalStateException("Stopped");
+                }
+              });
+
+      Throwable failure =
+          catchThrowable(() -> stopping.openMaintenance().expireSnapshots(FUTURE, 1));
+      reliable.openMaintenance().expireSnapshots(FUTURE, 1);
+
+      assertThat(failure != null).isEqualTo(remainingCount.get() < 0);
+      assertThat(reliable.readIds()).containsExactly(3L);
+      assertThat(reliable.store.listObjects("s3://bucket/t"))
+          .extracting(Store.ObjectInfo::uri)
+          .allMatch(uri -> uri.matches(".*/(lineal-c/.*|v\\d.metadata.json|version-hint.text)"));
+    } while (remainingCount.get() < 0);
+    assertThat(faultIndex).isGreaterThan(10);
+  }
+
+  @Test
+  void expiryEndsIfAnAppendCommitsWheneverItReadsARecord() {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(OVERWRITE, "b", 2);
+    AtomicInteger appendCount = new AtomicInteger();
+    TestWarehouse slow =
+        warehouse.interceptRequests(
+            argument -> {
+              if (argument.contains("/lineal-a/consistency-")) {
+                assertThat(appendCount.incrementAndGet()).isLessThan(5);
+                warehouse.commitRow(APPEND, "append" + appendCount, 3);
+              }
+            });
+
+    assertThat(slow.openMaintenance().expireSnapshots(FUTURE, 1).snapshotIds()).hasSize(1);
+    assertThat(directory.resolve("t/data/lineal-a")).doesNotExist();
+  }
+
+  @Test
+  void copyIsReadAndVerifiedFromItsOwnFiles(@TempDir Path copyDirectory) throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(APPEND, "b", 2);
+    try (Stream<Path> paths = Files.walk(directory.resolve("t"))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copyDirectory.resolve(directory.relativize(path)));
+      }
+    }
+    TestWarehouse copy = new TestWarehouse(warehouse.store, copyDirectory.toString());
+    String fileUri =
+        copy.store.listObjects(Uris.convertToUri(copyDirectory.resolve("t/data"))).getFirst().uri();
+
+    Files.writeString(Uris.convertToPath(fileUri), "9");
+    assertThat(copy.openMaintenance().verifySnapshot(null).problems())
+        .singleElement()
+        .asString()
+        .contains(fileUri, "CRC32C");
+    assertFailure(ErrorCode.TABLE_UNSUPPORTED, "is a copy of", () -> copy.planWrite(APPEND));
+
+    Files.writeString(Uris.convertToPath(fileUri), "1");
+    Files.move(directory.resolve("t"), directory.resolve("dropped"));
+    assertThat(copy.readIds()).containsExactly(1L, 2L);
+    assertThat(copy.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+  }
+
+  @Test
+  void symbolicLinkIsNoCopy(@TempDir Path linkDirectory) throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path link = Files.createSymbolicLink(linkDirectory.resolve("link"), directory);
+    TestWarehouse linked = new TestWarehouse(warehouse.store, link.toString());
+
+    linked.commitRow(APPEND, "b", 2);
+
+    assertThat(linked.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/lineal-a/[^/]*-m0.avro", "/lineal-b/snap-[^/]*"})
+  void everyTruncationOfAManifestOrManifestListIsDetected(String uriPattern) {
+    TestWarehouse memory = new TestWarehouse(new MemoryStore(), "s3://bucket");
+    memory.commitRow(CREATE, "a", 1);
+    memory.commitRow(APPEND, "b", 2);
+    String uri =
+        memory.store.listObjects("s3://bucket").stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(candidate -> candidate.matches(".*" + uriPattern))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = memory.store.readObject(uri);
+
+    // The range includes the end of the header, where the rest is a valid file without records.
+    for (int length = content.length - 1; length > content.length - 400; length--) {
+      memory.store.putObject(uri, List.of(ByteBuffer.wrap(content, 0, length)));
+      assertFailure(ErrorCode.CORRUPT_INPUT, uri, memory::readIds);
+    }
+    assertFailure(
+        ErrorCode.CORRUPT_INPUT, uri, () -> memory.openMaintenance().verifySnapshot(null));
+    assertFailure(ErrorCode.CORRUPT_INPUT, uri, () -> memory.commitRow(OVERWRITE, "c", 3));
+  }
+
+  @Test
+  void wrongTotalsOfACompleteManifestListAreAccepted() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path metadata = directory.resolve("t/metadata/v1.metadata.json");
+    String json = Files.readString(metadata);
+    assertThat(json).contains("\"total-data-files\":\"1\"");
+    Files.writeString(
+        metadata, json.replace("\"total-data-files\":\"1\"", "\"total-data-files\":\"2\""));
+
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void verificationFindsAMissingDeleteFile() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path path = Files.writeString(directory.resolve("t/data/deletes.parquet"), "rows");
+    warehouse.commitForeignSnapshot(
+        table ->
+            table
+                .newRowDelta()
+                .addDeletes(
+                    FileMetadata.deleteFileBuilder(table.spec())
+                        .ofPositionDeletes()
+                        .withPath(path.toString())
+                        .withFileSizeInBytes(4)
+                        .withRecordCount(1)
+                        .build()));
+    assertThat(maintenance.verifySnapshot(null).problems()).isEmpty();
+
+    Files.delete(path);
+
+    assertThat(maintenance.verifySnapshot(null).problems())
+        .singleElement()
+        .asString()
+        .contains("deletes.parquet");
   }
 }

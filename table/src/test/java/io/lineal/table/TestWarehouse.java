@@ -21,12 +21,15 @@ import io.lineal.storage.Uris;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.maintenance.TableMaintenance;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
@@ -50,6 +53,20 @@ class TestWarehouse {
     this.store = store;
     this.location = location;
     this.committer = new TableCommitter(store);
+  }
+
+  /** Returns this warehouse with a store that first shows each request's first argument. */
+  TestWarehouse interceptRequests(Consumer<String> interceptor) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          interceptor.accept(String.valueOf(arguments[0]));
+          return method.invoke(store, arguments);
+        };
+    return new TestWarehouse(
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler),
+        location);
   }
 
   WarehouseCatalog createCatalog() {

@@ -6,7 +6,6 @@ import io.lineal.core.table.DeleteFile;
 import io.lineal.core.table.DeleteGroup;
 import io.lineal.core.table.FileDeletes;
 import io.lineal.core.table.InputFile;
-import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeleteIndex {
   private final String tableName;
+  private final Relocation relocation;
   private final Map<Integer, PartitionSpec> specsById;
 
   /** The files of a group ascend by sequence number. A group's id is its index. */
@@ -41,6 +41,7 @@ final class DeleteIndex {
 
   DeleteIndex(String tableName, Manifests manifests, List<ManifestFile> deleteManifests) {
     this.tableName = tableName;
+    relocation = manifests.getRelocation();
     specsById = manifests.getSpecsById();
     partitionGroupIds = PartitionMap.create(specsById);
     manifests.readDeleteFiles(deleteManifests).stream()
@@ -89,7 +90,7 @@ final class DeleteIndex {
               .formatted(file.location()));
     }
     return new DeleteFile(
-        Uris.normalizeUri(file.location()),
+        relocation.resolveUri(file.location()),
         isVector ? file.contentSizeInBytes() : file.fileSizeInBytes(),
         file.recordCount(),
         file.dataSequenceNumber(),
@@ -125,7 +126,7 @@ final class DeleteIndex {
       return null;
     }
     return new FileDeletes(
-        file.location().equals(Uris.normalizeUri(file.location())) ? null : file.location(),
+        file.location().equals(relocation.resolveUri(file.location())) ? null : file.location(),
         sequenceNumber,
         vectors.isEmpty() ? ownFiles : vectors,
         groupIds);

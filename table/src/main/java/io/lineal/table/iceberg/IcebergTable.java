@@ -10,7 +10,6 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
 import io.lineal.format.FileSample;
 import io.lineal.storage.Store;
-import io.lineal.storage.Uris;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -145,7 +144,7 @@ public final class IcebergTable implements Catalog.Table {
     TableScan scan =
         new TableScan(
             name,
-            Uris.normalizeUri(metadata.location()),
+            manifests.getRelocation().resolveDirectory(metadata),
             snapshot == null ? null : snapshot.snapshotId(),
             FileFormat.PARQUET,
             scanOptions,
@@ -243,7 +242,7 @@ public final class IcebergTable implements Catalog.Table {
           "has the data file %s, which is encrypted or not Parquet; rewrite it as plain Parquet"
               .formatted(file.location()));
     }
-    String uri = Uris.normalizeUri(file.location());
+    String uri = manifests.getRelocation().resolveUri(file.location());
     if (!uri.equals(file.location())) {
       locationsByUri.put(uri, file.location());
     }

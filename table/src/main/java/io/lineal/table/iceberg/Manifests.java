@@ -1,18 +1,21 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
@@ -23,10 +26,11 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the manifests of one table, several at a time. */
@@ -34,7 +38,8 @@ public final class Manifests {
   private static final int CONCURRENT_READ_COUNT = 16;
   private static final int MAX_FORMAT_VERSION = 3;
 
-  private final FileIO io;
+  private final Relocation relocation;
+  private final StoreFileIO io;
   private final TableMetadata metadata;
   private final Map<Integer, PartitionSpec> specsById = new HashMap<>();
 
@@ -50,7 +55,8 @@ public final class Manifests {
           "has format version %d, but only versions 1 to %d can be read"
               .formatted(metadata.formatVersion(), MAX_FORMAT_VERSION));
     }
-    this.io = new StoreFileIO(store);
+    this.relocation = Relocation.create(metadata);
+    this.io = new StoreFileIO(store, relocation);
     this.metadata = metadata;
     metadata.specs().forEach(spec -> specsById.put(spec.specId(), bindSpec(spec, schema)));
   }
@@ -67,6 +73,10 @@ public final class Manifests {
       }
     }
     return spec.toUnbound().bind(new Schema(columns), true);
+  }
+
+  public Relocation getRelocation() {
+    return relocation;
   }
 
   Map<Integer, PartitionSpec> getSpecsById() {
@@ -91,7 +101,41 @@ public final class Manifests {
   }
 
   public List<ManifestFile> listManifests(Snapshot snapshot) {
-    return IcebergErrors.translateErrors(metadata.location(), () -> snapshot.allManifests(io));
+    return IcebergErrors.translateErrors(
+        metadata.location(),
+        () -> {
+          List<ManifestFile> manifests = snapshot.allManifests(io);
+          checkFileCount(snapshot, manifests);
+          return manifests;
+        });
+  }
+
+  /**
+   * Finds a manifest list that was truncated between blocks. Some engines write wrong totals, so a
+   * list that visibly has its last block is accepted.
+   */
+  private void checkFileCount(Snapshot snapshot, List<ManifestFile> manifests) throws IOException {
+    if (snapshot.summary() == null || snapshot.manifestListLocation() == null) {
+      return;
+    }
+    long fileCount = 0;
+    for (ManifestFile manifest : manifests) {
+      if (manifest.addedFilesCount() == null || manifest.existingFilesCount() == null) {
+        return;
+      }
+      fileCount += manifest.addedFilesCount() + manifest.existingFilesCount();
+    }
+    long expectedCount =
+        PropertyUtil.propertyAsLong(snapshot.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, 0)
+            + PropertyUtil.propertyAsLong(
+                snapshot.summary(), SnapshotSummary.TOTAL_DELETE_FILES_PROP, 0);
+    if (fileCount < expectedCount
+        && !AvroContainer.endsWithPartialBlock(io.readFile(snapshot.manifestListLocation()))) {
+      throw AvroContainer.createDamageException(
+          relocation.resolveUri(snapshot.manifestListLocation()),
+          "lists %d files, but snapshot %d has %d"
+              .formatted(fileCount, snapshot.snapshotId(), expectedCount));
+    }
   }
 
   /**
@@ -117,7 +161,7 @@ public final class Manifests {
         });
   }
 
-  List<DeleteFile> readDeleteFiles(List<ManifestFile> manifests) {
+  public List<DeleteFile> readDeleteFiles(List<ManifestFile> manifests) {
     return mapManifests(
         manifests,
         manifest -> {
@@ -132,18 +176,54 @@ public final class Manifests {
 
   /** Returns the URIs of the manifest lists, manifests, data and delete files of snapshots. */
   public Set<String> collectReachableUris(Collection<Snapshot> snapshots) {
-    Set<String> locations = new HashSet<>();
-    List<ManifestFile> manifests = new ArrayList<>();
-    for (Snapshot snapshot : snapshots) {
-      if (snapshot.manifestListLocation() != null) {
-        locations.add(snapshot.manifestListLocation());
+    return collectFiles(snapshots, false).stream().flatMap(Set::stream).collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the URIs that expired snapshots still lead to: those of data and delete files, of
+   * manifests, and of manifest lists. Deleting them in this order can be resumed at any point.
+   */
+  public List<Set<String>> collectRemainingUris(Collection<Snapshot> snapshots) {
+    return collectFiles(snapshots, true);
+  }
+
+  private List<Set<String>> collectFiles(Collection<Snapshot> snapshots, boolean skipsMissing) {
+    Map<String, ManifestFile> manifestsByPath = new HashMap<>();
+    snapshots.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_READ_COUNT,
+                snapshot -> readUnlessMissing(skipsMissing, () -> listManifests(snapshot))))
+        .flatMap(List::stream)
+        .forEach(manifest -> manifestsByPath.putIfAbsent(manifest.path(), manifest));
+    List<String> fileLocations =
+        mapManifests(
+            List.copyOf(manifestsByPath.values()),
+            manifest ->
+                // Another engine's expiry can remove a partition spec that no snapshot uses.
+                skipsMissing && !specsById.containsKey(manifest.partitionSpecId())
+                    ? List.of()
+                    : readUnlessMissing(
+                        skipsMissing,
+                        () ->
+                            IcebergErrors.translateErrors(
+                                manifest.path(), () -> readLocations(manifest))));
+    List<String> listLocations =
+        snapshots.stream().map(Snapshot::manifestListLocation).filter(Objects::nonNull).toList();
+    return Stream.of(fileLocations, manifestsByPath.keySet(), listLocations)
+        .map(locations -> locations.stream().map(Uris::normalizeUri).collect(Collectors.toSet()))
+        .toList();
+  }
+
+  private static <T> List<T> readUnlessMissing(boolean skipsMissing, Supplier<List<T>> read) {
+    try {
+      return read.get();
+    } catch (ObjectChangedException e) {
+      if (!skipsMissing) {
+        throw e;
       }
-      listManifests(snapshot).stream()
-          .filter(manifest -> locations.add(manifest.path()))
-          .forEach(manifests::add);
+      return List.of();
     }
-    locations.addAll(mapManifests(manifests, this::readLocations));
-    return locations.stream().map(Uris::normalizeUri).collect(Collectors.toSet());
   }
 
   private List<String> readLocations(ManifestFile manifest) throws IOException {

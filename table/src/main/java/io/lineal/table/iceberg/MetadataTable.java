@@ -50,8 +50,16 @@ public final class MetadataTable implements Catalog.Table {
     Table table =
         MetadataTableUtils.createMetadataTableInstance(
             new BaseTable(
-                new StaticTableOperations(metadata, new StoreFileIO(store)), name, _ -> {}),
+                new StaticTableOperations(
+                    metadata, new StoreFileIO(store, Relocation.create(metadata))),
+                name,
+                _ -> {}),
             type);
+    if (!EnumSet.of(MetadataTableType.SNAPSHOTS, MetadataTableType.HISTORY, MetadataTableType.REFS)
+        .contains(type)) {
+      // Iceberg does not check the manifest list against the snapshot's totals.
+      new Manifests(store, metadata).listLiveManifests(metadata.currentSnapshot());
+    }
     this.name = name;
     location = metadata.location() + "#" + type;
     schema =

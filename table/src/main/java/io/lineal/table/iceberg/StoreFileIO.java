@@ -3,11 +3,11 @@ package io.lineal.table.iceberg;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
-import io.lineal.storage.Uris;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -22,21 +22,60 @@ public final class StoreFileIO implements FileIO {
   }
 
   private final Store store;
+  private final Relocation relocation;
 
   public StoreFileIO(Store store) {
+    this(store, Relocation.NONE);
+  }
+
+  StoreFileIO(Store store, Relocation relocation) {
     this.store = store;
+    this.relocation = relocation;
   }
 
   @Override
   public InputFile newInputFile(String location) {
-    String uri = Uris.normalizeUri(location);
+    byte[] content = readFile(location);
+    if (AvroContainer.hasMagic(content)) {
+      AvroContainer.countRecords(relocation.resolveUri(location), content);
+    }
+    return new InMemoryInputFile(location, content);
+  }
+
+  /** Finds a truncation between blocks. Tools that rewrite paths leave a wrong length only. */
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    if (manifest.keyMetadata() != null) {
+      throw IcebergErrors.createUnsupportedException(manifest.path(), "is encrypted");
+    }
+    String uri = relocation.resolveUri(manifest.path());
+    byte[] content = readFile(manifest.path());
+    long entryCount = AvroContainer.countRecords(uri, content);
+    Integer added = manifest.addedFilesCount();
+    Integer existing = manifest.existingFilesCount();
+    Integer deleted = manifest.deletedFilesCount();
+    boolean isComplete =
+        (added == null || existing == null || deleted == null)
+            ? content.length >= manifest.length()
+            : entryCount >= (long) added + existing + deleted;
+    if (!isComplete) {
+      throw AvroContainer.createDamageException(
+          uri,
+          "has %d entries in %d bytes, but its manifest list gives %s added, %s existing and %s deleted entries in %d bytes"
+              .formatted(entryCount, content.length, added, existing, deleted, manifest.length()));
+    }
+    return new InMemoryInputFile(manifest.path(), content);
+  }
+
+  byte[] readFile(String location) {
+    String uri = relocation.resolveUri(location);
     byte[] content = StoreErrors.<byte @Nullable []>fetchResult(uri, () -> store.readObject(uri));
     if (content == null) {
       throw new ObjectChangedException(
           "Table metadata file %s does not exist; its snapshot was expired or the file was deleted"
-              .formatted(location));
+              .formatted(uri));
     }
-    return new InMemoryInputFile(location, content);
+    return content;
   }
 
   @Override

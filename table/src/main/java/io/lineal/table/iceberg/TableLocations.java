@@ -25,9 +25,14 @@ public final class TableLocations {
     }
   }
 
+  static boolean isSupported(String location) {
+    return location.matches("(?i)(file:(//localhost|//)?|s3[an]?://[^/]+)?(/|/[^/].*)?")
+        && !location.isEmpty();
+  }
+
   /** {@code location} is spelled as in Iceberg metadata, and may be in an unsupported store. */
   public static boolean isSameDirectory(String uri, String location) {
-    if (!location.matches("(?i)(file:|s3[an]?:)?/.*")) {
+    if (!isSupported(location)) {
       return false;
     }
     String otherUri = Uris.normalizeUri(location);

@@ -3,48 +3,90 @@ package io.lineal.table.maintenance;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.Manifests;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
-/** Finds the files that only expired snapshots name. A running job's files are in no snapshot. */
+/** Deletes the files that only expired snapshots name. A running job's files are in no snapshot. */
 final class ExpiredFiles {
   private ExpiredFiles() {}
 
-  /** {@code updated} is {@code base} without the {@code expired} snapshots. */
-  static List<String> findExpiredUris(
-      Store store, TableMetadata base, TableMetadata updated, List<Snapshot> expired) {
-    Manifests manifests = new Manifests(store, base);
-    Set<String> retainedUris = manifests.collectReachableUris(updated.snapshots());
+  /**
+   * Completes the {@link ExpiryIntents}, and returns the number of deleted files. {@code table}
+   * must be loaded after the commit, which a REST catalog may have applied to a newer version.
+   */
+  static int deleteFiles(Store store, TableMetadata table) {
+    Map<String, List<Snapshot>> intents = ExpiryIntents.readIntents(store, table);
+    Map<Long, Snapshot> expired = new HashMap<>();
+    intents.values().stream()
+        .flatMap(List::stream)
+        .filter(snapshot -> table.snapshot(snapshot.snapshotId()) == null)
+        .forEach(snapshot -> expired.put(snapshot.snapshotId(), snapshot));
+    if (expired.isEmpty()) {
+      return 0;
+    }
+    List<List<String>> batches = findExpiredUris(store, table, expired.values());
+    batches.forEach(store::deleteObjects);
+    batches.stream()
+        .flatMap(List::stream)
+        .filter(JobRecords::isJobFile)
+        .map(JobRecords::getDirectoryUri)
+        .distinct()
+        .forEach(store::deleteEmptyDirectories);
+    intents
+        .values()
+        .removeIf(
+            snapshots ->
+                !snapshots.stream().map(Snapshot::snapshotId).allMatch(expired::containsKey));
+    store.deleteObjects(List.copyOf(intents.keySet()));
+    return batches.stream().mapToInt(List::size).sum();
+  }
+
+  /** Returns batches of URIs, each of which is found through later batches only. */
+  private static List<List<String>> findExpiredUris(
+      Store store, TableMetadata table, Collection<Snapshot> expired) {
+    Manifests manifests = new Manifests(store, table);
     // Compared by name, so that another spelling of a retained file's directory is safe (F34).
     Set<String> retainedNames =
-        retainedUris.stream().map(ExpiredFiles::getShortName).collect(Collectors.toSet());
+        manifests.collectReachableUris(table.snapshots()).stream()
+            .map(ExpiredFiles::getShortName)
+            .collect(Collectors.toSet());
+    List<Set<String>> levels = manifests.collectRemainingUris(expired);
     Set<String> expiredUris =
-        manifests.collectReachableUris(expired).stream()
+        levels.stream()
+            .flatMap(Set::stream)
             .filter(uri -> !retainedNames.contains(getShortName(uri)))
             .collect(Collectors.toSet());
     // A file that was imported from elsewhere, even from another Lineal table, is not this table's.
-    String tablePrefix = Uris.normalizeUri(base.location()) + "/";
-    Set<String> uris = new TreeSet<>();
-    expiredUris.stream().filter(uri -> uri.startsWith(tablePrefix)).forEach(uris::add);
-    JobRecords.readRecords(store, base, expiredUris)
+    String tablePrefix = Uris.normalizeUri(table.location()) + "/";
+    Set<String> ownUris = new HashSet<>();
+    expiredUris.stream().filter(uri -> uri.startsWith(tablePrefix)).forEach(ownUris::add);
+    List<String> recordUris = new ArrayList<>();
+    JobRecords.readRecords(store, table, expiredUris)
         .forEach(
             (recordUri, record) -> {
               List<String> recordedUris =
                   record.listUris().stream().filter(expiredUris::contains).toList();
-              uris.addAll(recordedUris);
+              ownUris.addAll(recordedUris);
               // A record that names no expired file may belong to a commit in progress.
               if (!recordedUris.isEmpty()
                   && record.listUris().stream()
                       .map(ExpiredFiles::getShortName)
                       .noneMatch(retainedNames::contains)) {
-                uris.add(recordUri);
+                recordUris.add(recordUri);
               }
             });
-    return List.copyOf(uris);
+    List<List<String>> batches = new ArrayList<>();
+    levels.forEach(uris -> batches.add(uris.stream().filter(ownUris::contains).toList()));
+    batches.add(1, recordUris);
+    return batches;
   }
 
   private static String getShortName(String uri) {

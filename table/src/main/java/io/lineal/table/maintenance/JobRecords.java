@@ -4,13 +4,17 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.iceberg.Relocation;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.apache.iceberg.TableMetadata;
 
 /** Finds consistency records by the files that they name, which outlive their snapshots. */
 final class JobRecords {
+  private static final int CONCURRENT_JOB_COUNT = 16;
+
   private JobRecords() {}
 
   /** Returns whether a file is in the directory of a Lineal job. */
@@ -21,20 +25,26 @@ final class JobRecords {
   /** Returns the records, by URI, of the jobs that wrote {@code fileUris}. */
   static Map<String, ConsistencyRecord> readRecords(
       Store store, TableMetadata table, Collection<String> fileUris) {
+    String metadataDirectory = Relocation.create(table).resolveDirectory(table) + "/metadata/";
     Map<String, ConsistencyRecord> records = new TreeMap<>();
-    for (String name :
-        fileUris.stream()
-            .filter(JobRecords::isJobFile)
-            .map(JobRecords::getDirectoryName)
-            .distinct()
-            .toList()) {
-      for (Store.ObjectInfo object :
-          store.listObjects(Uris.normalizeUri(table.location()) + "/metadata/" + name)) {
-        byte[] content =
-            ConsistencyRecord.isRecordUri(object.uri()) ? store.readObject(object.uri()) : null;
-        if (content != null) {
-          records.put(object.uri(), ConsistencyRecord.decodeRecord(object.uri(), content));
-        }
+    fileUris.stream()
+        .filter(JobRecords::isJobFile)
+        .map(JobRecords::getDirectoryName)
+        .distinct()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_JOB_COUNT, name -> readDirectory(store, metadataDirectory + name)))
+        .forEach(records::putAll);
+    return records;
+  }
+
+  private static Map<String, ConsistencyRecord> readDirectory(Store store, String directoryUri) {
+    Map<String, ConsistencyRecord> records = new TreeMap<>();
+    for (Store.ObjectInfo object : store.listObjects(directoryUri)) {
+      byte[] content =
+          ConsistencyRecord.isRecordUri(object.uri()) ? store.readObject(object.uri()) : null;
+      if (content != null) {
+        records.put(object.uri(), ConsistencyRecord.decodeRecord(object.uri(), content));
       }
     }
     return records;

@@ -2,10 +2,10 @@ package io.lineal.table.maintenance;
 
 import io.lineal.core.Digests;
 import io.lineal.storage.Store;
-import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.ConsistencyRecord.OutputFile;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.Relocation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -32,28 +33,35 @@ final class SnapshotVerifier {
 
   private final Store store;
   private final TableMetadata table;
+  private final Manifests manifests;
+  private final Relocation relocation;
 
   SnapshotVerifier(Store store, TableMetadata table) {
     this.store = store;
     this.table = table;
+    this.manifests = new Manifests(store, table);
+    this.relocation = manifests.getRelocation();
   }
 
   Verification verifySnapshot(Snapshot snapshot) {
-    Manifests manifests = new Manifests(store, table);
     List<ManifestFile> dataManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     List<LiveFile> files =
         manifests.mapDataFiles(
             dataManifests,
             file ->
                 new LiveFile(
-                    Uris.normalizeUri(file.location()),
+                    relocation.resolveUri(file.location()),
                     file.fileSizeInBytes(),
                     file.recordCount()));
     Set<String> liveUris = files.stream().map(LiveFile::uri).collect(Collectors.toSet());
     Map<String, OutputFile> recordedFiles = new HashMap<>();
     JobRecords.readRecords(store, table, liveUris)
         .values()
-        .forEach(record -> record.files().forEach(file -> recordedFiles.put(file.uri(), file)));
+        .forEach(
+            record ->
+                record
+                    .files()
+                    .forEach(file -> recordedFiles.put(relocation.resolveUri(file.uri()), file)));
 
     SnapshotInfo info = SnapshotInfo.create(snapshot, table.currentSnapshot());
     List<String> problems = new ArrayList<>(checkRecord(info, liveUris));
@@ -64,6 +72,12 @@ final class SnapshotVerifier {
         .gather(
             Gatherers.mapConcurrent(
                 CONCURRENT_FILE_COUNT, file -> checkFile(file, recordedFiles.get(file.uri()))))
+        .forEach(problem -> problem.ifPresent(problems::add));
+    manifests
+        .readDeleteFiles(manifests.listLiveManifests(snapshot, ManifestContent.DELETES))
+        .stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, this::checkDeleteFile))
+        .distinct()
         .forEach(problem -> problem.ifPresent(problems::add));
     int unrecordedCount =
         (int) files.stream().filter(file -> !recordedFiles.containsKey(file.uri())).count();
@@ -76,10 +90,11 @@ final class SnapshotVerifier {
   }
 
   private List<String> checkRecord(SnapshotInfo snapshot, Set<String> liveUris) {
-    String uri = snapshot.summary().get(ConsistencyRecord.URI_PROPERTY);
-    if (uri == null) {
+    String location = snapshot.summary().get(ConsistencyRecord.URI_PROPERTY);
+    if (location == null) {
       return List.of();
     }
+    String uri = relocation.resolveUri(location);
     byte[] content = store.readObject(uri);
     if (content == null
         || !Digests.computeDigest(content)
@@ -87,9 +102,21 @@ final class SnapshotVerifier {
       return List.of(uri + " is missing or does not match the SHA-256 in the snapshot summary");
     }
     return ConsistencyRecord.decodeRecord(uri, content).files().stream()
-        .filter(file -> !liveUris.contains(file.uri()))
-        .map(file -> file.uri() + " was committed but is not in the manifests")
+        .map(file -> relocation.resolveUri(file.uri()))
+        .filter(fileUri -> !liveUris.contains(fileUri))
+        .map(fileUri -> fileUri + " was committed but is not in the manifests")
         .toList();
+  }
+
+  /** A file of deletion vectors holds several, each with its own entry. */
+  private Optional<String> checkDeleteFile(DeleteFile file) {
+    String uri = relocation.resolveUri(file.location());
+    Store.ObjectInfo object = store.findObject(uri);
+    return object != null && object.size() == file.fileSizeInBytes()
+        ? Optional.empty()
+        : Optional.of(
+            "The delete file %s is missing or does not have %s bytes"
+                .formatted(uri, file.fileSizeInBytes()));
   }
 
   private Optional<String> checkFile(LiveFile file, @Nullable OutputFile recorded) {
@@ -104,7 +131,7 @@ final class SnapshotVerifier {
           : Optional.empty();
     }
     OutputFile actual =
-        new OutputFile(file.uri(), file.size(), file.rowCount(), computeChecksum(object));
+        new OutputFile(recorded.uri(), file.size(), file.rowCount(), computeChecksum(object));
     return actual.equals(recorded)
         ? Optional.empty()
         : Optional.of(

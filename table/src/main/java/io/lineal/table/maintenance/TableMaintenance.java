@@ -29,6 +29,7 @@ public final class TableMaintenance {
   /** What an expiry removed. */
   public record Expiry(List<Long> snapshotIds, int fileCount) {}
 
+  private static final int MAX_ATTEMPT_COUNT = 100;
   private static final Duration DEFAULT_MAX_AGE = Duration.ofDays(7);
   private static final Comparator<Snapshot> SNAPSHOT_ORDER =
       Comparator.comparingLong(Snapshot::sequenceNumber)
@@ -82,35 +83,39 @@ public final class TableMaintenance {
           ErrorCode.INVALID_ARGUMENT,
           "Expiry must retain at least 1 snapshot, not " + retainedCount);
     }
-    while (true) {
+    List<Long> snapshotIds = commitExpiry(cutoff, retainedCount);
+    TableMetadata table = loadTable();
+    checkOwnsFiles(table);
+    return new Expiry(snapshotIds, ExpiredFiles.deleteFiles(store, table));
+  }
+
+  /** Reads no manifest, so that an attempt is short enough to win against frequent commits. */
+  private List<Long> commitExpiry(@Nullable Instant cutoff, @Nullable Integer retainedCount) {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       TableMetadata base = loadTable();
       TableMetadata updated =
           IcebergErrors.translateErrors(
               catalog.getAddress(), () -> applyRetention(base, cutoff, retainedCount));
-      if (updated.changes().isEmpty()) {
-        return new Expiry(List.of(), 0);
-      }
       List<Snapshot> expired =
           base.snapshots().stream()
               .filter(snapshot -> updated.snapshot(snapshot.snapshotId()) == null)
               .toList();
-      List<String> uris = ExpiredFiles.findExpiredUris(store, base, updated, expired);
-      if (catalog.applyProposal(catalog.proposeChange(base, updated))) {
-        store.deleteObjects(uris);
-        uris.stream()
-            .filter(JobRecords::isJobFile)
-            .map(JobRecords::getDirectoryUri)
-            .distinct()
-            .forEach(store::deleteEmptyDirectories);
-        return new Expiry(expired.stream().map(Snapshot::snapshotId).toList(), uris.size());
+      if (!expired.isEmpty()) {
+        ExpiryIntents.writeIntent(store, base, expired);
+      }
+      if (updated.changes().isEmpty()
+          || catalog.applyProposal(catalog.proposeChange(base, updated))) {
+        return expired.stream().map(Snapshot::snapshotId).toList();
       }
     }
+    throw new LinealException(
+        ErrorCode.COMMIT_CONFLICT,
+        "Table %s changed during each of %d attempts to expire its snapshots; run the command again"
+            .formatted(name, MAX_ATTEMPT_COUNT));
   }
 
-  private TableMetadata applyRetention(
-      TableMetadata table, @Nullable Instant cutoff, @Nullable Integer retainedCount) {
-    String location = catalog.resolveWriteLocation(table);
-    if (!location.equals(Uris.normalizeUri(table.location()))
+  private void checkOwnsFiles(TableMetadata table) {
+    if (!catalog.resolveWriteLocation(table).equals(Uris.normalizeUri(table.location()))
         || !table.propertyAsBoolean(
             TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
       throw IcebergErrors.createUnsupportedException(
@@ -118,6 +123,11 @@ public final class TableMaintenance {
           "may share its files: it has gc.enabled=false, or is a copy of or link to %s"
               .formatted(table.location()));
     }
+  }
+
+  private TableMetadata applyRetention(
+      TableMetadata table, @Nullable Instant cutoff, @Nullable Integer retainedCount) {
+    checkOwnsFiles(table);
     int minSnapshotCount =
         Objects.requireNonNullElseGet(
             retainedCount, () -> table.propertyAsInt(TableProperties.MIN_SNAPSHOTS_TO_KEEP, 1));
@@ -128,7 +138,8 @@ public final class TableMaintenance {
                 - table.propertyAsLong(
                     TableProperties.MAX_SNAPSHOT_AGE_MS, DEFAULT_MAX_AGE.toMillis());
     // The transaction is never committed; it only shows the table after Iceberg's own expiry.
-    Transaction preview = StagingOperations.createTable(store, table, location, 0).newTransaction();
+    Transaction preview =
+        StagingOperations.createTable(store, table, table.location(), 0).newTransaction();
     preview
         .expireSnapshots()
         .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)

@@ -1,0 +1,85 @@
+package io.lineal.table.maintenance;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.core.Serialization;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.IcebergErrors;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the snapshots that an expiry is about to remove, so that a later one can delete their
+ * files if it is killed. An intent proves nothing: the table decides which files are unreachable.
+ */
+final class ExpiryIntents {
+  /** {@code snapshots} are in Iceberg's JSON form. */
+  private record Intent(
+      int formatVersion,
+      @Nullable String tableUuid,
+      long lastSequenceNumber,
+      List<String> snapshots) {}
+
+  private static final int FORMAT_VERSION = 1;
+
+  /** Iceberg's orphan file removal skips names that start with an underscore. */
+  private static final String NAME_PREFIX = "_lineal-expiry-";
+
+  private ExpiryIntents() {}
+
+  static void writeIntent(Store store, TableMetadata table, List<Snapshot> snapshots) {
+    String uri = getDirectoryUri(table) + "/" + NAME_PREFIX + UUID.randomUUID() + ".json";
+    Intent intent =
+        new Intent(
+            FORMAT_VERSION,
+            table.uuid(),
+            table.lastSequenceNumber(),
+            snapshots.stream().map(SnapshotParser::toJson).toList());
+    byte[] content =
+        IcebergErrors.translateErrors(uri, () -> Serialization.JSON.writeValueAsBytes(intent));
+    store.putObject(uri, List.of(ByteBuffer.wrap(content)));
+  }
+
+  /** Returns the snapshots of each intent, by URI, of which {@code table} is a later version. */
+  static Map<String, List<Snapshot>> readIntents(Store store, TableMetadata table) {
+    Map<String, List<Snapshot>> snapshotsByUri = new TreeMap<>();
+    for (Store.ObjectInfo object : store.listDirectory(getDirectoryUri(table)).objects()) {
+      String uri = object.uri();
+      byte[] content = Uris.getFileName(uri).startsWith(NAME_PREFIX) ? store.readObject(uri) : null;
+      if (content != null) {
+        List<Snapshot> snapshots =
+            IcebergErrors.translateErrors(uri, () -> decodeSnapshots(content, table));
+        if (!snapshots.isEmpty()) {
+          snapshotsByUri.put(uri, snapshots);
+        }
+      }
+    }
+    return snapshotsByUri;
+  }
+
+  private static List<Snapshot> decodeSnapshots(byte[] content, TableMetadata table)
+      throws IOException {
+    JsonNode json = Serialization.JSON.readTree(content);
+    if (json.required("format_version").asInt() != FORMAT_VERSION) {
+      return List.of();
+    }
+    Intent intent = Serialization.JSON.treeToValue(json, Intent.class);
+    return Objects.equals(intent.tableUuid(), table.uuid())
+            && intent.lastSequenceNumber() <= table.lastSequenceNumber()
+        ? intent.snapshots().stream().map(SnapshotParser::fromJson).toList()
+        : List.of();
+  }
+
+  private static String getDirectoryUri(TableMetadata table) {
+    return Uris.normalizeUri(table.location()) + "/metadata";
+  }
+}
