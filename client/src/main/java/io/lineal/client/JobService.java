@@ -1,5 +1,7 @@
 package io.lineal.client;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public interface JobService {
   /**
    * Plans a job, and returns once it is durable; from then on it outlives the caller. A request
-   * with the submission key of an earlier job returns that job.
+   * with the submission key of an earlier job returns that job. After OUTCOME_UNKNOWN the job may
+   * exist.
    */
   JobStatus submitJob(JobRequest request);
 
@@ -43,13 +46,38 @@ public interface JobService {
     return waitForJob(jobId, Duration.ZERO);
   }
 
-  /** Waits for the job to end, and reports its status about once per {@code interval}. */
+  /**
+   * Waits for the job to end, and reports its status about once per {@code interval}. Once the job
+   * has been found, every error is OUTCOME_UNKNOWN.
+   */
   default JobStatus followJob(String jobId, Duration interval, Consumer<JobStatus> listener) {
-    JobStatus status;
-    do {
-      status = waitForJob(jobId, interval);
+    return followJob(waitForJob(jobId, interval), interval, listener);
+  }
+
+  /** Follows a job that exists, from {@code firstStatus}. Every error is OUTCOME_UNKNOWN. */
+  default JobStatus followJob(
+      JobStatus firstStatus, Duration interval, Consumer<JobStatus> listener) {
+    JobStatus status = firstStatus;
+    listener.accept(status);
+    while (!status.state().isTerminal()) {
+      try {
+        status = waitForJob(status.jobId(), interval);
+      } catch (LinealException e) {
+        throw createUnknownOutcomeError(status.jobId(), e);
+      }
       listener.accept(status);
-    } while (!status.state().isTerminal());
+    }
     return status;
+  }
+
+  /** Returns the error for a job whose status is unavailable because of {@code cause}. */
+  static LinealException createUnknownOutcomeError(String jobId, LinealException cause) {
+    return cause.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        ? cause
+        : new LinealException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "Job %s may still commit, so query its status later. %s: %s"
+                .formatted(jobId, cause.getCode(), cause.getMessage()),
+            cause);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.Field;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public record JobStatus(
     List<Output> outputs,
     @Nullable List<Field> resultSchema,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attached) {
+  /** Another server's JSON object must not pass as a status. */
+  public JobStatus {
+    Objects.requireNonNull(state, "state is required");
+  }
+
   /** One commit to a table; {@code created} is true if the table did not exist before it. */
   public record Output(
       String table, String location, long snapshotId, long rowCount, boolean created) {}
@@ -41,6 +47,10 @@ public record JobStatus(
 
   public JobStatus markAttached() {
     return copyStatus(cpuSeconds, true);
+  }
+
+  JobStatus withAttached(boolean isAttached) {
+    return copyStatus(cpuSeconds, isAttached);
   }
 
   private JobStatus copyStatus(double seconds, boolean isAttached) {

@@ -8,40 +8,37 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.Field;
 import java.io.IOException;
-import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.io.InputStream;
+import java.util.Collections;
+import java.util.Set;
+import io.lineal.client.LeaderLocator.Endpoint;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTP client. Every request is idempotent, and is retried across leader changes. If no leader
- * answers within the retry timeout, a call fails with OUTCOME_UNKNOWN when a job may exist, and
- * with COORDINATOR_UNAVAILABLE otherwise.
+ * The HTTP client. Every request is idempotent, and is retried across leader changes. If a call
+ * makes no progress within the retry timeout, it fails with OUTCOME_UNKNOWN when a job may exist,
+ * and with COORDINATOR_UNAVAILABLE otherwise.
  */
 public final class LinealClient implements JobService {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Short, so that a paused leader is soon abandoned. A resent submit joins the first one. */
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(4);
-
-  /** Each resent submit extends the planning by this much, so it ends soon after the client. */
-  private static final Duration PLANNING_TIMEOUT = RESPONSE_TIMEOUT.multipliedBy(2);
-
-  private static final Duration SLOW_RESPONSE_TIMEOUT = Duration.ofMinutes(2);
   private static final long MAX_POLL_MILLIS = 2000;
-  private static final long RETRY_DELAY_MILLIS = 100;
   private static final String API = "/api/v1";
+
+  /** A store error of a read concerns history or results. */
+  private static final Set<ErrorCode> RETRYABLE_CODES =
+      Set.of(ErrorCode.NOT_LEADER, ErrorCode.STORE_UNAVAILABLE);
 
   private final HttpTransport transport;
   private final LeaderLocator locator;
@@ -57,39 +54,35 @@ public final class LinealClient implements JobService {
       @Nullable String token,
       @Nullable SSLContext tls,
       Duration retryTimeout) {
-    this(coordinatorUrls, new HttpTransport(() -> token, tls), retryTimeout);
+    this(coordinatorUrls, () -> token, false, tls, retryTimeout);
   }
 
-  /** Creates a client that calls {@code tokenSupplier} before each request. */
+  /**
+   * Creates a client for a token that the user did not give, so that even the servers at {@code
+   * coordinatorUrls} must prove that they have it. Each probe calls {@code tokenSupplier}.
+   */
   public static LinealClient createWithTokenSupplier(
       List<String> coordinatorUrls,
       Supplier<@Nullable String> tokenSupplier,
       @Nullable SSLContext tls,
       Duration retryTimeout) {
-    return new LinealClient(coordinatorUrls, new HttpTransport(tokenSupplier, tls), retryTimeout);
+    return new LinealClient(coordinatorUrls, tokenSupplier, true, tls, retryTimeout);
   }
 
   private LinealClient(
-      List<String> coordinatorUrls, HttpTransport transport, Duration retryTimeout) {
-    this.transport = transport;
-    this.locator = new LeaderLocator(coordinatorUrls, transport);
+      List<String> coordinatorUrls,
+      Supplier<@Nullable String> tokenSupplier,
+      boolean isTokenGenerated,
+      @Nullable SSLContext tls,
+      Duration retryTimeout) {
+    this.transport = new HttpTransport(tls);
+    this.locator = new LeaderLocator(coordinatorUrls, tokenSupplier, isTokenGenerated, transport);
     this.retryTimeout = retryTimeout;
   }
 
   @Override
   public JobStatus submitJob(JobRequest request) {
-    String key =
-        Objects.requireNonNullElseGet(request.submissionKey(), () -> UUID.randomUUID().toString());
-    // Until a leader is found nothing is sent, so a failure here has a known outcome.
-    sendWithRetries(new Request("GET", "/health", null, RESPONSE_TIMEOUT), null, _ -> true);
-    return sendWithRetries(
-        new Request(
-            "POST",
-            API + "/jobs?planning_timeout_millis=" + PLANNING_TIMEOUT.toMillis(),
-            request.withSubmissionKey(key),
-            RESPONSE_TIMEOUT),
-        "submit again with submission key " + key + " to attach to the job",
-        body -> HttpTransport.readJson(body, JobStatus.class));
+    return new SubmitCall(transport, locator, retryTimeout, request).submitJob();
   }
 
   @Override
@@ -99,9 +92,7 @@ public final class LinealClient implements JobService {
       long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
       long waitMillis = Math.clamp(remainingMillis, 0, MAX_POLL_MILLIS);
       String path = getJobPath(jobId) + "?wait_millis=" + waitMillis;
-      JobStatus status =
-          fetchStatus(
-              jobId, new Request("GET", path, null, RESPONSE_TIMEOUT.plusMillis(waitMillis)));
+      JobStatus status = fetchStatus(jobId, new Request(path, null), waitMillis);
       if (status.state().isTerminal() || remainingMillis <= MAX_POLL_MILLIS) {
         return status;
       }
@@ -111,15 +102,15 @@ public final class LinealClient implements JobService {
   @Override
   public JobStatus cancelJob(String jobId) {
     return fetchStatus(
-        jobId, new Request("POST", getJobPath(jobId) + "/cancel", Map.of(), RESPONSE_TIMEOUT));
+        jobId, new Request(getJobPath(jobId) + "/cancel", HttpTransport.encodeBody(Map.of())), 0);
   }
 
   @Override
   public List<JobSummary> listJobs(int limit, @Nullable String beforeJobId) {
     String cursor = beforeJobId == null ? "" : "&before=" + encodeComponent(beforeJobId);
     return sendWithRetries(
-        new Request("GET", API + "/jobs?limit=" + limit + cursor, null, SLOW_RESPONSE_TIMEOUT),
-        null,
+        new Request(API + "/jobs?limit=" + limit + cursor, null),
+        0,
         body -> List.of(HttpTransport.readJson(body, JobSummary[].class)));
   }
 
@@ -128,9 +119,7 @@ public final class LinealClient implements JobService {
     List<Field> schema = Objects.requireNonNullElse(getJobStatus(jobId).resultSchema(), List.of());
     AtomicLong nextRow = new AtomicLong(offset);
     String path = getJobPath(jobId) + "/result?offset=";
-    sendWithRetries(
-        timeoutCount -> new Request("GET", path + nextRow, null, getResultTimeout(timeoutCount)),
-        null,
+    BodyReader<Boolean> reader =
         body -> {
           try (JsonParser parser = ResultJson.createParser(body)) {
             if (parser.nextToken() != JsonToken.START_ARRAY) {
@@ -142,107 +131,74 @@ public final class LinealClient implements JobService {
             }
             return true;
           }
-        });
+        };
+    new RetryPolicy(retryTimeout, RetryPolicy.MIN_RESPONSE_TIMEOUT, RETRYABLE_CODES)
+        .runAttempts(
+            nextRow::get,
+            timeout -> sendRequest(new Request(path + nextRow, null), timeout, reader));
   }
 
   @Override
   public String explainJob(JobRequest request, ExplainFormat format) {
     String path = API + "/explain?format=" + format.name().toLowerCase(Locale.ROOT);
-    return fetchText(new Request("POST", path, request, SLOW_RESPONSE_TIMEOUT));
+    Request post = new Request(path, HttpTransport.encodeBody(request));
+    // A resend plans from the start, so the first request gets all the time. A store error
+    // concerns the inputs, and is not retried.
+    return new RetryPolicy(
+            retryTimeout,
+            Collections.max(List.of(retryTimeout, RetryPolicy.MIN_RESPONSE_TIMEOUT)),
+            Set.of(ErrorCode.NOT_LEADER))
+        .runAttempts(() -> 0, timeout -> sendRequest(post, timeout, LinealClient::readText));
   }
 
   @Override
   public String getAnalyzedPlan(String jobId) {
-    return fetchText(new Request("GET", getJobPath(jobId) + "/plan", null, RESPONSE_TIMEOUT));
+    return sendWithRetries(
+        new Request(getJobPath(jobId) + "/plan", null), 0, LinealClient::readText);
   }
 
   @Override
   public ClusterStatus getClusterStatus() {
     return sendWithRetries(
-        new Request("GET", API + "/cluster", null, RESPONSE_TIMEOUT),
-        null,
+        new Request(API + "/cluster", null),
+        0,
         body -> HttpTransport.readJson(body, ClusterStatus.class));
   }
 
-  /** Short at first, to leave a paused leader, and then longer, to let a slow store deliver. */
-  private static Duration getResultTimeout(int timeoutCount) {
-    return timeoutCount < 2 ? RESPONSE_TIMEOUT : SLOW_RESPONSE_TIMEOUT;
-  }
-
-  private JobStatus fetchStatus(String jobId, Request request) {
-    return sendWithRetries(
-        request,
-        "job " + jobId + " continues when a coordinator does, so query its status later",
-        body -> HttpTransport.readJson(body, JobStatus.class));
-  }
-
-  private String fetchText(Request request) {
-    return sendWithRetries(
-        request, null, body -> new String(body.readAllBytes(), StandardCharsets.UTF_8));
-  }
-
-  private <T> T sendWithRetries(Request request, @Nullable String remedy, BodyReader<T> reader) {
-    return sendWithRetries(_ -> request, remedy, reader);
-  }
-
-  /**
-   * A non-null {@code remedy} means that a job's outcome is unknown if no leader answers.
-   *
-   * @param requests gets the number of timeouts so far; a changed path means that data has arrived
-   */
-  private <T> T sendWithRetries(
-      IntFunction<Request> requests, @Nullable String remedy, BodyReader<T> reader) {
-    Long firstFailureNanos = null;
-    int timeoutCount = 0;
+  private JobStatus fetchStatus(String jobId, Request request, long waitMillis) {
     try {
-      while (true) {
-        Exception failure;
-        Request request = requests.apply(timeoutCount);
-        try {
-          return transport.sendRequest(locator.findLeaderUrl(), request, reader);
-        } catch (IOException e) {
-          failure = e;
-        } catch (LinealException e) {
-          if (!isRetryable(e.getCode(), request)) {
-            throw e;
-          }
-          failure = e;
-        }
-        locator.invalidateLeader();
-        // A leader that times out but passes the next probe is only busy, as with a large plan.
-        if (failure instanceof SocketTimeoutException) {
-          timeoutCount++;
-          firstFailureNanos = null;
-        }
-        if (firstFailureNanos == null
-            || !requests.apply(timeoutCount).path().equals(request.path())) {
-          firstFailureNanos = System.nanoTime();
-        } else if (System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
-          throw createUnavailableError(remedy, failure);
-        }
-        Thread.sleep(RETRY_DELAY_MILLIS);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw createUnavailableError(remedy, e);
+      return sendWithRetries(
+          request, waitMillis, body -> HttpTransport.readJson(body, JobStatus.class));
+    } catch (LinealException e) {
+      // Any other code would read as the job's own failure.
+      throw e.getCode().getCategory() == ErrorCode.Category.USAGE
+          ? e
+          : JobService.createUnknownOutcomeError(jobId, e);
     }
   }
 
-  /** A store error of a submit concerns its inputs; that of a read concerns history or results. */
-  private static boolean isRetryable(ErrorCode code, Request request) {
-    return code == ErrorCode.NOT_LEADER
-        || (code == ErrorCode.STORE_UNAVAILABLE && request.method().equals("GET"));
+  /** {@code waitMillis} is the time for which the request asks the leader to delay its response. */
+  private <T> T sendWithRetries(Request request, long waitMillis, BodyReader<T> reader) {
+    return new RetryPolicy(retryTimeout, RetryPolicy.MIN_RESPONSE_TIMEOUT, RETRYABLE_CODES)
+        .runAttempts(
+            () -> 0, timeout -> sendRequest(request, timeout.plusMillis(waitMillis), reader));
   }
 
-  private LinealException createUnavailableError(@Nullable String remedy, Exception cause) {
-    return new LinealException(
-        remedy == null ? ErrorCode.COORDINATOR_UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
-        "No leader answered within %d s (%s); %s"
-            .formatted(
-                retryTimeout.toSeconds(),
-                cause.getMessage(),
-                Objects.requireNonNullElse(remedy, "check the URL and that a coordinator runs")),
-        cause);
+  private <T> T sendRequest(Request request, Duration timeout, BodyReader<T> reader)
+      throws IOException, InterruptedException {
+    // Since the last probe, another process can have taken the port, and must not get a script.
+    Endpoint leader =
+        request.body() == null ? locator.findLeader() : locator.probeLeader(_ -> true);
+    try {
+      return transport.sendRequest(leader, request, timeout, () -> {}, reader);
+    } catch (IOException | LinealException e) {
+      locator.invalidateLeader();
+      throw e;
+    }
+  }
+
+  private static String readText(InputStream body) throws IOException {
+    return new String(body.readAllBytes(), StandardCharsets.UTF_8);
   }
 
   private static String getJobPath(String jobId) {
