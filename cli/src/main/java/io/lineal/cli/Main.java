@@ -1,5 +1,7 @@
 package io.lineal.cli;
 
+import io.lineal.core.error.LinealException;
+import io.lineal.cli.output.TerminalText;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
 import io.lineal.cli.command.CoordinatorCommand;
@@ -56,6 +58,8 @@ public final class Main {
           ReferenceCommand.class,
           CompletionCommand.class);
 
+  private static final List<String> JOB_COMMAND_NAMES = List.of("run", "query", "explain");
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -71,6 +75,9 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && JOB_COMMAND_NAMES.contains(arguments[0])) {
+      Termination.catchSignals();
+    }
     ClientOptions.preloadClient(arguments);
     Termination.exitProcess(executeCommand(arguments));
   }
@@ -88,7 +95,30 @@ public final class Main {
             .toList();
     CommandLine commandLine = createCommandLine(named.isEmpty() ? COMMANDS : named);
     Logging.configureLogging(Level.WARNING);
-    return commandLine.execute(arguments);
+    try {
+      int exitCode = commandLine.execute(arguments);
+      if (exitCode == ExitCodes.SUCCESS) {
+        TerminalText.checkOutput();
+      }
+      return exitCode;
+    } catch (LinealException | Error e) {
+      return ExitCodes.reportFailure(e);
+    }
+  }
+
+  private static int handleUsageError(CommandLine.ParameterException error, String[] arguments) {
+    System.err.printf(
+        "%s%nRun '%s --help' for usage.%n",
+        error.getMessage(), error.getCommandLine().getCommandSpec().qualifiedName());
+    // The parser has stopped at the error, which can precede --report.
+    CommandLine lenient = createCommandLine(List.of(RunCommand.class));
+    CommandLine run = lenient.getSubcommands().values().iterator().next();
+    lenient.getCommandSpec().parser().collectErrors(true);
+    run.getCommandSpec().parser().collectErrors(true);
+    if (lenient.parseArgs(arguments).hasSubcommand()) {
+      run.<RunCommand>getCommand().reportUsageError(String.valueOf(error.getMessage()));
+    }
+    return ExitCodes.USAGE;
   }
 
   /** Returns the model of all commands. */
@@ -106,13 +136,7 @@ public final class Main {
         .registerConverter(Duration.class, Converters::parseDuration)
         .registerConverter(InetSocketAddress.class, Addresses::parseAddress)
         .setDefaultValueProvider(new ConfigurationFile(() -> main.configurationFile))
-        .setParameterExceptionHandler(
-            (error, _) -> {
-              System.err.printf(
-                  "%s%nRun '%s --help' for usage.%n",
-                  error.getMessage(), error.getCommandLine().getCommandSpec().qualifiedName());
-              return ExitCodes.USAGE;
-            })
+        .setParameterExceptionHandler(Main::handleUsageError)
         .setExecutionExceptionHandler((error, _, _) -> ExitCodes.reportFailure(error));
   }
 }

@@ -49,9 +49,9 @@ class LinealClientTest {
   void findsTheLeaderThroughAStandby() throws IOException {
     String leaderUrl =
         startServer(
-            new Readiness(true, List.of()),
+            new Readiness(true, List.of(), "cluster", "coordinator", 0, null),
             exchange -> sendJson(exchange, 200, createStatus(null)));
-    String standbyUrl = startServer(new Readiness(false, List.of(leaderUrl)), HttpExchange::close);
+    String standbyUrl = startServer(new Readiness(false, List.of(leaderUrl), "cluster", "coordinator", 0, null), HttpExchange::close);
 
     assertThat(new LinealClient(List.of(standbyUrl + "/"), null).getJobStatus("job").state())
         .isEqualTo(JobState.SUCCEEDED);
@@ -93,7 +93,7 @@ class LinealClientTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
         .hasMessageContaining("nightly-7");
 
-    String standbyUrl = startServer(new Readiness(false, List.of()), HttpExchange::close);
+    String standbyUrl = startServer(new Readiness(false, List.of(), "cluster", "coordinator", 0, null), HttpExchange::close);
     assertThatThrownBy(
             () ->
                 new LinealClient(List.of(standbyUrl), null, null, Duration.ofMillis(300))
@@ -243,7 +243,7 @@ class LinealClientTest {
   }
 
   private String startLeader(HttpHandler apiHandler) throws IOException {
-    return startServer(new Readiness(true, List.of()), apiHandler);
+    return startServer(new Readiness(true, List.of(), "cluster", "coordinator", 0, null), apiHandler);
   }
 
   private String startServer(Readiness readiness, HttpHandler apiHandler) throws IOException {

@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import io.lineal.coordinator.election.ClusterIds;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
@@ -60,7 +61,7 @@ public final class Coordinator implements AutoCloseable {
       controlServer =
           new ControlServer(config.controlAddress(), config.workerSecurity(), config.standalone());
       closeActions.push(controlServer::close);
-      ApiServer apiServer = config.http() == null ? null : new ApiServer(config.http());
+      ApiServer apiServer = config.http() == null ? null : new ApiServer(config.http(), context.coordinatorId());
       url = apiServer == null ? null : apiServer.getUrl();
       if (apiServer != null) {
         closeActions.push(apiServer::close);
@@ -70,7 +71,7 @@ public final class Coordinator implements AutoCloseable {
       closeActions.push(leadership::close);
       jobService = new LocalJobService(config, context, leadership);
       if (apiServer != null) {
-        apiServer.startServing(new Backend());
+        apiServer.startServing(new Backend(ClusterIds.readOrCreateId(store, context.layout())));
       }
     } catch (RuntimeException e) {
       close();
@@ -147,6 +148,12 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private final class Backend implements ApiBackend {
+    private final String clusterId;
+
+    Backend(String clusterId) {
+      this.clusterId = clusterId;
+    }
+
     @Override
     public JobService getJobService() {
       return jobService;
@@ -158,7 +165,11 @@ public final class Coordinator implements AutoCloseable {
           isLeader(),
           leadership.listCoordinators().stream()
               .map(ClusterStatus.CoordinatorStatus::url)
-              .toList());
+              .toList(),
+          clusterId,
+          context.coordinatorId(),
+          System.currentTimeMillis(),
+          null);
     }
 
     @Override

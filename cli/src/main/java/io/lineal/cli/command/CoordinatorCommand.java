@@ -147,10 +147,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Lets this user's commands find the generated token by the URL, until this process exits. They
-   * would otherwise send it to whichever process listens on the port next.
-   */
+  /** Lets this user's commands find the generated token by the URL, until this process exits. */
   private static void publishToken(String url, InetSocketAddress bindAddress, Secret token) {
     Set<String> urls = new HashSet<>(Set.of(url));
     if (bindAddress.getAddress().isAnyLocalAddress()) {

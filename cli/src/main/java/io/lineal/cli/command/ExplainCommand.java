@@ -1,7 +1,7 @@
 package io.lineal.cli.command;
 
+import java.util.List;
 import io.lineal.cli.ExitCodes;
-import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
 import io.lineal.cli.option.TextFiles;
@@ -41,14 +41,15 @@ public final class ExplainCommand implements Callable<Integer> {
       System.out.println(engineOptions.explainJob(request, format));
       return ExitCodes.SUCCESS;
     }
-    try (Engine engine = engineOptions.openEngine(request.warehouse())) {
-      JobStatus status = engine.runJob(request, _ -> {});
-      if (format == ExplainFormat.JSON) {
-        TerminalText.printJson(status);
-      } else {
-        System.out.println(engine.getJobService().getAnalyzedPlan(status.jobId()));
-      }
-      return ExitCodes.reportOutcome(status);
-    }
+    return engineOptions.runWithEngine(
+        request.warehouse(),
+        engine -> {
+          JobStatus status = engine.runJob(request, _ -> {});
+          ExitCodes.OutputWriter writer =
+              format == ExplainFormat.JSON
+                  ? () -> TerminalText.printJson(status)
+                  : () -> System.out.println(engine.getJobService().getAnalyzedPlan(status.jobId()));
+          return ExitCodes.reportOutcome(status, List.of(writer));
+        });
   }
 }

@@ -43,30 +43,28 @@ public final class JobCommand {
   }
 
   @Command(name = "submit", description = "Submits a script and prints its job id.")
-  void submitJob(
+  int submitJob(
       @Parameters(paramLabel = "JOB.sql") Path sqlFile,
       @Mixin JobOptions job,
-      @Mixin CommonOptions options)
-      throws IOException {
+      @Mixin CommonOptions options) {
     JobStatus status =
         Engine.submitJob(
             options.client.createClient(), job.createRequest(TextFiles.readText(sqlFile)));
-    options.printStatus(status, status.jobId() + "\n");
+    return ExitCodes.reportSubmit(
+        status.jobId(), () -> options.printStatus(status, status.jobId() + "\n"));
   }
 
   @Command(
       name = "wait",
       description =
           "Waits for a job and exits with its exit code. A signal leaves the job running.")
-  int waitForJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options)
-      throws IOException {
+  int waitForJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options) {
     JobStatus status =
         options
             .client
             .createClient()
             .followJob(jobId, Engine.PROGRESS_INTERVAL, new ProgressPrinter());
-    options.printStatus(status, "");
-    return ExitCodes.reportOutcome(status);
+    return ExitCodes.reportOutcome(status, List.of(() -> options.printStatus(status, "")));
   }
 
   @Command(name = "status", description = "Prints a job's state and stages.")
@@ -86,7 +84,7 @@ public final class JobCommand {
       throws IOException {
     JobService service = options.client.createClient();
     JobStatus status =
-        service.followJob(service.cancelJob(jobId).jobId(), Engine.PROGRESS_INTERVAL, _ -> {});
+        service.followJob(service.cancelJob(jobId), Engine.PROGRESS_INTERVAL, _ -> {});
     options.printStatus(status, status.state() + "\n");
   }
 

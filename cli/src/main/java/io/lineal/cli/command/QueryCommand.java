@@ -1,7 +1,8 @@
 package io.lineal.cli.command;
 
+import io.lineal.client.JobService;
+import java.util.List;
 import io.lineal.cli.ExitCodes;
-import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
 import io.lineal.cli.option.TextFiles;
@@ -67,14 +68,16 @@ public final class QueryCommand implements Callable<Integer> {
   }
 
   private int runQuery(JobRequest request, boolean analyze) throws IOException {
-    try (Engine engine = engineOptions.openEngine(null)) {
-      JobStatus status = engine.runJob(request, _ -> {});
-      if (analyze) {
-        System.out.println(engine.getJobService().getAnalyzedPlan(status.jobId()));
-      } else {
-        ResultPrinter.printResult(engine.getJobService(), request, status, format);
-      }
-      return ExitCodes.reportOutcome(status);
-    }
+    return engineOptions.runWithEngine(
+        null,
+        engine -> {
+          JobStatus status = engine.runJob(request, _ -> {});
+          JobService service = engine.getJobService();
+          ExitCodes.OutputWriter writer =
+              analyze
+                  ? () -> System.out.println(service.getAnalyzedPlan(status.jobId()))
+                  : () -> ResultPrinter.printResult(service, request, status, format);
+          return ExitCodes.reportOutcome(status, List.of(writer));
+        });
   }
 }

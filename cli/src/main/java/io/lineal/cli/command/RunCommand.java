@@ -1,7 +1,10 @@
 package io.lineal.cli.command;
 
+import io.lineal.cli.output.ReportFile;
+import io.lineal.cli.Termination;
+import io.lineal.client.JobService;
+import java.util.List;
 import io.lineal.cli.ExitCodes;
-import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
 import io.lineal.cli.option.TextFiles;
@@ -9,16 +12,11 @@ import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ResultFormat;
 import io.lineal.cli.output.ResultPrinter;
 import io.lineal.client.JobRequest;
-import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
-import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,52 +37,46 @@ public final class RunCommand implements Callable<Integer> {
   @Nullable Path reportFile;
 
   @Override
-  public Integer call() throws IOException {
-    // Opened first: an unwritable file is refused before the job commits, and no old report stays.
-    try (OutputStream report = openReport()) {
-      boolean reported = false;
-      try {
-        JobRequest request = job.createRequest(TextFiles.readText(sqlFile));
-        try (Engine engine = engineOptions.openEngine(request.warehouse())) {
-          JobStatus status = engine.runJob(request, new ProgressPrinter());
-          writeReport(report, status);
-          reported = true;
-          ResultPrinter.printResult(engine.getJobService(), request, status, ResultFormat.TABLE);
-          return ExitCodes.reportOutcome(status);
-        }
-      } catch (LinealException e) {
-        if (!reported) {
-          writeReport(report, describeFailure(e));
-        }
-        throw e;
-      }
+  public Integer call() {
+    ReportFile report = new ReportFile(reportFile);
+    Termination.setAbortListener(report::writeFailure);
+    try {
+      JobRequest request = job.createRequest(TextFiles.readText(sqlFile));
+      return engineOptions.runWithEngine(
+          request.warehouse(),
+          engine -> {
+            JobStatus status = engine.runJob(request, new ProgressPrinter());
+            return ExitCodes.reportOutcome(
+                status,
+                List.of(
+                    () -> report.writeStatus(status),
+                    () -> printResult(engine.getJobService(), request, status)));
+          });
+    } catch (IOException | RuntimeException | Error e) {
+      LinealException failure = ExitCodes.translateFailure(e);
+      report.writeFailure(failure);
+      throw failure;
     }
   }
 
-  private static Map<String, Object> describeFailure(LinealException failure) {
-    String state =
-        failure.getCode() == ErrorCode.OUTCOME_UNKNOWN ? "UNKNOWN" : JobState.FAILED.name();
-    return Map.of(
-        "state",
-        state,
-        "error_code",
-        failure.getCode(),
-        "error_message",
-        String.valueOf(failure.getMessage()));
+  /** Replaces the report of an earlier run, when the options of this one are invalid. */
+  public void reportUsageError(String message) {
+    if (reportFile != null && ReportFile.isReport(reportFile)) {
+      new ReportFile(reportFile)
+          .writeFailure(new LinealException(ErrorCode.INVALID_ARGUMENT, message));
+    }
   }
 
-  private static void writeReport(OutputStream report, Object content) throws IOException {
-    report.write(Serialization.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(content));
-  }
-
-  private OutputStream openReport() {
+  private static void printResult(JobService service, JobRequest request, JobStatus status)
+      throws IOException {
     try {
-      return reportFile == null
-          ? OutputStream.nullOutputStream()
-          : Files.newOutputStream(reportFile);
-    } catch (IOException e) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT, "Cannot write --report " + reportFile + ": " + e, e);
+      ResultPrinter.printResult(service, request, status, ResultFormat.TABLE);
+    } catch (LinealException e) {
+      // A repeated run reports the outcome of the first, which has printed the rows.
+      if (e.getCode() != ErrorCode.RESULT_UNAVAILABLE || !status.attached()) {
+        throw e;
+      }
+      System.err.println("The rows of the earlier job's query are no longer stored.");
     }
   }
 }

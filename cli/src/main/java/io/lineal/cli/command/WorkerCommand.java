@@ -100,7 +100,7 @@ public final class WorkerCommand implements Callable<Integer> {
             drainTimeout);
     try (Stores store = Stores.create();
         Worker worker = Worker.startWorker(config, store)) {
-      Termination.addSignalAction(worker::drainAndClose);
+      Termination.addSignalAction(worker::drainAndClose, drainTimeout);
       if (supervised) {
         ChildProcesses.exitWithParent();
       }

@@ -1,10 +1,11 @@
 package io.lineal.cli.launch;
 
+import io.lineal.core.task.Cancellation;
+import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Termination;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,23 +30,32 @@ public interface Engine extends AutoCloseable {
     return status;
   }
 
-  /** Runs a job to its end. SIGINT and SIGTERM cancel it. */
+  /**
+   * Runs a job to its end. SIGINT and SIGTERM withdraw its submit, or cancel it. Once the job
+   * exists, every error is OUTCOME_UNKNOWN.
+   */
   default JobStatus runJob(JobRequest request, Consumer<JobStatus> listener) {
     JobService service = getJobService();
     CompletableFuture<String> jobId = new CompletableFuture<>();
-    Termination.addSignalAction(() -> service.cancelJob(jobId.join()));
-    jobId.complete(submitJob(service, request).jobId());
+    Termination.addSignalAction(() -> cancelJob(service, jobId.join()));
+    JobStatus status =
+        Cancellation.runWithCheck(Termination::checkSignal, () -> submitJob(service, request));
+    jobId.complete(status.jobId());
     try {
-      return service.followJob(jobId.join(), PROGRESS_INTERVAL, listener);
+      JobStatus finalStatus = service.followJob(status, PROGRESS_INTERVAL, listener);
+      return status.attached() ? finalStatus.markAttached() : finalStatus;
     } catch (LinealException e) {
-      // The job exists, so a refused or failed status request is not its failure.
-      throw e.getCode() == ErrorCode.OUTCOME_UNKNOWN
-          ? e
-          : new LinealException(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "Cannot follow job %s, which may still commit: %s"
-                  .formatted(jobId.join(), e.getMessage()),
-              e);
+      throw e;
+    } catch (RuntimeException | Error e) {
+      throw JobService.createUnknownOutcomeError(status.jobId(), ExitCodes.translateFailure(e));
+    }
+  }
+
+  private static void cancelJob(JobService service, String jobId) {
+    try {
+      service.cancelJob(jobId);
+    } catch (LinealException e) {
+      System.err.println("Cannot cancel job " + jobId + ": " + e.getMessage());
     }
   }
 

@@ -152,7 +152,7 @@ public record LocalCluster(Path directory) {
             .map(LocalCredentials::token)
             .orElse(null);
     try {
-      return Optional.of(new LinealClient(state.getUrls(), token, tls, timeout).getClusterStatus());
+      return Optional.of(LinealClient.createWithTokenSupplier(state.getUrls(), () -> token, tls, timeout).getClusterStatus());
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.COORDINATOR_UNAVAILABLE) {
         throw e;

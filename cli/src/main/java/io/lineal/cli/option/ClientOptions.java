@@ -1,5 +1,7 @@
 package io.lineal.cli.option;
 
+import io.lineal.client.TokenProof;
+import java.util.ArrayList;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
@@ -35,7 +37,7 @@ public final class ClientOptions {
       names = "--retry-timeout",
       paramLabel = "DURATION",
       defaultValue = "60s",
-      description = "How long to wait for a leader before giving up.")
+      description = "How long to wait for a leader, or for its response, before giving up.")
   Duration retryTimeout = Duration.ZERO;
 
   @Mixin SecurityOptions security = new SecurityOptions();
@@ -57,9 +59,10 @@ public final class ClientOptions {
     }
   }
 
-  /** Initializes what the JSON parser, the submission key and the status table need. */
+  /** Initializes what the JSON parser, the submission key, the proof and the status table need. */
   private static void initializeJdkClasses() {
     var _ = String.format(Locale.ROOT, "%.1f %s %,d", BigDecimal.ONE, UUID.randomUUID(), 1000);
+    var _ = new TokenProof(COORDINATOR_OPTION).createChallenge("");
   }
 
   public boolean hasCoordinator() {
@@ -76,17 +79,14 @@ public final class ClientOptions {
     if (token != null) {
       return new LinealClient(coordinatorUrls, token.revealText(), tls, retryTimeout);
     }
-    LocalCredentials local = LocalCredentials.findAnyCredentials(coordinatorUrls).orElse(null);
-    if (local != null) {
-      List<String> allUrls =
-          Stream.concat(local.urls().stream(), coordinatorUrls.stream()).toList();
-      return new LinealClient(allUrls, local.token(), tls, retryTimeout);
-    }
+    List<String> allUrls = new ArrayList<>(coordinatorUrls);
+    LocalCredentials.findAnyCredentials(coordinatorUrls)
+        .ifPresent(local -> allUrls.addAll(local.urls()));
     // A coordinator that is still starting saves its token later.
     return LinealClient.createWithTokenSupplier(
-        coordinatorUrls,
+        allUrls,
         () ->
-            LocalCredentials.findAnyCredentials(coordinatorUrls)
+            LocalCredentials.findAnyCredentials(allUrls)
                 .map(LocalCredentials::token)
                 .orElse(null),
         tls,

@@ -1,5 +1,7 @@
 package io.lineal.cli.option;
 
+import java.util.function.ToIntFunction;
+import io.lineal.cli.Termination;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.launch.StandaloneEngine;
@@ -46,8 +48,25 @@ public final class EngineOptions {
           ErrorCode.INVALID_ARGUMENT,
           "--coordinator cannot be combined with --workers or --worker-memory");
     }
+    Termination.detachOnHangup();
     JobService service = client.createClient();
     return () -> service;
+  }
+
+  /** Returns the exit code of {@code command}, which a failure to stop the engine cannot change. */
+  public int runWithEngine(@Nullable String warehouse, ToIntFunction<Engine> command)
+      throws IOException {
+    Termination.checkSignal();
+    Engine engine = openEngine(warehouse);
+    try {
+      return command.applyAsInt(engine);
+    } finally {
+      try {
+        engine.close();
+      } catch (IOException | RuntimeException e) {
+        System.err.println("Cannot delete the run's temporary files: " + e);
+      }
+    }
   }
 
   /** Plans a job for the engine, without starting one. */

@@ -8,8 +8,6 @@ import io.lineal.client.JobStatus;
 import io.lineal.client.ResultJson;
 import io.lineal.core.Serialization;
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
@@ -75,11 +73,6 @@ public final class ResultPrinter {
       case JSON -> printer.printJson();
     }
     printer.output.flush();
-    if (System.out.checkError()) {
-      throw new LinealException(
-          ErrorCode.DISK_FULL,
-          "Standard output is closed or its disk is full, so the result is incomplete");
-    }
   }
 
   private void printTable() {

@@ -1,5 +1,7 @@
 package io.lineal.cli.output;
 
+import io.lineal.core.error.LinealException;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.Serialization;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,6 +58,15 @@ public final class TerminalText {
                         .stripTrailing()
                     + "\n")
         .collect(Collectors.joining());
+  }
+
+  /** Throws if a write to standard output has failed, which {@code System.out} only records. */
+  public static void checkOutput() {
+    if (System.out.checkError()) {
+      throw new LinealException(
+          ErrorCode.DISK_FULL,
+          "Standard output is closed or its disk is full, so the output is incomplete");
+    }
   }
 
   public static void printJson(Object value) throws IOException {

@@ -9,7 +9,6 @@ import io.lineal.client.ResultJson;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.task.Cancellation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,7 +21,7 @@ import java.util.Objects;
 final class ApiRoutes {
   private static final String API = "/api/v1";
   private static final String JOB = API + "/jobs/{job_id}";
-  private static final long MAX_WAIT_MILLIS = 60_000;
+  static final long MAX_WAIT_MILLIS = 60_000;
   private static final int MAX_LIST_LIMIT = 1000;
   private static final Map<String, String> CONTENT_TYPES =
       Map.of(
@@ -34,15 +33,17 @@ final class ApiRoutes {
 
   private final ApiBackend backend;
   private final JobService jobs;
+  private final RequestGuard guard;
 
-  ApiRoutes(ApiBackend backend) {
+  ApiRoutes(ApiBackend backend, RequestGuard guard) {
+    this.guard = guard;
     this.backend = backend;
     this.jobs = backend.getJobService();
   }
 
   List<Route> createRoutes() {
     return List.of(
-        new Route("POST", API + "/jobs", Access.TOKEN, this::submitJob),
+        new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(jobs)),
         new Route("GET", API + "/jobs", Access.TOKEN, this::listJobs),
         new Route("GET", JOB, Access.TOKEN, this::waitForJob),
         new Route(
@@ -82,22 +83,6 @@ final class ApiRoutes {
             (exchange, _) -> sendResource(exchange, "openapi.yaml")),
         new Route("GET", "/", Access.PUBLIC, this::sendIndex),
         new Route("GET", "/ui/{file}", Access.PUBLIC, ApiRoutes::sendResource));
-  }
-
-  private void submitJob(Exchange exchange, String unused) throws IOException {
-    JobRequest request = exchange.readJsonBody(JobRequest.class);
-    // The JDK's server does not report a closed connection, so a client says how long it waits.
-    long timeoutMillis =
-        exchange.getLongParameter("planning_timeout_millis", Integer.MAX_VALUE, Integer.MAX_VALUE);
-    long startNanos = System.nanoTime();
-    Runnable checkTimeout =
-        () -> {
-          if (Duration.ofNanos(System.nanoTime() - startNanos).toMillis() > timeoutMillis) {
-            throw new LinealException(
-                ErrorCode.CANCELLED, "Planning exceeded planning_timeout_millis=" + timeoutMillis);
-          }
-        };
-    exchange.sendJson(200, Cancellation.runWithCheck(checkTimeout, () -> jobs.submitJob(request)));
   }
 
   private void listJobs(Exchange exchange, String unused) throws IOException {
@@ -156,7 +141,7 @@ final class ApiRoutes {
   }
 
   private void sendReadiness(Exchange exchange, String unused) throws IOException {
-    Readiness readiness = backend.getReadiness();
+    Readiness readiness = guard.addProof(exchange, backend.getReadiness());
     exchange.sendJson(readiness.leader() ? 200 : 503, readiness);
   }
 

@@ -34,17 +34,19 @@ public final class ApiServer implements AutoCloseable {
   private final String url;
 
   /** Binds the port; requests wait until {@link #startServing}. */
-  public ApiServer(CoordinatorConfig.Http config) {
+  public ApiServer(CoordinatorConfig.Http config, String coordinatorId) {
     InetSocketAddress address = Addresses.resolveAddress(config.address());
     config.clientSecurity().checkBindAddress(address);
     SSLContext tls = config.clientSecurity().tls();
     server = bindServer(address, tls);
-    guard = new RequestGuard(config.getToken(), address.getAddress().isLoopbackAddress());
     url =
         (tls == null ? "http://" : "https://")
             + Addresses.formatAddress(
                 InetSocketAddress.createUnresolved(
                     config.advertisedHost(), server.getAddress().getPort()));
+    guard =
+        new RequestGuard(
+            config.getToken(), coordinatorId, url, address.getAddress().isLoopbackAddress());
   }
 
   public String getUrl() {
@@ -52,7 +54,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   public void startServing(ApiBackend backend) {
-    List<Route> routes = new ApiRoutes(backend).createRoutes();
+    List<Route> routes = new ApiRoutes(backend, guard).createRoutes();
     server.createContext("/", exchange -> serveRequest(exchange, routes, backend));
     server.setExecutor(Thread::startVirtualThread);
     server.start();

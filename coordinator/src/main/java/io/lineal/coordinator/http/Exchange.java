@@ -1,5 +1,6 @@
 package io.lineal.coordinator.http;
 
+import java.net.InetSocketAddress;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -33,6 +34,10 @@ final class Exchange {
 
   String getMethod() {
     return exchange.getRequestMethod();
+  }
+
+  InetSocketAddress getLocalAddress() {
+    return exchange.getLocalAddress();
   }
 
   String getPath() {

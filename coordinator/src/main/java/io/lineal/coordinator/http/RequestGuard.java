@@ -1,5 +1,12 @@
 package io.lineal.coordinator.http;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import io.lineal.protocol.Addresses;
+import io.lineal.client.TokenProof;
+import io.lineal.client.Readiness;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
@@ -12,11 +19,36 @@ final class RequestGuard {
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1]|\\[0:0:0:0:0:0:0:1])(:\\d+)?");
 
   private final Secret token;
+  private final TokenProof tokenProof;
+  private final Secret processToken;
+  private final String advertisedUrl;
   private final boolean listensOnLoopback;
 
-  RequestGuard(Secret token, boolean listensOnLoopback) {
+  RequestGuard(
+      Secret token, String coordinatorId, String advertisedUrl, boolean listensOnLoopback) {
     this.token = token;
+    this.tokenProof = new TokenProof(token.revealText());
+    this.processToken = new Secret(tokenProof.deriveProcessToken(coordinatorId));
+    this.advertisedUrl = advertisedUrl;
     this.listensOnLoopback = listensOnLoopback;
+  }
+
+  /** Answers the request's challenge, if it names a URL at which this process itself listens. */
+  Readiness addProof(Exchange exchange, Readiness readiness) {
+    String challenge = exchange.getHeader(TokenProof.CHALLENGE_HEADER);
+    if (challenge == null) {
+      return readiness;
+    }
+    String prefix = advertisedUrl.substring(0, advertisedUrl.indexOf("//") + 2);
+    InetSocketAddress local = exchange.getLocalAddress();
+    String host = local.getAddress().getHostAddress();
+    Set<String> urls = new HashSet<>(Set.of(advertisedUrl));
+    urls.add(
+        prefix + Addresses.formatAddress(InetSocketAddress.createUnresolved(host, local.getPort())));
+    if (local.getAddress().equals(InetAddress.getLoopbackAddress())) {
+      urls.add(prefix + "localhost:" + local.getPort());
+    }
+    return readiness.withProof(tokenProof.answerChallenge(challenge, urls, readiness));
   }
 
   void checkRequest(Exchange exchange, Access access) {
@@ -28,7 +60,7 @@ final class RequestGuard {
       checkSameOrigin(exchange);
     } else if (authorization == null
         || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-        || !token.matchesText(authorization.substring(BEARER_PREFIX.length()).strip())) {
+        || !isValidToken(authorization.substring(BEARER_PREFIX.length()).strip())) {
       exchange.setHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(
           401,
@@ -36,6 +68,10 @@ final class RequestGuard {
           "The client token is %s; set LINEAL_TOKEN or --token-file, or send 'Authorization: Bearer TOKEN'"
               .formatted(authorization == null ? "missing" : "wrong"));
     }
+  }
+
+  private boolean isValidToken(String text) {
+    return token.matchesText(text) || processToken.matchesText(text);
   }
 
   /**

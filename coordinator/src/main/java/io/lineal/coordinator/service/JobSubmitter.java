@@ -1,6 +1,8 @@
 package io.lineal.coordinator.service;
 
+import io.lineal.core.task.Cancellation;
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.JobPlanner;
 import io.lineal.coordinator.history.JobAttachment;
@@ -100,6 +102,7 @@ final class JobSubmitter {
 
   /** The leader is needed only after planning, during which a standalone term is still starting. */
   private JobRecord planAndSubmit(JobRequest request, Supplier<Leader> leaderSupplier) {
+    Cancellation.checkCancelled();
     Instant submitTime = Instant.now();
     long startCpuNanos = CpuMeter.readProcessCpuNanos();
     List<String> jarUris =
@@ -122,11 +125,17 @@ final class JobSubmitter {
             submission,
             startCpuNanos,
             () -> {
+              Cancellation.checkCancelled();
               if (submission.submissionKey() != null) {
                 leadership.reserveKey(submission.submissionKey(), submission.jobId());
               }
             });
-    return Objects.requireNonNull(leader.findJob(jobId));
+    try {
+      return Objects.requireNonNull(leader.findJob(jobId));
+    } catch (LinealException e) {
+      // A client takes any other error as a refusal of the submit.
+      throw e.getCode() == ErrorCode.NOT_LEADER ? e : JobService.createUnknownOutcomeError(jobId, e);
+    }
   }
 
   private static String digestRequest(JobRequest request) {

@@ -42,7 +42,7 @@ class DocumentationTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ApiBackend.class}, (_, _, _) -> null);
     List<Route> routes =
-        new ApiRoutes(backend)
+        new ApiRoutes(backend, null)
             .createRoutes().stream()
                 .filter(route -> !route.pathTemplate().matches("/|/ui/.*|.*openapi.yaml"))
                 .toList();

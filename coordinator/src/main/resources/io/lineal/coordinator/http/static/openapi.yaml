@@ -12,8 +12,11 @@ paths:
       summary: Plans a job and returns once it is durable, or returns the job that has the submission key.
       parameters:
         - { name: planning_timeout_millis, in: query, description: Ends the planning unless a later request has the same submission key., schema: { type: integer, minimum: 0, maximum: 2147483647 } }
+        - { name: wait_millis, in: query, description: Returns 202 if the submit takes longer. Needs a submission key., schema: { type: integer, minimum: 0, maximum: 60000 } }
+        - { name: submit_id, in: query, description: A random number. A request with planning_timeout_millis=0 ends the planning of all that have its number., schema: { type: integer, minimum: 0, maximum: 999999999999999999 } }
       requestBody: { $ref: "#/components/requestBodies/JobRequest" }
       responses:
+        "202": { description: The submit continues. Repeat the request. }
         "200": { $ref: "#/components/responses/JobStatus" }
         default: { $ref: "#/components/responses/Error" }
     get:
@@ -108,6 +111,8 @@ paths:
       operationId: getHealth
       summary: Succeeds on a leader and on a standby.
       security: []
+      parameters:
+        - { name: Lineal-Challenge, in: header, description: Asks for a proof that the coordinator has the client token., schema: { type: string } }
       responses:
         "200": { $ref: "#/components/responses/Text" }
   /ready:
@@ -297,6 +302,10 @@ components:
       properties:
         leader: { type: boolean }
         coordinator_urls: { type: array, items: { type: string } }
+        cluster_id: { type: string, description: Equal for the coordinators of one state directory. }
+        coordinator_id: { type: string, description: New for each process. }
+        time_millis: { type: integer, description: The clock of this coordinator. }
+        proof: { type: string, description: The answer to a valid challenge. }
     ApiError:
       type: object
       properties:
