@@ -49,7 +49,7 @@ public record JobStatus(
     return copyStatus(cpuSeconds, true);
   }
 
-  JobStatus withAttached(boolean isAttached) {
+  public JobStatus withAttached(boolean isAttached) {
     return copyStatus(cpuSeconds, isAttached);
   }
 

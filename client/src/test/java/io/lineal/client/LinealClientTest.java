@@ -1,5 +1,10 @@
 package io.lineal.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.Gatherers;
+import java.util.concurrent.ConcurrentHashMap;
+import io.lineal.core.error.LinealException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,9 +54,9 @@ class LinealClientTest {
   void findsTheLeaderThroughAStandby() throws IOException {
     String leaderUrl =
         startServer(
-            new Readiness(true, List.of(), "cluster", "coordinator", 0, null),
+            createReadiness(true, "cluster"),
             exchange -> sendJson(exchange, 200, createStatus(null)));
-    String standbyUrl = startServer(new Readiness(false, List.of(leaderUrl), "cluster", "coordinator", 0, null), HttpExchange::close);
+    String standbyUrl = startServer(createReadiness(false, "cluster", leaderUrl), HttpExchange::close);
 
     assertThat(new LinealClient(List.of(standbyUrl + "/"), null).getJobStatus("job").state())
         .isEqualTo(JobState.SUCCEEDED);
@@ -93,7 +98,7 @@ class LinealClientTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
         .hasMessageContaining("nightly-7");
 
-    String standbyUrl = startServer(new Readiness(false, List.of(), "cluster", "coordinator", 0, null), HttpExchange::close);
+    String standbyUrl = startServer(createReadiness(false, "cluster"), HttpExchange::close);
     assertThatThrownBy(
             () ->
                 new LinealClient(List.of(standbyUrl), null, null, Duration.ofMillis(300))
@@ -119,6 +124,168 @@ class LinealClientTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.SQL_SYNTAX)
         .hasMessage("at 1:8");
     assertThat(requestCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"401, ACCESS_DENIED", "429, TOO_MANY_JOBS", "503, STORE_UNAVAILABLE", "400, SQL_INVALID"})
+  void refusalOfAResendLeavesTheOutcomeUnknown(int statusCode, ErrorCode code) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    String url =
+        startLeader(
+            exchange -> {
+              if (requestCount.incrementAndGet() == 1) {
+                exchange.close();
+              } else {
+                sendError(exchange, statusCode, code);
+              }
+            });
+    LinealClient client = new LinealClient(List.of(url), null);
+
+    assertThatThrownBy(() -> client.submitJob(REQUEST))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+    assertThatThrownBy(() -> client.submitJob(REQUEST)).hasFieldOrPropertyWithValue("code", code);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"502, '{\"message\": \"Bad gateway\"}'", "503, null", "200, {}", "200, null"})
+  void resendsASubmitAfterAGatewaysJson(int statusCode, String body) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    String url =
+        startLeader(
+            exchange -> {
+              if (requestCount.incrementAndGet() == 1) {
+                sendBytes(exchange, statusCode, body.getBytes(StandardCharsets.UTF_8));
+              } else {
+                sendJson(exchange, 200, createStatus(null));
+              }
+            });
+
+    assertThat(new LinealClient(List.of(url), null).submitJob(REQUEST).state())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void planningOutlastsTheRetryTimeoutAndKeepsItsError() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    String url =
+        startLeader(
+            exchange -> {
+              if (requestCount.incrementAndGet() < 5) {
+                sendJson(exchange, 202, Map.of());
+              } else {
+                sendError(exchange, 400, ErrorCode.SQL_INVALID);
+              }
+            });
+
+    assertThatThrownBy(
+            () -> new LinealClient(List.of(url), null, null, Duration.ZERO).submitJob(REQUEST))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SQL_INVALID);
+  }
+
+  /** The job's submit time is 0, so a leader's time of 1 means that it precedes the call. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void resendIsAttachedOnlyToAJobThatPrecedesTheCall(long leaderTimeMillis, boolean expected)
+      throws IOException {
+    Map<String, Object> readiness = createReadiness(true, "cluster");
+    readiness.put("time_millis", leaderTimeMillis);
+    AtomicInteger requestCount = new AtomicInteger();
+    String url =
+        startServer(
+            readiness,
+            exchange -> {
+              if (requestCount.incrementAndGet() == 1) {
+                exchange.close();
+              } else {
+                sendJson(exchange, 200, createStatus(null).markAttached());
+              }
+            });
+
+    assertThat(new LinealClient(List.of(url), null).submitJob(REQUEST).attached())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void resendsASubmitToNoOtherCluster() throws IOException {
+    AtomicInteger otherRequestCount = new AtomicInteger();
+    Map<String, Object> otherReadiness = createReadiness(false, "other");
+    String otherUrl =
+        startServer(
+            otherReadiness,
+            exchange -> {
+              otherRequestCount.incrementAndGet();
+              sendJson(exchange, 200, createStatus(null));
+            });
+    Map<String, Object> readiness = createReadiness(true, "cluster", otherUrl);
+    String url =
+        startServer(
+            readiness,
+            exchange -> {
+              readiness.put("leader", false);
+              otherReadiness.put("leader", true);
+              exchange.close();
+            });
+
+    for (List<String> namedUrls : List.of(List.of(url), List.of(url, otherUrl))) {
+      readiness.put("leader", true);
+      otherReadiness.put("leader", false);
+      assertThatThrownBy(
+              () ->
+                  new LinealClient(namedUrls, null, null, Duration.ofMillis(300)).submitJob(REQUEST))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+    }
+    assertThat(otherRequestCount).hasValue(0);
+  }
+
+  @Test
+  void sendsNothingToAServerThatNeitherWasNamedNorHasTheToken() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    String listenerUrl =
+        startLeader(
+            exchange -> {
+              requestCount.incrementAndGet();
+              sendJson(exchange, 200, createStatus(null));
+            });
+    String standbyUrl =
+        startServer(createReadiness(false, "cluster", listenerUrl), HttpExchange::close);
+    Duration timeout = Duration.ofMillis(300);
+
+    for (LinealClient client :
+        List.of(
+            new LinealClient(List.of(standbyUrl), "given", null, timeout),
+            LinealClient.createWithTokenSupplier(
+                List.of(listenerUrl), () -> "generated", null, timeout))) {
+      assertThatThrownBy(() -> client.submitJob(REQUEST)).hasMessageContaining("did not prove");
+    }
+    assertThat(requestCount).hasValue(0);
+  }
+
+  /** The larger script exceeds the socket buffers, so its write blocks. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void givesUpOnALeaderThatAnswersOnlyProbes() throws IOException {
+    LinealClient client = new LinealClient(List.of(startLeader(_ -> {})), null, null, Duration.ZERO);
+    JobRequest largeRequest = new JobRequest("-".repeat(8_000_000), Map.of(), null);
+    List<Runnable> calls =
+        List.of(
+            () -> client.submitJob(REQUEST),
+            () -> client.submitJob(largeRequest),
+            () -> client.getJobStatus("job"),
+            () -> client.explainJob(largeRequest, ExplainFormat.TEXT),
+            () -> client.listJobs(1, null));
+
+    assertThat(
+            calls.stream()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        calls.size(),
+                        call -> catchThrowableOfType(LinealException.class, call::run).getCode())))
+        .containsExactly(
+            ErrorCode.OUTCOME_UNKNOWN,
+            ErrorCode.OUTCOME_UNKNOWN,
+            ErrorCode.OUTCOME_UNKNOWN,
+            ErrorCode.COORDINATOR_UNAVAILABLE,
+            ErrorCode.COORDINATOR_UNAVAILABLE);
   }
 
   @Test
@@ -243,18 +410,30 @@ class LinealClientTest {
   }
 
   private String startLeader(HttpHandler apiHandler) throws IOException {
-    return startServer(new Readiness(true, List.of(), "cluster", "coordinator", 0, null), apiHandler);
+    return startServer(createReadiness(true, "cluster"), apiHandler);
   }
 
-  private String startServer(Readiness readiness, HttpHandler apiHandler) throws IOException {
+  private String startServer(Map<String, Object> readiness, HttpHandler apiHandler) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
-        "/", exchange -> sendJson(exchange, readiness.leader() ? 200 : 503, readiness));
+        "/", exchange -> sendJson(exchange, readiness.get("leader").equals(true) ? 200 : 503, readiness));
     server.createContext("/api", apiHandler);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     servers.add(server);
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private static Map<String, Object> createReadiness(
+      boolean isLeader, String clusterId, String... coordinatorUrls) {
+    return new ConcurrentHashMap<>(
+        Map.of("leader", isLeader, "cluster_id", clusterId, "coordinator_urls", coordinatorUrls));
+  }
+
+  private static void sendError(HttpExchange exchange, int statusCode, ErrorCode code)
+      throws IOException {
+    sendJson(exchange, statusCode, new ApiError(code, code.getCategory(), "refused"));
   }
 
   private static JobStatus createStatus(List<Field> resultSchema) {

@@ -1,5 +1,9 @@
 package io.lineal.coordinator;
 
+import io.lineal.core.Serialization;
+import io.lineal.client.TokenProof;
+import io.lineal.client.Readiness;
+import java.net.URLConnection;
 import static io.lineal.coordinator.TestCluster.ANY_PORT;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.WRITE_SQL;
@@ -67,6 +71,31 @@ class SecurityTest {
             .as(request)
             .isIn(200, 400, 404);
       }
+    }
+  }
+
+  @Test
+  void coordinatorProvesItsTokenOnlyToItsHolderAndForItsOwnUrl() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      Coordinator leader = cluster.startLeader(cluster.createStore());
+      Coordinator standby = cluster.startCoordinator(cluster.createStore());
+      String url = leader.getUrl();
+      String token = cluster.clientSecurity.secret().revealText();
+      TokenProof proof = new TokenProof(token);
+
+      for (String namedUrl : List.of(url.replace("127.0.0.1", "localhost"), standby.getUrl())) {
+        assertThat(
+                LinealClient.createWithTokenSupplier(List.of(namedUrl), () -> token, null, TIMEOUT)
+                    .listJobs(1, null))
+            .isEmpty();
+      }
+      assertThat(fetchReadiness(url, proof.createChallenge(standby.getUrl())).proof()).isNull();
+      assertThat(fetchReadiness(url, new TokenProof("guess").createChallenge(url)).proof()).isNull();
+      String authorization =
+          formatAuthorization(
+              new Secret(proof.deriveProcessToken(fetchReadiness(url, "-").coordinatorId())));
+      assertThat(fetchStatusCode(leader, "GET /api/v1/jobs", authorization)).isEqualTo(200);
+      assertThat(fetchStatusCode(standby, "GET /api/v1/jobs", authorization)).isEqualTo(401);
     }
   }
 
@@ -193,6 +222,12 @@ class SecurityTest {
             .start();
     assertThat(keytool.waitFor()).isZero();
     return TransportSecurity.loadTlsContext(keyStore, "password".toCharArray());
+  }
+
+  private static Readiness fetchReadiness(String url, String challenge) throws IOException {
+    URLConnection connection = URI.create(url + "/ready").toURL().openConnection();
+    connection.setRequestProperty(TokenProof.CHALLENGE_HEADER, challenge);
+    return Serialization.JSON.readValue(connection.getInputStream(), Readiness.class);
   }
 
   private static String formatAuthorization(Secret token) {

@@ -1,5 +1,7 @@
 package io.lineal.cli.command;
 
+import io.lineal.client.JobRequest;
+import io.lineal.cli.Termination;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.ClientOptions;
@@ -47,9 +49,10 @@ public final class JobCommand {
       @Parameters(paramLabel = "JOB.sql") Path sqlFile,
       @Mixin JobOptions job,
       @Mixin CommonOptions options) {
-    JobStatus status =
-        Engine.submitJob(
-            options.client.createClient(), job.createRequest(TextFiles.readText(sqlFile)));
+    JobRequest request = job.createRequest(TextFiles.readText(sqlFile));
+    // The submit notices a signal by itself, and needs only the time to learn its outcome.
+    Termination.addSignalAction(() -> {});
+    JobStatus status = Engine.submitJob(options.client.createClient(), request);
     return ExitCodes.reportSubmit(
         status.jobId(), () -> options.printStatus(status, status.jobId() + "\n"));
   }

@@ -49,7 +49,7 @@ public final class RunCommand implements Callable<Integer> {
             return ExitCodes.reportOutcome(
                 status,
                 List.of(
-                    () -> report.writeStatus(status),
+                    () -> report.writeStatus(status.withAttached(false)),
                     () -> printResult(engine.getJobService(), request, status)));
           });
     } catch (IOException | RuntimeException | Error e) {
@@ -72,8 +72,8 @@ public final class RunCommand implements Callable<Integer> {
     try {
       ResultPrinter.printResult(service, request, status, ResultFormat.TABLE);
     } catch (LinealException e) {
-      // A repeated run reports the outcome of the first, which has printed the rows.
-      if (e.getCode() != ErrorCode.RESULT_UNAVAILABLE || !status.attached()) {
+      // A repeated run reports the commit of the first, which has printed the rows.
+      if (e.getCode() != ErrorCode.RESULT_UNAVAILABLE || !status.attached() || status.outputs().isEmpty()) {
         throw e;
       }
       System.err.println("The rows of the earlier job's query are no longer stored.");

@@ -19,9 +19,13 @@ public interface Engine extends AutoCloseable {
 
   JobService getJobService();
 
-  /** Submits a job, and tells the user if its key made it attach to an earlier one. */
+  /**
+   * Submits a job, and tells the user if its key made it attach to an earlier one. A signal
+   * withdraws the submit.
+   */
   static JobStatus submitJob(JobService service, JobRequest request) {
-    JobStatus status = service.submitJob(request);
+    JobStatus status =
+        Cancellation.runWithCheck(Termination::checkSignal, () -> service.submitJob(request));
     if (status.attached() && request.submissionKey() != null) {
       System.err.printf(
           "Attached to job %s, submitted at %s with the key '%s'. No new job was started.%n",
@@ -31,7 +35,7 @@ public interface Engine extends AutoCloseable {
   }
 
   /**
-   * Runs a job to its end. SIGINT and SIGTERM withdraw its submit, or cancel it. Once the job
+   * Runs a job to its end. SIGINT and SIGTERM cancel it. Once the job
    * exists, every error is OUTCOME_UNKNOWN.
    */
   default JobStatus runJob(JobRequest request, Consumer<JobStatus> listener) {
@@ -39,11 +43,11 @@ public interface Engine extends AutoCloseable {
     CompletableFuture<String> jobId = new CompletableFuture<>();
     Termination.addSignalAction(() -> cancelJob(service, jobId.join()));
     JobStatus status =
-        Cancellation.runWithCheck(Termination::checkSignal, () -> submitJob(service, request));
+submitJob(service, request);
     jobId.complete(status.jobId());
     try {
       JobStatus finalStatus = service.followJob(status, PROGRESS_INTERVAL, listener);
-      return status.attached() ? finalStatus.markAttached() : finalStatus;
+      return finalStatus.withAttached(status.attached());
     } catch (LinealException e) {
       throw e;
     } catch (RuntimeException | Error e) {
