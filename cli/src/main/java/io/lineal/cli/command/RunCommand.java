@@ -1,5 +1,8 @@
 package io.lineal.cli.command;
 
+import io.lineal.cli.option.ConfigurationFile;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import io.lineal.cli.output.ReportFile;
 import io.lineal.cli.Termination;
 import io.lineal.client.JobService;
@@ -30,6 +33,7 @@ public final class RunCommand implements Callable<Integer> {
   @Parameters(paramLabel = "JOB.sql", description = "The script; - reads standard input.")
   Path sqlFile;
 
+  @Spec CommandSpec command;
   @Mixin JobOptions job;
   @Mixin EngineOptions engineOptions;
 
@@ -61,9 +65,16 @@ public final class RunCommand implements Callable<Integer> {
 
   /** Replaces the report of an earlier run, when the options of this one are invalid. */
   public void reportUsageError(String message) {
-    if (reportFile != null && ReportFile.isReport(reportFile)) {
-      new ReportFile(reportFile)
-          .writeFailure(new LinealException(ErrorCode.INVALID_ARGUMENT, message));
+    try {
+      // The parser applies no default after an error.
+      String configured =
+          reportFile == null ? ConfigurationFile.findValue(command, "--report") : null;
+      Path file = configured == null ? reportFile : Path.of(configured);
+      if (file != null && ReportFile.isReport(file)) {
+        new ReportFile(file).writeFailure(new LinealException(ErrorCode.INVALID_ARGUMENT, message));
+      }
+    } catch (LinealException _) {
+      // The configuration or the report is unusable too, which the next run reports.
     }
   }
 
