@@ -1,13 +1,13 @@
 package io.lineal.cli;
 
-import org.jspecify.annotations.Nullable;
 import io.lineal.cli.output.TerminalText;
 import io.lineal.client.JobService;
-import java.util.List;
-import java.io.IOException;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The exit codes of all commands. Once a job exists, only its status gives 1 or 3. */
 public final class ExitCodes {
@@ -25,8 +25,8 @@ public final class ExitCodes {
   private ExitCodes() {}
 
   /**
-   * Runs each of {@code writers}, and then reports the outcome. Lost output is an error, but not one
-   * that invites a second run of a job that has committed or still may.
+   * Runs each of {@code writers}, and then reports the outcome. Lost output is an error, but not
+   * one that invites a second run of a job that has committed or still may.
    */
   public static int reportOutcome(JobStatus status, List<OutputWriter> writers) {
     LinealException failure = runWriters(writers);

@@ -1,7 +1,5 @@
 package io.lineal.cli;
 
-import io.lineal.core.error.LinealException;
-import io.lineal.cli.output.TerminalText;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
 import io.lineal.cli.command.CoordinatorCommand;
@@ -18,7 +16,10 @@ import io.lineal.cli.command.WorkerCommand;
 import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.Converters;
+import io.lineal.cli.option.TextFiles;
+import io.lineal.cli.output.TerminalText;
 import io.lineal.core.Release;
+import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -96,6 +97,7 @@ public final class Main {
     CommandLine commandLine = createCommandLine(named.isEmpty() ? COMMANDS : named);
     Logging.configureLogging(Level.WARNING);
     try {
+      TextFiles.checkArguments(arguments);
       int exitCode = commandLine.execute(arguments);
       if (exitCode == ExitCodes.SUCCESS) {
         TerminalText.checkOutput();
@@ -132,6 +134,7 @@ public final class Main {
     commands.forEach(commandLine::addSubcommand);
     return commandLine
         .setExpandAtFiles(false)
+        .setInterpolateVariables(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Converters::parseDuration)
         .registerConverter(InetSocketAddress.class, Addresses::parseAddress)

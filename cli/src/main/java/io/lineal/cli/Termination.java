@@ -112,7 +112,10 @@ public final class Termination {
                     "The command did not end within %d s of the signal"
                         .formatted(timeout.toSeconds()));
       }
-      if (EXIT_CODE.thenApply(_ -> false).completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS).join()) {
+      if (EXIT_CODE
+          .thenApply(_ -> false)
+          .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS)
+          .join()) {
         abortProcess(reason);
       }
     }
@@ -128,6 +131,7 @@ public final class Termination {
   }
 
   private static LinealException createCancellation() {
-    return new LinealException(ErrorCode.CANCELLED, "A signal ended the command before it started a job");
+    return new LinealException(
+        ErrorCode.CANCELLED, "A signal ended the command before it started a job");
   }
 }

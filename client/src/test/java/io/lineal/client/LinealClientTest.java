@@ -1,12 +1,8 @@
 package io.lineal.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.Gatherers;
-import java.util.concurrent.ConcurrentHashMap;
-import io.lineal.core.error.LinealException;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.sun.net.httpserver.HttpExchange;
@@ -14,6 +10,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.io.ByteArrayOutputStream;
@@ -30,13 +27,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -56,7 +56,8 @@ class LinealClientTest {
         startServer(
             createReadiness(true, "cluster"),
             exchange -> sendJson(exchange, 200, createStatus(null)));
-    String standbyUrl = startServer(createReadiness(false, "cluster", leaderUrl), HttpExchange::close);
+    String standbyUrl =
+        startServer(createReadiness(false, "cluster", leaderUrl), HttpExchange::close);
 
     assertThat(new LinealClient(List.of(standbyUrl + "/"), null).getJobStatus("job").state())
         .isEqualTo(JobState.SUCCEEDED);
@@ -127,7 +128,12 @@ class LinealClientTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"401, ACCESS_DENIED", "429, TOO_MANY_JOBS", "503, STORE_UNAVAILABLE", "400, SQL_INVALID"})
+  @CsvSource({
+    "401, ACCESS_DENIED",
+    "429, TOO_MANY_JOBS",
+    "503, STORE_UNAVAILABLE",
+    "400, SQL_INVALID"
+  })
   void refusalOfAResendLeavesTheOutcomeUnknown(int statusCode, ErrorCode code) throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     String url =
@@ -231,7 +237,8 @@ class LinealClientTest {
       otherReadiness.put("leader", false);
       assertThatThrownBy(
               () ->
-                  new LinealClient(namedUrls, null, null, Duration.ofMillis(300)).submitJob(REQUEST))
+                  new LinealClient(namedUrls, null, null, Duration.ofMillis(300))
+                      .submitJob(REQUEST))
           .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
     }
     assertThat(otherRequestCount).hasValue(0);
@@ -264,7 +271,8 @@ class LinealClientTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void givesUpOnALeaderThatAnswersOnlyProbes() throws IOException {
-    LinealClient client = new LinealClient(List.of(startLeader(_ -> {})), null, null, Duration.ZERO);
+    LinealClient client =
+        new LinealClient(List.of(startLeader(_ -> {})), null, null, Duration.ZERO);
     JobRequest largeRequest = new JobRequest("-".repeat(8_000_000), Map.of(), null);
     List<Runnable> calls =
         List.of(
@@ -413,11 +421,14 @@ class LinealClientTest {
     return startServer(createReadiness(true, "cluster"), apiHandler);
   }
 
-  private String startServer(Map<String, Object> readiness, HttpHandler apiHandler) throws IOException {
+  private String startServer(Map<String, Object> readiness, HttpHandler apiHandler)
+      throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
-        "/", exchange -> sendJson(exchange, readiness.get("leader").equals(true) ? 200 : 503, readiness));
+        "/",
+        exchange ->
+            sendJson(exchange, readiness.get("leader").equals(true) ? 200 : 503, readiness));
     server.createContext("/api", apiHandler);
     server.setExecutor(Thread::startVirtualThread);
     server.start();

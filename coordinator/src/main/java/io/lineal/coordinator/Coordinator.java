@@ -1,11 +1,11 @@
 package io.lineal.coordinator;
 
-import io.lineal.coordinator.election.ClusterIds;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.election.ClusterIds;
 import io.lineal.coordinator.election.ElectedLeadership;
 import io.lineal.coordinator.http.ApiBackend;
 import io.lineal.coordinator.http.ApiServer;
@@ -61,7 +61,8 @@ public final class Coordinator implements AutoCloseable {
       controlServer =
           new ControlServer(config.controlAddress(), config.workerSecurity(), config.standalone());
       closeActions.push(controlServer::close);
-      ApiServer apiServer = config.http() == null ? null : new ApiServer(config.http(), context.coordinatorId());
+      ApiServer apiServer =
+          config.http() == null ? null : new ApiServer(config.http(), context.coordinatorId());
       url = apiServer == null ? null : apiServer.getUrl();
       if (apiServer != null) {
         closeActions.push(apiServer::close);
@@ -163,9 +164,7 @@ public final class Coordinator implements AutoCloseable {
     public Readiness getReadiness() {
       return new Readiness(
           isLeader(),
-          leadership.listCoordinators().stream()
-              .map(ClusterStatus.CoordinatorStatus::url)
-              .toList(),
+          leadership.listCoordinators().stream().map(ClusterStatus.CoordinatorStatus::url).toList(),
           clusterId,
           context.coordinatorId(),
           System.currentTimeMillis(),

@@ -1,9 +1,5 @@
 package io.lineal.coordinator;
 
-import io.lineal.core.Serialization;
-import io.lineal.client.TokenProof;
-import io.lineal.client.Readiness;
-import java.net.URLConnection;
 import static io.lineal.coordinator.TestCluster.ANY_PORT;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.WRITE_SQL;
@@ -16,6 +12,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobState;
 import io.lineal.client.LinealClient;
+import io.lineal.client.Readiness;
+import io.lineal.client.TokenProof;
+import io.lineal.core.Serialization;
 import io.lineal.protocol.Addresses;
 import io.lineal.protocol.AuthenticationException;
 import io.lineal.protocol.Connection;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,7 +90,8 @@ class SecurityTest {
             .isEmpty();
       }
       assertThat(fetchReadiness(url, proof.createChallenge(standby.getUrl())).proof()).isNull();
-      assertThat(fetchReadiness(url, new TokenProof("guess").createChallenge(url)).proof()).isNull();
+      assertThat(fetchReadiness(url, new TokenProof("guess").createChallenge(url)).proof())
+          .isNull();
       String authorization =
           formatAuthorization(
               new Secret(proof.deriveProcessToken(fetchReadiness(url, "-").coordinatorId())));

@@ -41,7 +41,13 @@ class SlowSubmitTest {
     new JarOutputStream(Files.newOutputStream(directory.resolve("a.jar")), new Manifest()).close();
     JobRequest request =
         new JobRequest(
-            "SELECT 1", Map.of(), null, Map.of(), Map.of(), List.of(cluster.getUri("a.jar")), "key");
+            "SELECT 1",
+            Map.of(),
+            null,
+            Map.of(),
+            Map.of(),
+            List.of(cluster.getUri("a.jar")),
+            "key");
     store.blockWritesTo("/jars-v1/");
     submit =
         CompletableFuture.supplyAsync(
@@ -71,7 +77,9 @@ class SlowSubmitTest {
     Thread.sleep(3000);
     store.releaseWrites();
 
-    assertThatThrownBy(submit::get).cause().hasFieldOrPropertyWithValue("code", ErrorCode.CANCELLED);
+    assertThatThrownBy(submit::get)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CANCELLED);
     assertThat(client.listJobs(10, null)).isEmpty();
   }
 

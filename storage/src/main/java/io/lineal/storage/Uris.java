@@ -2,6 +2,8 @@ package io.lineal.storage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -52,7 +54,26 @@ public final class Uris {
   }
 
   public static String convertToUri(Path path) {
-    return FILE_PREFIX + path.toAbsolutePath().normalize();
+    return FILE_PREFIX + normalizePath(path);
+  }
+
+  /**
+   * Returns an absolute path without {@code .} and {@code ..}. As for the kernel, the parent of a
+   * symbolic link is that of its target. Other links are kept.
+   */
+  public static Path normalizePath(Path path) {
+    Path result = Path.of("/");
+    for (Path name : path.toAbsolutePath()) {
+      if (name.toString().equals("..") && Files.isSymbolicLink(result)) {
+        try {
+          result = result.toRealPath();
+        } catch (IOException e) {
+          throw createInvalidLocationException(path.toString(), "a link has no target: " + e);
+        }
+      }
+      result = result.resolve(name).normalize();
+    }
+    return result;
   }
 
   public static Path convertToPath(String fileUri) {

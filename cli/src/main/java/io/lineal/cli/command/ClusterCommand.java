@@ -46,7 +46,7 @@ public final class ClusterCommand {
     @Mixin SecurityOptions security;
 
     LocalCluster getCluster() {
-      return new LocalCluster(directory.toAbsolutePath().normalize());
+      return new LocalCluster(Uris.normalizePath(directory));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.lineal.cli.command;
 
-import java.util.List;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
@@ -11,6 +10,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,7 +48,8 @@ public final class ExplainCommand implements Callable<Integer> {
           ExitCodes.OutputWriter writer =
               format == ExplainFormat.JSON
                   ? () -> TerminalText.printJson(status)
-                  : () -> System.out.println(engine.getJobService().getAnalyzedPlan(status.jobId()));
+                  : () ->
+                      System.out.println(engine.getJobService().getAnalyzedPlan(status.jobId()));
           return ExitCodes.reportOutcome(status, List.of(writer));
         });
   }

@@ -1,8 +1,7 @@
 package io.lineal.cli.command;
 
-import io.lineal.client.JobRequest;
-import io.lineal.cli.Termination;
 import io.lineal.cli.ExitCodes;
+import io.lineal.cli.Termination;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.JobOptions;
@@ -10,6 +9,7 @@ import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;

@@ -1,7 +1,5 @@
 package io.lineal.cli.command;
 
-import io.lineal.client.JobService;
-import java.util.List;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
@@ -10,11 +8,13 @@ import io.lineal.cli.output.ResultFormat;
 import io.lineal.cli.output.ResultPrinter;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.core.plan.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;

@@ -1,31 +1,31 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.option.ConfigurationFile;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import io.lineal.cli.output.ReportFile;
-import io.lineal.cli.Termination;
-import io.lineal.client.JobService;
-import java.util.List;
 import io.lineal.cli.ExitCodes;
+import io.lineal.cli.Termination;
+import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
 import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
+import io.lineal.cli.output.ReportFile;
 import io.lineal.cli.output.ResultFormat;
 import io.lineal.cli.output.ResultPrinter;
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(name = "run", description = "Runs a SQL script and commits its output tables.")
 @SuppressWarnings("NullAway.Init")
@@ -84,7 +84,9 @@ public final class RunCommand implements Callable<Integer> {
       ResultPrinter.printResult(service, request, status, ResultFormat.TABLE);
     } catch (LinealException e) {
       // A repeated run reports the commit of the first, which has printed the rows.
-      if (e.getCode() != ErrorCode.RESULT_UNAVAILABLE || !status.attached() || status.outputs().isEmpty()) {
+      if (e.getCode() != ErrorCode.RESULT_UNAVAILABLE
+          || !status.attached()
+          || status.outputs().isEmpty()) {
         throw e;
       }
       System.err.println("The rows of the earlier job's query are no longer stored.");

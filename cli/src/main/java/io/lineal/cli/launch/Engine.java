@@ -1,12 +1,12 @@
 package io.lineal.cli.launch;
 
-import io.lineal.core.task.Cancellation;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Termination;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.task.Cancellation;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,15 +35,14 @@ public interface Engine extends AutoCloseable {
   }
 
   /**
-   * Runs a job to its end. SIGINT and SIGTERM cancel it. Once the job
-   * exists, every error is OUTCOME_UNKNOWN.
+   * Runs a job to its end. SIGINT and SIGTERM cancel it. Once the job exists, every error is
+   * OUTCOME_UNKNOWN.
    */
   default JobStatus runJob(JobRequest request, Consumer<JobStatus> listener) {
     JobService service = getJobService();
     CompletableFuture<String> jobId = new CompletableFuture<>();
     Termination.addSignalAction(() -> cancelJob(service, jobId.join()));
-    JobStatus status =
-submitJob(service, request);
+    JobStatus status = submitJob(service, request);
     jobId.complete(status.jobId());
     try {
       JobStatus finalStatus = service.followJob(status, PROGRESS_INTERVAL, listener);

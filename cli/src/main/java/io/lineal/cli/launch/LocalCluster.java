@@ -152,7 +152,9 @@ public record LocalCluster(Path directory) {
             .map(LocalCredentials::token)
             .orElse(null);
     try {
-      return Optional.of(LinealClient.createWithTokenSupplier(state.getUrls(), () -> token, tls, timeout).getClusterStatus());
+      return Optional.of(
+          LinealClient.createWithTokenSupplier(state.getUrls(), () -> token, tls, timeout)
+              .getClusterStatus());
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.COORDINATOR_UNAVAILABLE) {
         throw e;

@@ -1,19 +1,19 @@
 package io.lineal.cli.option;
 
-import io.lineal.client.TokenProof;
-import java.util.ArrayList;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Readiness;
+import io.lineal.client.TokenProof;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -86,9 +86,7 @@ public final class ClientOptions {
     return LinealClient.createWithTokenSupplier(
         allUrls,
         () ->
-            LocalCredentials.findAnyCredentials(allUrls)
-                .map(LocalCredentials::token)
-                .orElse(null),
+            LocalCredentials.findAnyCredentials(allUrls).map(LocalCredentials::token).orElse(null),
         tls,
         retryTimeout);
   }

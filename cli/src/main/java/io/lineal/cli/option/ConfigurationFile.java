@@ -7,11 +7,12 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,8 +29,11 @@ import picocli.CommandLine.Model.OptionSpec;
 public final class ConfigurationFile implements CommandLine.IDefaultValueProvider {
   private static final String SETTING_PREFIX = "set.";
 
+  /** The options that {@link Assignments} merges. Only their keys can be repeated. */
+  private static final Set<String> ASSIGNMENT_KEYS = Set.of("table", "param", "set");
+
   private final Supplier<@Nullable Path> fileOption;
-  private @Nullable Map<String, String> values;
+  private @Nullable Map<String, List<String>> values;
 
   public ConfigurationFile(Supplier<@Nullable Path> fileOption) {
     this.fileOption = fileOption;
@@ -37,30 +41,35 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
 
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
-    if (!(argument instanceof OptionSpec option)) {
+    if (!(argument instanceof OptionSpec option)
+        || getValues().isEmpty()
+        || ASSIGNMENT_KEYS.contains(getKey(option))) {
       return null;
     }
-    Map<String, String> configured = getValues();
-    return configured.isEmpty()
-        ? null
-        : configured.getOrDefault(getQualifiedKey(option), configured.get(getKey(option)));
+    List<String> configured =
+        getValues().getOrDefault(getQualifiedKey(option), getValues().get(getKey(option)));
+    return configured == null ? null : configured.getFirst();
   }
 
-  /** Returns the job settings of the file that configures {@code command}. */
-  static Map<String, String> getJobSettings(CommandSpec command) {
-    Map<String, String> settings = new TreeMap<>();
-    ((ConfigurationFile) command.defaultValueProvider())
-        .getValues()
-        .forEach(
-            (key, value) -> {
-              if (key.startsWith(SETTING_PREFIX)) {
-                settings.put(key.substring(SETTING_PREFIX.length()), value);
-              }
-            });
-    return settings;
+  /** Returns the value of {@code optionName} in the file that configures {@code command}. */
+  public static @Nullable String findValue(CommandSpec command, String optionName) {
+    return getFile(command).defaultValue(command.findOption(optionName));
   }
 
-  private Map<String, String> getValues() {
+  /** Returns the values of {@code optionName} for all commands, and then for {@code command}. */
+  static List<List<String>> listAssignments(CommandSpec command, String optionName) {
+    OptionSpec option = command.findOption(optionName);
+    Map<String, List<String>> configured = getFile(command).getValues();
+    return Stream.of(getKey(option), getQualifiedKey(option))
+        .map(key -> configured.getOrDefault(key, List.of()))
+        .toList();
+  }
+
+  private static ConfigurationFile getFile(CommandSpec command) {
+    return (ConfigurationFile) command.defaultValueProvider();
+  }
+
+  private Map<String, List<String>> getValues() {
     if (values == null) {
       Path file = fileOption.get();
       String variable = System.getenv("LINEAL_CONFIG");
@@ -72,10 +81,25 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
     return values;
   }
 
-  private static Map<String, String> readValues(Path file) {
-    Properties properties = new Properties();
+  private static Map<String, List<String>> readValues(Path file) {
+    Map<String, List<String>> result = new HashMap<>();
+    // The parser passes each line to put, which would keep only the last value of a key.
+    Properties parser =
+        new Properties() {
+          @Override
+          public synchronized @Nullable Object put(Object key, Object value) {
+            String name = key.toString();
+            String text = value.toString().strip();
+            if (name.startsWith(SETTING_PREFIX)) {
+              text = name.substring(SETTING_PREFIX.length()) + "=" + text;
+              name = "set";
+            }
+            result.computeIfAbsent(name, _ -> new ArrayList<>()).add(text);
+            return null;
+          }
+        };
     try {
-      properties.load(new StringReader(TextFiles.readText(file)));
+      parser.load(new StringReader(TextFiles.readText(file)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -83,16 +107,32 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
         listOptions(Main.createCommandLine())
             .flatMap(option -> Stream.of(getKey(option), getQualifiedKey(option)))
             .collect(Collectors.toSet());
-    Map<String, String> result = new HashMap<>();
-    for (String key : properties.stringPropertyNames()) {
-      if (!validKeys.contains(key) && !key.startsWith(SETTING_PREFIX)) {
-        throw new LinealException(
-            ErrorCode.INVALID_ARGUMENT,
-            "Unknown key '%s' in %s; 'lineal reference' lists the keys".formatted(key, file));
-      }
-      result.put(key, properties.getProperty(key).strip());
-    }
+    result.forEach(
+        (key, texts) -> {
+          String problem = findProblem(key, texts, validKeys);
+          if (problem != null) {
+            throw new LinealException(
+                ErrorCode.INVALID_ARGUMENT, problem.formatted("'" + key + "' in " + file));
+          }
+        });
     return result;
+  }
+
+  /** Returns a message with {@code %s} for the key, or null if {@code texts} are valid. */
+  private static @Nullable String findProblem(
+      String key, List<String> texts, Set<String> validKeys) {
+    String optionKey = key.substring(key.lastIndexOf('.') + 1);
+    if (!validKeys.contains(key)) {
+      return "Unknown key %s; 'lineal reference' lists the keys";
+    }
+    if (!ASSIGNMENT_KEYS.contains(optionKey) && Set.copyOf(texts).size() > 1) {
+      return "Key %s has several values; keep one";
+    }
+    // A parameter's value is data.
+    if (!optionKey.equals("param") && texts.stream().anyMatch(text -> text.contains("${"))) {
+      return "Key %s contains ${...}, but the file has no variables; write the value, or give it on the command line";
+    }
+    return null;
   }
 
   private static Stream<OptionSpec> listOptions(CommandLine command) {

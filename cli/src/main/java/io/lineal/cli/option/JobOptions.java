@@ -7,7 +7,6 @@ import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ public final class JobOptions {
       names = "--table",
       paramLabel = "NAME=PATH",
       description = "An input table: a file, directory, glob or Iceberg table; local or s3://.")
-  Map<String, String> tables = new LinkedHashMap<>();
+  List<String> tables = new ArrayList<>();
 
   @Option(
       names = "--warehouse",
@@ -34,13 +33,13 @@ public final class JobOptions {
   @Nullable String warehouse;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A job setting.")
-  Map<String, String> settings = new LinkedHashMap<>();
+  List<String> settings = new ArrayList<>();
 
   @Option(
       names = "--param",
       paramLabel = "NAME=VALUE",
-      description = "The value of :NAME or $${NAME} in the SQL text.")
-  Map<String, String> parameters = new LinkedHashMap<>();
+      description = "The value of :NAME or ${NAME} in the SQL text.")
+  List<String> parameters = new ArrayList<>();
 
   @Option(names = "--jar", paramLabel = "FILE", description = "An archive of user functions.")
   List<String> jars = new ArrayList<>();
@@ -56,20 +55,20 @@ public final class JobOptions {
    * notices of {@code sql}.
    */
   public JobRequest createRequest(String sql) {
-    ScriptNotices.findNotices(sql, parameters)
+    Map<String, String> parameterValues = Assignments.mergeValues(command, "--param", parameters);
+    ScriptNotices.findNotices(sql, parameterValues)
         .forEach(notice -> System.err.println("Notice: " + notice));
     Map<String, String> definitions = new HashMap<>();
-    tables.forEach(
-        (name, definition) ->
-            definitions.put(name, TableDefinition.normalizeDefinition(definition)));
-    Map<String, String> allSettings = ConfigurationFile.getJobSettings(command);
-    allSettings.putAll(settings);
+    Assignments.mergeValues(command, "--table", tables)
+        .forEach(
+            (name, definition) ->
+                definitions.put(name, TableDefinition.normalizeDefinition(definition)));
     return new JobRequest(
         sql,
         definitions,
         warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
-        Settings.parse(allSettings).values(),
-        parameters,
+        Settings.parse(Assignments.mergeValues(command, "--set", settings)).values(),
+        parameterValues,
         jars.stream().map(Uris::normalizeUri).toList(),
         submissionKey);
   }

@@ -5,15 +5,20 @@ import io.lineal.cli.output.TerminalText;
 import io.lineal.storage.Store;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Selects one Iceberg table, and the format of the report on it. */
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 public final class TableOptions {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
   @Parameters(paramLabel = "NAME", description = "The table.")
   String name;
 
@@ -27,13 +32,14 @@ public final class TableOptions {
       names = "--table",
       paramLabel = "NAME=PATH",
       description = "The table's location, if it is outside the warehouse.")
-  Map<String, String> tables = new LinkedHashMap<>();
+  List<String> tables = new ArrayList<>();
 
   @Option(names = "--format", defaultValue = "text", description = "text or json.")
   ReportFormat format;
 
   public TableMaintenance openTable(Store store) {
-    return new TableMaintenance(store, name, tables, warehouse);
+    return new TableMaintenance(
+        store, name, Assignments.mergeValues(command, "--table", tables), warehouse);
   }
 
   /** Prints {@code report} as JSON, or else {@code text}. */

@@ -6,6 +6,8 @@ import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,9 +22,8 @@ public final class TextFiles {
   public static String readText(Path file) {
     try {
       String text =
-          file.toString().equals("-")
-              ? new String(System.in.readAllBytes(), StandardCharsets.UTF_8)
-              : Files.readString(file);
+          decodeText(
+              file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file));
       return text.startsWith("\uFEFF") ? text.substring(1) : text;
     } catch (NoSuchFileException e) {
       throw new LinealException(ErrorCode.INVALID_ARGUMENT, "File " + file + " does not exist", e);
@@ -30,6 +31,24 @@ public final class TextFiles {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "Cannot read " + file + " as UTF-8 text: " + e, e);
     }
+  }
+
+  /** Refuses a command line that is not UTF-8, whose bytes the JVM has replaced with U+FFFD. */
+  public static void checkArguments(String[] arguments) {
+    for (String argument : arguments) {
+      if (argument.contains("\uFFFD")) {
+        try {
+          decodeText(Files.readAllBytes(Path.of("/proc/self/cmdline")));
+        } catch (IOException e) {
+          throw new LinealException(
+              ErrorCode.INVALID_ARGUMENT, "The argument '" + argument + "' is not UTF-8 text", e);
+        }
+      }
+    }
+  }
+
+  private static String decodeText(byte[] bytes) throws CharacterCodingException {
+    return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
   }
 
   public static String readResource(String name) {

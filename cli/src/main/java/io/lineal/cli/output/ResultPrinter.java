@@ -12,7 +12,6 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
-import io.lineal.core.type.TypeKind;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a query to standard output as UTF-8. */
 public final class ResultPrinter {
-  /** A table is aligned in blocks of this many rows, which bounds its memory. */
+  // A table is aligned in blocks, which end at any of these limits to bound its memory.
   private static final int TABLE_BLOCK_ROW_COUNT = 10_000;
+  private static final int TABLE_BLOCK_CELL_COUNT = 100_000;
+  private static final int TABLE_BLOCK_CHARACTER_COUNT = 4_000_000;
 
   private static final Pattern CSV_SPECIAL_CHARACTER = Pattern.compile("[\",\r\n]|^\\s|\\s$|^$");
 
@@ -76,19 +78,25 @@ public final class ResultPrinter {
   }
 
   private void printTable() {
-    List<List<String>> block = new ArrayList<>(List.of(schema.stream().map(Field::name).toList()));
+    List<String> header = schema.stream().map(Field::name).toList();
+    List<List<String>> block = new ArrayList<>(List.of(header));
+    int maxRowCount =
+        Math.clamp(TABLE_BLOCK_CELL_COUNT / Math.max(header.size(), 1), 1, TABLE_BLOCK_ROW_COUNT);
+    AtomicLong characterCount = new AtomicLong();
     service.readResult(
         jobId,
         0,
         row -> {
-          if (block.size() > TABLE_BLOCK_ROW_COUNT) {
+          if (block.size() > maxRowCount || characterCount.get() > TABLE_BLOCK_CHARACTER_COUNT) {
             output.print(TerminalText.formatTable(block));
             block.subList(1, block.size()).clear();
+            characterCount.set(0);
           }
           block.add(
               IntStream.range(0, row.size())
                   .mapToObj(column -> row.get(column) == null ? "NULL" : formatValue(row, column))
                   .toList());
+          block.getLast().forEach(cell -> characterCount.addAndGet(cell.length()));
         });
     output.print(TerminalText.formatTable(block));
   }
@@ -111,7 +119,7 @@ public final class ResultPrinter {
 
   /** Prints an array with one object per row. */
   private void printJson() throws IOException {
-    DataType rowType = DataType.createStruct(schema);
+    JsonKeys keys = JsonKeys.createKeys(DataType.createStruct(schema));
     try (JsonGenerator generator =
         Serialization.JSON
             .createGenerator(output)
@@ -123,7 +131,7 @@ public final class ResultPrinter {
           0,
           row -> {
             try {
-              writeJsonValue(generator, rowType, row);
+              writeJsonValue(generator, keys, row);
               generator.writeRaw('\n');
             } catch (IOException e) {
               throw new UncheckedIOException(e);
@@ -134,19 +142,19 @@ public final class ResultPrinter {
     output.println();
   }
 
-  private static void writeJsonValue(JsonGenerator generator, DataType type, @Nullable Object value)
+  private static void writeJsonValue(JsonGenerator generator, JsonKeys keys, @Nullable Object value)
       throws IOException {
-    if (value instanceof List<?> fields && type.kind() == TypeKind.STRUCT) {
+    if (value instanceof List<?> fields && keys.isStruct()) {
       generator.writeStartObject();
       for (int i = 0; i < fields.size(); i++) {
-        generator.writeFieldName(type.children().get(i).name());
-        writeJsonValue(generator, type.children().get(i).type(), fields.get(i));
+        generator.writeFieldName(keys.names().get(i));
+        writeJsonValue(generator, keys.children().get(i), fields.get(i));
       }
       generator.writeEndObject();
     } else if (value instanceof List<?> elements) {
       generator.writeStartArray();
       for (Object element : elements) {
-        writeJsonValue(generator, type.getElementType(), element);
+        writeJsonValue(generator, keys.children().getFirst(), element);
       }
       generator.writeEndArray();
     } else if (value instanceof BigDecimal number) {

@@ -1,8 +1,8 @@
 package io.lineal.cli.output;
 
-import io.lineal.core.error.LinealException;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 /** Text for a terminal. */
 public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
+  /** A longer value is printed whole, but the other rows are not padded to its length. */
+  private static final int MAX_COLUMN_WIDTH = 200;
 
   private TerminalText() {}
 
@@ -43,7 +46,10 @@ public final class TerminalText {
         IntStream.range(0, cells.getFirst().size())
             .map(
                 column ->
-                    cells.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())
+                    cells.stream()
+                        .mapToInt(row -> Math.min(row.get(column).length(), MAX_COLUMN_WIDTH))
+                        .max()
+                        .orElseThrow())
             .toArray();
     cells.add(1, Arrays.stream(widths).mapToObj("-"::repeat).toList());
     return cells.stream()
@@ -53,7 +59,9 @@ public final class TerminalText {
                         .mapToObj(
                             column ->
                                 row.get(column)
-                                    + " ".repeat(widths[column] - row.get(column).length()))
+                                    + " "
+                                        .repeat(
+                                            Math.max(widths[column] - row.get(column).length(), 0)))
                         .collect(Collectors.joining("  "))
                         .stripTrailing()
                     + "\n")

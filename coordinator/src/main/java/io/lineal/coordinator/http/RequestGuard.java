@@ -1,15 +1,15 @@
 package io.lineal.coordinator.http;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import io.lineal.protocol.Addresses;
-import io.lineal.client.TokenProof;
 import io.lineal.client.Readiness;
+import io.lineal.client.TokenProof;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.protocol.Addresses;
 import io.lineal.protocol.Secret;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Decides whether a request may reach its route. */
@@ -44,7 +44,8 @@ final class RequestGuard {
     String host = local.getAddress().getHostAddress();
     Set<String> urls = new HashSet<>(Set.of(advertisedUrl));
     urls.add(
-        prefix + Addresses.formatAddress(InetSocketAddress.createUnresolved(host, local.getPort())));
+        prefix
+            + Addresses.formatAddress(InetSocketAddress.createUnresolved(host, local.getPort())));
     if (local.getAddress().equals(InetAddress.getLoopbackAddress())) {
       urls.add(prefix + "localhost:" + local.getPort());
     }

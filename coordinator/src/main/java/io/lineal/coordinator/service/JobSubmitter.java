@@ -1,6 +1,5 @@
 package io.lineal.coordinator.service;
 
-import io.lineal.core.task.Cancellation;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
@@ -16,6 +15,7 @@ import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.task.Cancellation;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.JobSubmission;
 import java.time.Instant;
@@ -134,7 +134,9 @@ final class JobSubmitter {
       return Objects.requireNonNull(leader.findJob(jobId));
     } catch (LinealException e) {
       // A client takes any other error as a refusal of the submit.
-      throw e.getCode() == ErrorCode.NOT_LEADER ? e : JobService.createUnknownOutcomeError(jobId, e);
+      throw e.getCode() == ErrorCode.NOT_LEADER
+          ? e
+          : JobService.createUnknownOutcomeError(jobId, e);
     }
   }
 

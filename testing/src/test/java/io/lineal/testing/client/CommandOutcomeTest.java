@@ -205,7 +205,10 @@ class CommandOutcomeTest {
     Path report = directory.resolve("early.json");
     Process run =
         new ProcessBuilder(
-                LinealCommand.HOME.resolve("bin/lineal").toString(), "run", "-", "--report=" + report)
+                LinealCommand.HOME.resolve("bin/lineal").toString(),
+                "run",
+                "-",
+                "--report=" + report)
             .start();
     try {
       while (run.isAlive() && !Files.exists(report)) {
