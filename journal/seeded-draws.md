@@ -1,5 +1,7 @@
 # Seeded draws
 
+This first design was replaced by [row keys](bug-seeded-draws-depend-on-plan.md).
+
 ## Problem
 
 Spark jobs often salt with `RAND(42)`, which 0.2.0 refused: Spark's generator advances in arrival order, so a recomputed

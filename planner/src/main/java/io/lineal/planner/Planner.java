@@ -8,6 +8,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
+import io.lineal.planner.draw.SeededDraws;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
@@ -21,7 +22,6 @@ import io.lineal.planner.optimizer.SharedPlanReduction;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
-import io.lineal.planner.stage.DigestDependence;
 import io.lineal.planner.stage.StagePlanner;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,8 @@ public final class Planner {
       List<QueryOutput> outputs =
           ScriptAnalyzer.analyzeScript(statements, source, catalog, registry, factory, settings);
       List<QueryOutput> optimized =
-          new Optimizer(registry, factory, settings).optimizeOutputs(outputs);
+          new Optimizer(registry, factory, settings)
+              .optimizeOutputs(SeededDraws.bindCalls(outputs, registry, factory));
       List<StagePlan> stages =
           planCheapestStages(
               optimized,
@@ -99,8 +100,7 @@ public final class Planner {
       }
       StagePlanner latePlanner = plannerFactory.get();
       List<StagePlan> lateStages = latePlanner.planStages(reduction.rewriteOutputs(lateOutputs));
-      if (!DigestDependence.hasDependentDraw(lateStages)
-          && (mode != Settings.LateMaterialization.AUTO || latePlanner.getCost() < leastCost)) {
+      if (mode != Settings.LateMaterialization.AUTO || latePlanner.getCost() < leastCost) {
         cheapestStages = lateStages;
         leastCost = latePlanner.getCost();
       }

@@ -76,19 +76,18 @@ class DeterminismTest {
         .startsWith("total <- bucket <- draw <- rand() at 1:52, stage ");
   }
 
-  /** Digests differ between jobs, and decide which task gets a group. */
+  /** Digests decide which task gets a group, on which no draw depends. */
   @ParameterizedTest
-  @CsvSource({"d, true", "d LATERAL VIEW explode(array(1)) x, false"})
-  void keepsDigestsOnlyIfTheyCannotChangeASeededDraw(String input, boolean expectsDigests) {
+  @CsvSource({"d", "d LATERAL VIEW explode(array(1)) x"})
+  void keepsDigestsBelowASeededDraw(String input) {
     String sql =
         """
         WITH d AS (SELECT DISTINCT channel, landing_url, user_agent FROM clicks)
-        SELECT channel, landing_url, user_agent FROM %2$s WHERE %1$s < 0.5""";
+        SELECT channel, landing_url, user_agent FROM %s WHERE rand(1) < 0.5""";
 
-    assertThat(explainLatePlan(sql.formatted("rand()", input))).contains("keyed_hash");
-    String seeded = explainLatePlan(sql.formatted("rand(1)", input));
-    assertThat(seeded.contains("keyed_hash")).isEqualTo(expectsDigests);
-    assertThat(seeded).doesNotContainPattern("(?s)keyed_hash.*per task");
+    assertThat(explainLatePlan(sql.formatted(input)))
+        .contains("keyed_hash")
+        .doesNotContain("DrawKey");
   }
 
   private String explainLatePlan(String sql) {

@@ -101,11 +101,12 @@ public sealed interface PlanNode {
       implements PlanNode {}
 
   /**
-   * Emits the input columns, followed by the BIGINT from which the row's seeded draws derive. It is
-   * a hash of the row's {@code hashedColumns} and of the number of earlier rows in the task that
-   * have the same values.
+   * Emits the input columns, followed by a BIGINT by which the planner samples rows. It is a hash
+   * of the row's {@code hashedColumns} and of the number of earlier rows in the task that have the
+   * same values.
    *
-   * @param hashedColumns all input columns; or none, if the input has the same order in every run
+   * @param hashedColumns none if the input has the same order in every run; all input columns in
+   *     the seeded draws of a plan that an earlier release has logged
    * @param includesTask whether the task index is hashed too, because equal rows can be in
    *     different tasks
    */

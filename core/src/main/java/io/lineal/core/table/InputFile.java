@@ -23,6 +23,12 @@ public record InputFile(
   /** The column that the planner adds to a scan for {@code input_file_name()}. */
   public static final Field NAME_COLUMN = new Field("<file name>", DataType.STRING);
 
+  /**
+   * The column that the planner adds to a scan for seeded draws: the file's partition value for it,
+   * plus the row's position in the file.
+   */
+  public static final Field ROW_KEY_COLUMN = new Field("<row key>", DataType.BIGINT);
+
   /** Creates a file without deletes. */
   public InputFile(
       String uri,

@@ -211,6 +211,10 @@ public record TableScan(
     Set<Integer> readColumns = new HashSet<>(columns);
     readColumns.addAll(Objects.requireNonNullElse(pairedColumns, List.of()));
     return IntStream.range(0, schema.size())
-        .allMatch(i -> readColumns.contains(i) || schema.get(i).equals(InputFile.NAME_COLUMN));
+        .allMatch(
+            i ->
+                readColumns.contains(i)
+                    || schema.get(i).equals(InputFile.NAME_COLUMN)
+                    || schema.get(i).equals(InputFile.ROW_KEY_COLUMN));
   }
 }

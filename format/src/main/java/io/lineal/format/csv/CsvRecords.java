@@ -154,7 +154,7 @@ final class CsvRecords implements RecordSource {
         if (layout.mayHaveLiteralQuotes()) {
           checkQuotes(bytes, position, next, first);
         }
-        rowCount++;
+        input.markRecord(rowCount++, position);
       } else {
         throw createFieldCountError(position, next - 1, first);
       }

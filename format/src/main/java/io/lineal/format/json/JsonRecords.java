@@ -66,8 +66,7 @@ final class JsonRecords implements RecordSource {
     int count = 0;
     while (scanner.getPosition() < Math.min(end, completeEnd) && count < Page.TARGET_ROW_COUNT) {
       while (scanner.peekToken() != '\n') {
-        readObject();
-        count++;
+        readObject(count++);
       }
       scanner.moveTo(scanner.getPosition() + 1);
     }
@@ -85,17 +84,17 @@ final class JsonRecords implements RecordSource {
       } else if (next == '{' && findObjectEnd(scanner.getPosition()) < 0 && !input.isAtEnd()) {
         break;
       } else {
-        readObject();
-        count++;
+        readObject(count++);
       }
     }
     return count;
   }
 
-  private void readObject() {
+  private void readObject(int recordIndex) {
     if (scanner.peekToken() != '{') {
       throw scanner.createSyntaxError("a JSON object");
     }
+    input.markRecord(recordIndex, scanner.getPosition());
     objectReader.accept(scanner);
   }
 

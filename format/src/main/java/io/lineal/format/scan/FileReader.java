@@ -3,6 +3,7 @@ package io.lineal.format.scan;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,14 @@ public interface FileReader extends AutoCloseable {
   /** Returns the position in the file of the row that follows the last page. */
   default long getNextRow() {
     throw new UnsupportedOperationException("The format has no row positions");
+  }
+
+  /**
+   * Returns, in a new array, a number for each of the {@code rowCount} rows of the last page. It is
+   * unique in the file, and does not depend on the ranges that are read.
+   */
+  default long[] getRowPositions(int rowCount) {
+    return LongStream.range(getNextRow() - rowCount, getNextRow()).toArray();
   }
 
   /** Returns the size of the pages and dictionaries that the reader holds. */

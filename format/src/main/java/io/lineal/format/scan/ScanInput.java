@@ -70,6 +70,9 @@ public final class ScanInput implements TaskInput {
   /** The index of the row address among the scanned columns, or -1. */
   private final int addressIndex;
 
+  /** The index of {@link InputFile#ROW_KEY_COLUMN} among the scanned columns, or -1. */
+  private final int rowKeyIndex;
+
   public ScanInput(
       RangeReader store,
       TableScan scan,
@@ -87,6 +90,7 @@ public final class ScanInput implements TaskInput {
     this.batchEnd = getTaskStart(tasks.end());
     this.partitionValues = new FlatColumn[scan.columns().size()];
     this.addressIndex = scan.columns().indexOf(scan.schema().indexOf(RowAddresses.ADDRESS));
+    this.rowKeyIndex = scan.columns().indexOf(scan.schema().indexOf(InputFile.ROW_KEY_COLUMN));
     while (batchStart < batchEnd && fileStart + scan.files().get(fileIndex).size() <= batchStart) {
       advanceFile();
     }
@@ -112,7 +116,7 @@ public final class ScanInput implements TaskInput {
         }
         Page page = reader.readPage(start, end);
         if (page != null) {
-          page = addAddresses(addPartitionValues(page));
+          page = addRowKeys(addAddresses(addPartitionValues(page)));
           return scan.hasRowIds() ? addRowIds(page, fileRowId + reader.getNextRow()) : page;
         }
         if (scan.hasRowIds()) {
@@ -305,6 +309,19 @@ public final class ScanInput implements TaskInput {
     long endAddress = (fileKey.values()[0] << RowAddresses.POSITION_BITS) + getNextPosition();
     Column[] columns = page.columns().clone();
     columns[addressIndex] = createSequence(page.rowCount(), endAddress);
+    return new Page(page.rowCount(), columns);
+  }
+
+  private Page addRowKeys(Page page) {
+    if (rowKeyIndex < 0 || !(partitionValues[rowKeyIndex] instanceof LongColumn fileHash)) {
+      return page;
+    }
+    long[] keys = Objects.requireNonNull(reader).getRowPositions(page.rowCount());
+    for (int row = 0; row < keys.length; row++) {
+      keys[row] += fileHash.values()[0];
+    }
+    Column[] columns = page.columns().clone();
+    columns[rowKeyIndex] = new LongColumn(keys.length, keys, null);
     return new Page(page.rowCount(), columns);
   }
 

@@ -18,7 +18,7 @@ public interface RecordSource {
 
   /**
    * Reads some records that start before {@code endOffset}, and returns their count; 0 if none is
-   * left.
+   * left. Reports each to {@link TextInput#markRecord}.
    */
   int readRecords(long endOffset);
 }

@@ -27,6 +27,7 @@ public final class TextInput implements AutoCloseable {
   private final CharsetDecoder validator = StandardCharsets.UTF_8.newDecoder();
   private final CharBuffer discardedCharacters = CharBuffer.allocate(4096);
   private byte[] bytes;
+  private long[] recordOffsets = new long[16];
   private long windowOffset;
   private int position;
   private int limit;
@@ -77,6 +78,21 @@ public final class TextInput implements AutoCloseable {
   /** Returns the file offset of the position. */
   public long getOffset() {
     return windowOffset + position;
+  }
+
+  /**
+   * Notes that record {@code recordIndex} of the current group starts at an index of the window.
+   */
+  public void markRecord(int recordIndex, int windowIndex) {
+    if (recordIndex == recordOffsets.length) {
+      recordOffsets = Arrays.copyOf(recordOffsets, 2 * recordIndex);
+    }
+    recordOffsets[recordIndex] = windowOffset + windowIndex;
+  }
+
+  /** Returns the offsets in the text of the first {@code recordCount} records of the last group. */
+  long[] getRecordOffsets(int recordCount) {
+    return Arrays.copyOf(recordOffsets, recordCount);
   }
 
   /** Returns the index of a file offset in the window, or the limit if it is beyond it. */

@@ -37,6 +37,11 @@ public final class TextReader implements FileReader {
   }
 
   @Override
+  public long[] getRowPositions(int rowCount) {
+    return input.getRecordOffsets(rowCount);
+  }
+
+  @Override
   public void verifyBatchEnd() {
     if (isSplit && !records.isSeekExact()) {
       readSplit(request.endOffset(), request.endOffset());

@@ -94,6 +94,9 @@ final class ChangeAnalyzer {
     List<String> names = Lists.concat(Lists.map(table.schema(), Field::name), List.of("", ""));
     SharedRelation changes =
         new SharedRelation("changed rows", Relation.create(builder.getPlan(), names, columns));
+    changes
+        .source()
+        .setWrite(new SharedPlan.Write(Namespace.getKey(statement.table()), true, address));
     return new Changes(findRemovedRows(changes), findAddedRows(changes), deriveFilePredicate());
   }
 

@@ -18,6 +18,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.parser.RowChange;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
@@ -107,6 +108,10 @@ final class WriteAnalyzer {
     SharedRelation rows =
         new SharedRelation(
             target.name(), StoreAssignment.convertColumns(query, target, name, context));
+    rows.source()
+        .setWrite(
+            new SharedPlan.Write(
+                Namespace.getKey(name), content != null && target.mode().keepsRows(), null));
     context.namespace().setTableContent(name, findVisibleContent(content, rows, target));
     dependencies.addWrite(
         commitGroup,

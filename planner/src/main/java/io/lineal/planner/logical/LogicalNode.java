@@ -100,7 +100,15 @@ public sealed interface LogicalNode {
       List<ColumnReference> partitionKeys,
       List<Ordering> orderings,
       List<WindowFunction> functions)
-      implements LogicalNode {}
+      implements LogicalNode {
+    /**
+     * Returns whether further sort keys decide the result without changing which rows are peers.
+     */
+    public boolean breaksTies() {
+      return functions.stream().anyMatch(WindowFunction::dependsOnTieOrder)
+          && functions.stream().noneMatch(WindowFunction::dependsOnPeers);
+    }
+  }
 
   /** Keeps the first {@code limit} rows of each partition, and appends their row number. */
   record TopN(

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /**
  * Recognizes {@code rand(seed)} and {@code randn(seed)}. Both are volatile calls whose value is a
- * function of their argument. Stage planning replaces the constant seed by a key for each row.
+ * function of their argument. The planner replaces the constant seed by a key for each row.
  */
 public final class SeededCalls {
   private static final Set<String> FUNCTIONS = Set.of("rand", "randn");
@@ -28,9 +28,5 @@ public final class SeededCalls {
 
   public static List<Call> findCalls(Collection<? extends Expression> expressions) {
     return Lists.filter(Expressions.findVolatileCalls(expressions), SeededCalls::isSeeded);
-  }
-
-  public static boolean hasCall(LogicalNode node) {
-    return !findCalls(node.getExpressions()).isEmpty();
   }
 }

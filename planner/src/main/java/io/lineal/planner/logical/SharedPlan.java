@@ -17,9 +17,19 @@ public final class SharedPlan {
    */
   public record Mask(ColumnReference key, Set<ColumnReference> columns) {}
 
+  /**
+   * Says that the plan has the rows that one statement writes to a table.
+   *
+   * @param keepsRows whether they join earlier rows of the table
+   * @param address for DELETE, UPDATE and MERGE, the column that identifies the changed row; it is
+   *     NULL for an inserted one
+   */
+  public record Write(String tableName, boolean keepsRows, @Nullable ColumnReference address) {}
+
   private final String name;
   private final @Nullable Mask mask;
   private LogicalNode plan;
+  private @Nullable Write write;
 
   public SharedPlan(String name, LogicalNode plan) {
     this(name, plan, null);
@@ -49,6 +59,14 @@ public final class SharedPlan {
 
   public void setPlan(LogicalNode plan) {
     this.plan = plan;
+  }
+
+  public @Nullable Write getWrite() {
+    return write;
+  }
+
+  public void setWrite(Write write) {
+    this.write = write;
   }
 
   @Override

@@ -14,7 +14,6 @@ import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
-import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
@@ -81,10 +80,7 @@ public final class SharedPlanReduction {
 
   private @Nullable LogicalNode reduceReads(LogicalNode plan, SharedPlan shared) {
     List<JoinedRead> reads = JoinedRead.findAll(plan, shared);
-    // Seeded draws can depend on the task of a row, which the filter changes.
-    if (mode == Settings.SharedFilterMode.NEVER
-        || reads.size() < countReads(plan, shared)
-        || Plans.listNodes(plan).stream().anyMatch(SeededCalls::hasCall)) {
+    if (mode == Settings.SharedFilterMode.NEVER || reads.size() < countReads(plan, shared)) {
       return null;
     }
     List<ColumnReference> removable = new ArrayList<>(shared.getPlan().getColumns());

@@ -1,6 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
@@ -14,7 +13,6 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.parser.SourceText;
-import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,7 +32,6 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
   /** Returns the volatile calls and order-sensitive operators that the stage itself evaluates. */
   List<Origin> findOrigins(int stageId, Fragment fragment) {
     List<Call> calls = Expressions.findVolatileCalls(collectExpressions(fragment.root()));
-    calls.forEach(this::checkSeedIsReplaced);
     if (fragment.traits().orderSensitivities().isEmpty() && areReplayable(calls)) {
       return List.of();
     }
@@ -73,19 +70,6 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
         && calls.stream()
             .allMatch(
                 call -> SeededCalls.isSeeded(call) || Expressions.isCall(call, "stage_attempt_id"));
-  }
-
-  /** Refuses the calls to which {@link SeededDrawPlanner} could give no row key. */
-  private void checkSeedIsReplaced(Call call) {
-    if (SeededCalls.isSeeded(call) && SeededCalls.hasConstantSeed(call)) {
-      SourcePosition position = Objects.requireNonNull(call.volatilePosition());
-      throw SqlErrors.create(
-          ErrorCode.SQL_UNSUPPORTED,
-          position,
-          source.getText(position)
-              + " cannot repeat its values in a lambda, a join condition or VALUES. Move the call"
-              + " to a select list or WHERE clause, or remove the seed");
-    }
   }
 
   List<Origin> findInheritedOrigins(Fragment fragment, List<StagePlan> producers) {

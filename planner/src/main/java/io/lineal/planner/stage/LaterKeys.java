@@ -14,7 +14,6 @@ import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
-import io.lineal.planner.logical.SeededCalls;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -56,7 +55,6 @@ final class LaterKeys {
       return;
     }
     switch (plan) {
-      case Filter _, Project _ when hasTaskDependentDraw(plan) -> {}
       case Aggregate aggregate -> keysByAggregate.put(aggregate, predicted);
       case Filter filter -> announceShuffle(filter.input(), predicted, context);
       case Project project ->
@@ -71,22 +69,6 @@ final class LaterKeys {
       }
       default -> {}
     }
-  }
-
-  /** A seeded draw hashes the task index, unless its input has all keys of the aggregation. */
-  private static boolean hasTaskDependentDraw(LogicalNode plan) {
-    LogicalNode input = plan.getInputs().getFirst();
-    return SeededCalls.hasCall(plan) && !includesGroupKeys(input, input.getColumns());
-  }
-
-  private static boolean includesGroupKeys(LogicalNode plan, List<? extends Expression> columns) {
-    return switch (plan) {
-      case Aggregate aggregate -> columns.containsAll(aggregate.keys());
-      case Project project -> includesGroupKeys(project.input(), findSources(columns, project));
-      case Filter _, Join _ ->
-          plan.getInputs().stream().allMatch(input -> includesGroupKeys(input, columns));
-      default -> true;
-    };
   }
 
   private static List<Expression> findSources(List<? extends Expression> values, Project project) {

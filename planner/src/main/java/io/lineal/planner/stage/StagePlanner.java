@@ -32,7 +32,6 @@ import io.lineal.planner.logical.LogicalNode.Values;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
-import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.statistics.Estimate;
@@ -54,7 +53,6 @@ public final class StagePlanner {
   private final Estimator estimator = new Estimator();
   private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
   private final SharedKeys sharedKeys = new SharedKeys();
-  private final DrawSequences drawSequences = new DrawSequences();
   private final ScanPlanner scans = new ScanPlanner();
 
   public StagePlanner(
@@ -109,10 +107,6 @@ public final class StagePlanner {
       case Values values -> planValues(values);
       case Range range -> planRange(range);
       case SharedRead read -> planSharedRead(read);
-      case Filter filter when SeededCalls.hasCall(filter) ->
-          new SeededDrawPlanner(context, drawSequences).planFilter(filter, preferredKeys);
-      case Project project when SeededCalls.hasCall(project) ->
-          new SeededDrawPlanner(context, drawSequences).planProject(project, preferredKeys);
       case Filter filter ->
           (filter.input() instanceof Scan scan
                   ? scans.planScan(context, scan, filter.conjuncts())

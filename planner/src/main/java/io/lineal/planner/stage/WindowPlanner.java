@@ -46,10 +46,7 @@ record WindowPlanner(StageContext context) {
 
   /** Adds {@code window} over the rows of each task. */
   static Fragment addWindow(Fragment input, Window window) {
-    // Further sort keys would change which rows are peers.
-    boolean breaksTies =
-        window.functions().stream().anyMatch(WindowFunction::dependsOnTieOrder)
-            && window.functions().stream().noneMatch(WindowFunction::dependsOnPeers);
+    boolean breaksTies = window.breaksTies();
     List<Ordering> orderings =
         breaksTies
             ? breakTies(window.orderings(), window.partitionKeys(), input.columns())

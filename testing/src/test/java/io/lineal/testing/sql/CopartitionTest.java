@@ -76,7 +76,7 @@ class CopartitionTest {
           true  | SELECT a.*, v.id FROM (SELECT k, id, count(*) AS c FROM events GROUP BY ALL) a LEFT JOIN v ON a.k = v.k AND coalesce(nullif(c, 1), 0) = v.salt
           true  | SELECT a.id, v.id FROM (SELECT DISTINCT id, k FROM lines WHERE payload > '4') a LEFT JOIN v ON a.k = v.k AND IF(a.id > 9, 0, length(a.k)) = v.salt
           true  | SELECT a.*, v.id FROM (SELECT *, rand(1) AS r FROM s) a LEFT JOIN v USING (k, salt)
-          false | SELECT a.k, r, v.id FROM (SELECT k, salt, rand(1) AS r FROM s) a LEFT JOIN v USING (k, salt)
+          true  | SELECT a.k, r, v.id FROM (SELECT k, salt, rand(1) AS r FROM s) a LEFT JOIN v USING (k, salt)
           false | SELECT u.id, v.id FROM u LEFT JOIN v ON u.k = v.k AND u.id % 2 = v.salt
           false | SELECT c, v.id FROM (SELECT k, name, count(*) AS c FROM events GROUP BY ALL) a LEFT JOIN v ON c = v.id
           """)
@@ -89,10 +89,8 @@ class CopartitionTest {
         .as(Explainer.formatText(plan))
         .hasSize(isCopartitioned ? 1 : 0);
     assertThat(formatRows(PlanRunner.runPlanWithSplits(plan, 1, directory))).isEqualTo(expected);
-    if (!sql.contains("rand")) {
-      assertThat(formatRows(PlanRunner.runPlan(planQuery(sql, "always", "always"), directory)))
-          .isEqualTo(expected);
-    }
+    assertThat(formatRows(PlanRunner.runPlan(planQuery(sql, "always", "always"), directory)))
+        .isEqualTo(expected);
   }
 
   @Test

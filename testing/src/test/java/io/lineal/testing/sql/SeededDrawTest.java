@@ -127,6 +127,9 @@ class SeededDrawTest {
           12800 | 12800 | SELECT count(DISTINCT r + k) FROM (SELECT k, rand(1) r FROM scattered)
           2900  | 3500  | SELECT count(*) FROM scattered WHERE rand(1) < 0.5 AND rand(2) < 0.5
           8400  | 9100  | SELECT count(*) FROM grouped WHERE abs(randn(1)) < 1
+          2900  | 3500  | SELECT count(*) FROM (SELECT rand(1) r FROM grouped) WHERE r < 0.5 AND rand(1) < 0.5
+          2900  | 3500  | SELECT count_if(rand(1) < 0.5) FROM (SELECT k FROM grouped ORDER BY rand(1) LIMIT 6400)
+          2900  | 3500  | SELECT count_if(rand(1) < 0.5) FROM (SELECT rand(1) r FROM grouped) SEMI JOIN range(1) ON r < id + 0.5
           0     | 0     | SELECT count_if(r >= 0.5) FROM (SELECT rand(1) r FROM grouped) WHERE r < 0.5
           """)
   void drawsOncePerRowAndCall(long minimum, long maximum, String query) {
@@ -138,6 +141,10 @@ class SeededDrawTest {
       strings = {
         "SELECT rand(42) = rand(42) FROM range(900)",
         "SELECT randn(0) = randn(NULL) FROM scattered",
+        "SELECT r = rand(1) FROM (SELECT rand(1) r FROM grouped)",
+        "SELECT rand(7) = max(rand(7)) OVER (PARTITION BY id) FROM range(900)",
+        "SELECT r = rand(7) FROM (SELECT rand(7) r FROM range(900) ORDER BY 1)",
+        "SELECT count(*) = 12800 FROM (SELECT k FROM grouped WHERE rand(1) < 0.8 UNION ALL SELECT 1 FROM grouped WHERE rand(1) >= 0.8)",
         "SELECT a = b FROM (SELECT rand(4) a, rand(4) b FROM grouped)",
         "SELECT r = rand(4) FROM (SELECT rand(4) r FROM range(900) WHERE rand(4) < 0.5)",
         "SELECT r < 0.5 FROM (SELECT rand(4) r FROM range(900)) WHERE rand(4) < 0.5",
@@ -195,8 +202,9 @@ class SeededDrawTest {
           SELECT * FROM VALUES (randn(1))                                      | randn(1) cannot repeat
           SELECT CASE WHEN rand(1) < 0.8 THEN 1 WHEN rand(1) < 0.9 THEN 2 END  | under another condition
           SELECT k FROM grouped WHERE rand(1) >= 0.8 AND rand(1) < 0.9         | under another condition
-          SELECT r, rand(1) FROM (SELECT rand(1) r FROM grouped)               | same shuffled rows
-          SELECT k FROM grouped WHERE rand(1) < 0.8 UNION ALL SELECT 1 FROM grouped WHERE rand(1) >= 0.8 | same shuffled rows
+          SELECT rand(1) FROM grouped UNION ALL SELECT rand(1) FROM grouped, range(2) | is repeated at line 3
+          SELECT rand(1) FROM grouped UNION ALL SELECT rand(1) FROM grouped GROUP BY k | is repeated at line 3
+          SELECT rand(1) FROM grouped UNION ALL SELECT rand(1) FROM (TABLE grouped UNION ALL TABLE grouped) | is repeated at line 3
           SELECT rand(k) FROM grouped                                          | must be a constant
           SELECT k FROM grouped TABLESAMPLE (3 ROWS) REPEATABLE (1)            | needs a sample in PERCENT
           SELECT k FROM grouped TABLESAMPLE (3 PERCENT) REPEATABLE (NULL)      | REPEATABLE

@@ -1,0 +1,208 @@
+package io.lineal.planner.draw;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Range;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a key for each row from the leaves of a plan up to the calls of one sequence, and binds
+ * the calls to it. Above an operator that selects rows by a draw the key changes, so that a sample
+ * of a sample is independent.
+ */
+final class DrawBinder {
+  private final DrawSequence sequence;
+  private final RowKeys keys;
+  private final RepeatedSeeds repeatedSeeds = new RepeatedSeeds();
+  private final Map<SharedPlan, KeyedPlan> keyedPlans = new HashMap<>();
+  private final Map<ColumnReference, String> tableNamesByAddress = new HashMap<>();
+
+  /**
+   * The columns that depend on a draw by the present key, and the key columns of rows that are
+   * sorted by one.
+   */
+  private final Set<ColumnReference> drawnColumns = new HashSet<>();
+
+  DrawBinder(DrawSequence sequence, RowKeys keys, List<SharedPlan> sharedPlans) {
+    this.sequence = sequence;
+    this.keys = keys;
+    for (SharedPlan shared : sharedPlans) {
+      SharedPlan.Write write = shared.getWrite();
+      if (write != null && write.address() != null) {
+        tableNamesByAddress.put(write.address(), write.tableName());
+      }
+    }
+  }
+
+  /** Must be called for each shared plan before it is called for its readers. */
+  void rewriteSharedPlan(SharedPlan shared, boolean needsKey) {
+    if (!needsKey) {
+      shared.setPlan(rewritePlan(shared.getPlan()));
+      return;
+    }
+    SharedPlan.Write write = shared.getWrite();
+    KeyedPlan rows = addKey(shared.getPlan());
+    KeyedPlan result = write == null ? rows : keys.addToWrite(rows, write);
+    if (write != null && write.keepsRows()) {
+      // Like stored rows, these do not record the draws of the statement that wrote them.
+      forgetDraws(result);
+    }
+    keyedPlans.put(shared, result);
+    shared.setPlan(result.plan());
+  }
+
+  /** Binds the calls in a plan whose readers need no key. */
+  LogicalNode rewritePlan(LogicalNode plan) {
+    return sequence.isBindableIn(plan) ? addKey(plan).plan() : plan.mapInputs(this::rewritePlan);
+  }
+
+  private KeyedPlan addKey(LogicalNode plan) {
+    return switch (plan) {
+      case Scan scan -> keys.addToScan(scan);
+      case Range range -> keys.addToRange(range);
+      case Values values -> keys.addToValues(values);
+      case Aggregate aggregate when aggregate.keys().isEmpty() ->
+          keys.addToSingleRow(aggregate.mapInputs(this::rewritePlan));
+      case SharedRead read -> addKeyToSharedRead(read);
+      case Filter filter -> addKeyToFilter(filter);
+      case Project project -> addKeyToProject(project);
+      case Union union -> addKeyToUnion(union);
+      case Join join -> addKeyToJoin(join);
+      default -> addKeyToUnary(plan, addKey(plan.getInputs().getFirst()));
+    };
+  }
+
+  private KeyedPlan addKeyToSharedRead(SharedRead read) {
+    KeyedPlan source = Objects.requireNonNull(keyedPlans.get(read.source()));
+    KeyedPlan result = keys.addToSharedRead(read, source);
+    markDrawnColumns(
+        Lists.append(read.columns(), result.keyColumn()),
+        Lists.append(read.sourceColumns(), source.keyColumn()));
+    return result;
+  }
+
+  private KeyedPlan addKeyToFilter(Filter filter) {
+    KeyedPlan rows = addKey(filter.input());
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Expression conjunct : filter.conjuncts()) {
+      conjuncts.add(bindCalls(conjunct, rows));
+      rows = readsDraw(conjunct) ? separateKey(rows) : rows;
+    }
+    return rows.withPlan(new Filter(rows.plan(), conjuncts));
+  }
+
+  private KeyedPlan addKeyToProject(Project project) {
+    KeyedPlan input = addKey(project.input());
+    markDrawnColumns(project.getColumns(), project.getExpressions());
+    List<Assignment> assignments =
+        Lists.map(
+            project.assignments(),
+            item -> new Assignment(item.column(), bindCalls(item.expression(), input)));
+    Assignment key = new Assignment(input.keyColumn(), input.keyColumn());
+    return input
+        .withPlan(new Project(input.plan(), Lists.append(assignments, key)))
+        .addEarlierCalls(
+            sequence.findCalls(project.getExpressions()).stream()
+                .map(call -> Objects.requireNonNull(call.volatilePosition()))
+                .collect(Collectors.toSet()));
+  }
+
+  private KeyedPlan addKeyToUnion(Union union) {
+    KeyedPlan result = keys.addToUnion(union, Lists.map(union.inputs(), this::addKey));
+    union.inputColumns().forEach(sources -> markDrawnColumns(union.columns(), sources));
+    return result;
+  }
+
+  private KeyedPlan addKeyToJoin(Join join) {
+    String leftTarget = findTargetName(join.left());
+    String rightTarget = findTargetName(join.right());
+    KeyedPlan left = addKey(join.left());
+    Set<ColumnReference> examined = Expressions.getColumns(join.getExpressions());
+    KeyedPlan result;
+    if (rightTarget == null
+        && join.kind() != JoinKind.INNER
+        && UniqueRows.isIdentifiedByLeft(join)) {
+      result = left.withPlan(join.withInputs(List.of(left.plan(), rewritePlan(join.right()))));
+      examined.retainAll(Set.copyOf(join.left().getColumns()));
+    } else if (leftTarget != null) {
+      result = keys.addToMerge(join, left, addKey(join.right()), true, leftTarget);
+    } else if (rightTarget != null) {
+      result = keys.addToMerge(join, addKey(join.right()), left, false, rightTarget);
+    } else {
+      result = keys.addToJoin(join, left, addKey(join.right()));
+    }
+    return examined.stream().anyMatch(drawnColumns::contains) ? separateKey(result) : result;
+  }
+
+  /** Returns the table whose rows {@code plan} has, if DELETE, UPDATE or MERGE changes them. */
+  private @Nullable String findTargetName(LogicalNode plan) {
+    return plan.getColumns().stream()
+        .map(tableNamesByAddress::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private KeyedPlan addKeyToUnary(LogicalNode node, KeyedPlan input) {
+    KeyedPlan result = keys.addToUnary(node, input);
+    if (!result.keyColumn().equals(input.keyColumn())) {
+      // The operator forms new rows, whose keys are hashed anew.
+      forgetDraws(result);
+    } else if (node.getExpressions().stream().anyMatch(this::readsDraw)) {
+      drawnColumns.addAll(
+          node instanceof Sort ? List.of(input.keyColumn()) : node.getDefinedColumns());
+    } else if (node instanceof Sort) {
+      drawnColumns.remove(input.keyColumn());
+    }
+    return node instanceof Limit && readsDraw(input.keyColumn()) ? separateKey(result) : result;
+  }
+
+  private KeyedPlan separateKey(KeyedPlan rows) {
+    forgetDraws(rows);
+    return keys.separateKey(rows);
+  }
+
+  private void forgetDraws(KeyedPlan rows) {
+    rows.plan().getColumns().forEach(drawnColumns::remove);
+  }
+
+  private Expression bindCalls(Expression expression, KeyedPlan input) {
+    List<Call> calls = sequence.findCalls(List.of(expression));
+    calls.forEach(call -> repeatedSeeds.addCall(call, input));
+    return calls.isEmpty() ? expression : sequence.bindCalls(expression, input.key());
+  }
+
+  private void markDrawnColumns(List<ColumnReference> columns, List<? extends Expression> sources) {
+    drawnColumns.addAll(Lists.select(columns, Lists.findIndexes(sources, this::readsDraw)));
+  }
+
+  private boolean readsDraw(Expression expression) {
+    return !sequence.findCalls(List.of(expression)).isEmpty()
+        || Expressions.usesAny(expression, drawnColumns);
+  }
+}

@@ -1,0 +1,61 @@
+package io.lineal.planner.draw;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.Lambdas;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.SeededCalls;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.List;
+import java.util.Objects;
+
+/** The calls of one function with one seed, which Spark serves from equal generators. */
+record DrawSequence(String function, long seed) {
+  /** As in Spark, a NULL seed is 0. */
+  static DrawSequence create(Call call) {
+    String seed = ((Literal) call.arguments().getFirst()).value();
+    return new DrawSequence(call.function(), seed == null ? 0 : Long.parseLong(seed));
+  }
+
+  static LinealException createError(Call call, String problem) {
+    return SqlErrors.create(
+        ErrorCode.SQL_UNSUPPORTED,
+        Objects.requireNonNull(call.volatilePosition()),
+        "%s(%d) %s".formatted(call.function(), create(call).seed(), problem));
+  }
+
+  /** Returns whether {@code expression} is a call of this sequence that still has its seed. */
+  boolean containsCall(Expression expression) {
+    return SeededCalls.isSeeded(expression)
+        && SeededCalls.hasConstantSeed((Call) expression)
+        && create((Call) expression).equals(this);
+  }
+
+  List<Call> findCalls(List<Expression> expressions) {
+    return Lists.filter(SeededCalls.findCalls(expressions), this::containsCall);
+  }
+
+  boolean isBindableIn(LogicalNode node) {
+    return (node instanceof LogicalNode.Filter || node instanceof LogicalNode.Project)
+        && !findCalls(node.getExpressions()).isEmpty();
+  }
+
+  /** Replaces the seed by a value for each row. A lambda runs per element, so it is skipped. */
+  Expression bindCalls(Expression expression, Expression rowKey) {
+    if (containsCall(expression)) {
+      Literal salt = Expressions.createBigint(KeyOrigins.hashValues(function, seed));
+      return Expressions.mapArguments(
+          expression, _ -> Expressions.createCall("^", DataType.BIGINT, rowKey, salt));
+    }
+    boolean isLet = Expressions.isCall(expression, "let");
+    return Expressions.mapArguments(
+        expression,
+        argument -> Lambdas.isLambda(argument) && !isLet ? argument : bindCalls(argument, rowKey));
+  }
+}

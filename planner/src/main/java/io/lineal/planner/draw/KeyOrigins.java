@@ -1,0 +1,97 @@
+package io.lineal.planner.draw;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.lineal.planner.logical.Lists;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Describes how the row keys of a relation are computed. Equal origins give a row the same key, and
+ * origins without a common source give unrelated keys.
+ *
+ * @param origins one for each input of a union
+ */
+record KeyOrigins(Set<Origin> origins) {
+  /**
+   * @param formula a hash of the computation, which does not depend on the rest of the script
+   * @param sources the tables, ranges and other relations whose keys the computation reads
+   * @param shapeIds the plans in the computation whose keys depend on more than {@code formula}
+   */
+  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds) {}
+
+  /** Changing this hash changes all draws. */
+  static long hashValues(String label, long... values) {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putUnencodedChars(label);
+    for (long value : values) {
+      hasher.putLong(value);
+    }
+    return hasher.hash().asLong();
+  }
+
+  static KeyOrigins createSource(long sourceId) {
+    return new KeyOrigins(Set.of(new Origin(sourceId, Set.of(sourceId), Set.of())));
+  }
+
+  long getFormula() {
+    return origins.size() == 1
+        ? origins.iterator().next().formula()
+        : hashValues("union", origins.stream().mapToLong(Origin::formula).sum());
+  }
+
+  /** Returns the origin of keys that {@code operation} computes from these. */
+  KeyOrigins deriveOrigin(String operation, Set<Integer> shapeIds) {
+    return createOrigin(
+        hashValues(operation, getFormula()), getSources(), Sets.union(getShapeIds(), shapeIds));
+  }
+
+  /** The result is the same in any order of the joins, like the XOR of the keys. */
+  KeyOrigins joinWith(KeyOrigins other) {
+    return createOrigin(
+        getFormula() + other.getFormula(),
+        Sets.union(getSources(), other.getSources()),
+        Sets.union(getShapeIds(), other.getShapeIds()));
+  }
+
+  KeyOrigins uniteWith(KeyOrigins other) {
+    return new KeyOrigins(Set.copyOf(Sets.union(origins, other.origins)));
+  }
+
+  /** Records that the rows of {@code source} are joined, but draw with their matches' keys. */
+  KeyOrigins addUnusedInput(KeyOrigins source, String operation) {
+    Set<Long> otherSources = Sets.difference(source.getSources(), getSources());
+    long formula = hashValues(operation, source.getFormula());
+    return otherSources.isEmpty()
+        ? this
+        : uniteWith(createOrigin(formula, otherSources, source.getShapeIds()));
+  }
+
+  boolean sharesSourceWith(KeyOrigins other) {
+    return !Collections.disjoint(getSources(), other.getSources());
+  }
+
+  /** Returns whether each row that is in both relations has the same key in both. */
+  boolean agreesWith(KeyOrigins other) {
+    return equals(other)
+        || Sets.cartesianProduct(List.of(origins, other.origins)).stream()
+            .allMatch(
+                pair ->
+                    pair.getFirst().equals(pair.getLast())
+                        || Collections.disjoint(
+                            pair.getFirst().sources(), pair.getLast().sources()));
+  }
+
+  private Set<Long> getSources() {
+    return Set.copyOf(Lists.flatMap(origins, Origin::sources));
+  }
+
+  private Set<Integer> getShapeIds() {
+    return Set.copyOf(Lists.flatMap(origins, Origin::shapeIds));
+  }
+
+  private static KeyOrigins createOrigin(long formula, Set<Long> sources, Set<Integer> shapeIds) {
+    return new KeyOrigins(Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds))));
+  }
+}

@@ -1,0 +1,44 @@
+package io.lineal.planner.draw;
+
+import com.google.common.collect.Sets;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.planner.logical.LogicalNode;
+import java.util.Set;
+
+/**
+ * A plan whose rows each have a different key.
+ *
+ * @param keyColumn a BIGINT column of {@code plan} that is never NULL
+ * @param key an expression over {@code keyColumn} alone. It is not the column itself if draws have
+ *     selected the rows, since later draws must be independent of those
+ * @param earlierCalls the seeded calls that the rows have passed
+ */
+record KeyedPlan(
+    LogicalNode plan,
+    ColumnReference keyColumn,
+    Expression key,
+    KeyOrigins origins,
+    Set<SourcePosition> earlierCalls) {
+  KeyedPlan withPlan(LogicalNode newPlan) {
+    return new KeyedPlan(newPlan, keyColumn, key, origins, earlierCalls);
+  }
+
+  KeyedPlan withKey(Expression newKey, KeyOrigins newOrigins) {
+    return new KeyedPlan(plan, keyColumn, newKey, newOrigins, earlierCalls);
+  }
+
+  KeyedPlan withOrigins(KeyOrigins newOrigins) {
+    return withKey(key, newOrigins);
+  }
+
+  KeyedPlan withKeyColumn(LogicalNode newPlan, ColumnReference column) {
+    return new KeyedPlan(newPlan, column, column, origins, earlierCalls);
+  }
+
+  KeyedPlan addEarlierCalls(Set<SourcePosition> calls) {
+    return new KeyedPlan(
+        plan, keyColumn, key, origins, Set.copyOf(Sets.union(earlierCalls, calls)));
+  }
+}

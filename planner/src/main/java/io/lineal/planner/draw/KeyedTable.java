@@ -1,0 +1,61 @@
+package io.lineal.planner.draw;
+
+import com.google.common.base.Strings;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.Field;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table whose schema ends with {@link InputFile#ROW_KEY_COLUMN}. A file is identified by the last
+ * segment of the table's location and by its path from there, so a copy has the same keys.
+ */
+record KeyedTable(Catalog.Table table) implements Catalog.Table {
+  /** Returns a number that differs between two tables only if their row keys are unrelated. */
+  long getSourceId() {
+    return computeSourceId(table.planScan(List.of(), Expressions.FALSE).location());
+  }
+
+  @Override
+  public List<Field> getSchema() {
+    return Lists.append(table.getSchema(), InputFile.ROW_KEY_COLUMN);
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return table.estimateRowCount();
+  }
+
+  @Override
+  public Catalog.ColumnStatistics estimateStatistics(int column) {
+    return column < table.getSchema().size()
+        ? table.estimateStatistics(column)
+        : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
+  }
+
+  /** Only volatile calls read the key, so {@code pruningPredicate} never does. */
+  @Override
+  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+    TableScan scan = table.planScan(List.of(), pruningPredicate);
+    return scan.withSchema(getSchema(), columns, scan.pruningPredicate())
+        .withFiles(Lists.map(scan.files(), file -> addFileHash(file, scan.location())));
+  }
+
+  private static InputFile addFileHash(InputFile file, String location) {
+    String directory = location.endsWith("/") ? location : location + "/";
+    String path =
+        file.uri().substring(Strings.commonPrefix(directory, file.uri()).lastIndexOf('/') + 1);
+    return file.addPartitionValue(
+        InputFile.ROW_KEY_COLUMN.name(),
+        Expressions.createBigint(KeyOrigins.hashValues(path, computeSourceId(location))));
+  }
+
+  private static long computeSourceId(String location) {
+    return KeyOrigins.hashValues(location.replaceFirst("^.*/(?=[^/])", "").replace("/", ""));
+  }
+}

@@ -1,0 +1,268 @@
+package io.lineal.planner.draw;
+
+import com.google.common.base.Suppliers;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Range;
+import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Defines the key of each operator's rows from the keys of its input rows. No key depends on the
+ * other rows' order, on the columns that are read, or on a filter.
+ */
+final class RowKeys {
+  private final ColumnRegistry registry;
+  private final ExpressionFactory factory;
+  private final PlanShapes shapes = new PlanShapes();
+  private int writeCount;
+
+  RowKeys(ColumnRegistry registry, ExpressionFactory factory) {
+    this.registry = registry;
+    this.factory = factory;
+  }
+
+  KeyedPlan addToScan(Scan scan) {
+    if (scan.table() instanceof KeyedTable table) {
+      return createSource(scan, scan.columns().getLast(), table.getSourceId());
+    }
+    return addToScan(
+        new Scan(
+            scan.name(),
+            new KeyedTable(scan.table()),
+            Lists.append(scan.fields(), scan.table().getSchema().size()),
+            Lists.append(scan.columns(), createKeyColumn())));
+  }
+
+  KeyedPlan addToRange(Range range) {
+    long sourceId = KeyOrigins.hashValues("range", range.start(), range.step(), range.rowCount());
+    return createSource(range, range.column(), sourceId);
+  }
+
+  KeyedPlan addToValues(Values values) {
+    ColumnReference index = createKeyColumn();
+    return createSource(
+        new Values(appendIndexes(values.rows()), Lists.append(values.columns(), index)),
+        index,
+        KeyOrigins.hashValues("values", values.rows().size()));
+  }
+
+  KeyedPlan addToSingleRow(LogicalNode plan) {
+    Assignment index = new Assignment(createKeyColumn(), Expressions.createBigint(0));
+    return createSource(
+        Plans.addColumns(plan, List.of(index)), index.column(), KeyOrigins.hashValues("values", 1));
+  }
+
+  KeyedPlan addToSharedRead(SharedRead read, KeyedPlan source) {
+    ColumnReference alias = createKeyColumn();
+    SharedRead keyed =
+        new SharedRead(
+            read.source(),
+            Lists.append(read.sourceColumns(), source.keyColumn()),
+            Lists.append(read.columns(), alias));
+    return source
+        .withKeyColumn(keyed, alias)
+        .withKey(
+            Expressions.substituteColumns(source.key(), Map.of(source.keyColumn(), alias)),
+            source.origins());
+  }
+
+  /**
+   * A row of a table keeps its key through DELETE, UPDATE and MERGE, whichever draws selected it.
+   * An added row gets a key that no other row of the table has.
+   */
+  KeyedPlan addToWrite(KeyedPlan rows, SharedPlan.Write write) {
+    if (!write.keepsRows()) {
+      return computeKey(rows, rows.key());
+    }
+    long sourceId = KeyOrigins.hashValues("write " + write.tableName(), writeCount++);
+    Expression key = saltKey(rows.keyColumn(), sourceId);
+    if (write.address() != null) {
+      Expression isAdded = Expressions.createPredicate("is_null", write.address());
+      key = factory.createCall("if", isAdded, key, rows.keyColumn());
+    }
+    KeyedPlan keyed = computeKey(rows, key);
+    return new KeyedPlan(
+        keyed.plan(), keyed.keyColumn(), keyed.key(), KeyOrigins.createSource(sourceId), Set.of());
+  }
+
+  /** Ties are broken by the key, since the other columns differ between statements. */
+  KeyedPlan addToUnary(LogicalNode node, KeyedPlan input) {
+    Ordering byKey = Ordering.createAscending(input.keyColumn());
+    return switch (node) {
+      case Sort sort ->
+          input.withPlan(
+              new Sort(input.plan(), Lists.append(sort.orderings(), byKey), sort.global()));
+      case Window window when window.breaksTies() ->
+          input.withPlan(
+              new Window(
+                  input.plan(),
+                  window.partitionKeys(),
+                  Lists.append(window.orderings(), byKey),
+                  window.functions()));
+      case Window _, Limit _, Repartition _, BroadcastHint _ ->
+          input.withPlan(node.withInputs(List.of(input.plan())));
+      case Aggregate aggregate -> addToAggregate(aggregate, computeKey(input, input.key()));
+      case Explode explode ->
+          addToCopies(explode, input, explode.withInputs(List.of(input.plan())), explode.index());
+      case Expand expand -> {
+        ColumnReference index = createKeyColumn();
+        Expand indexed =
+            new Expand(
+                input.plan(),
+                appendIndexes(expand.projections()),
+                Lists.append(expand.columns(), index));
+        yield addToCopies(expand, input, indexed, index);
+      }
+      default -> throw new IllegalStateException("The analyzer does not create " + node.getClass());
+    };
+  }
+
+  /** The least key of a group is cheaper to shuffle than its values, which digests can replace. */
+  private KeyedPlan addToAggregate(Aggregate aggregate, KeyedPlan input) {
+    Aggregation leastKey =
+        factory.createAggregation(
+            registry, "min", List.of(input.keyColumn()), null, SourcePosition.NONE);
+    Aggregate keyed =
+        new Aggregate(
+            input.plan(), aggregate.keys(), Lists.append(aggregate.aggregations(), leastKey));
+    return computeKey(input.withPlan(keyed), factory.createCall("xxhash64", leastKey.column()))
+        .withOrigins(input.origins().deriveOrigin("group", Set.of()));
+  }
+
+  private KeyedPlan addToCopies(
+      LogicalNode original, KeyedPlan input, LogicalNode copies, ColumnReference index) {
+    return computeKey(input.withPlan(copies), factory.createCall("xxhash64", input.key(), index))
+        .withOrigins(input.origins().deriveOrigin("copy", Set.of(shapes.getShapeId(original))));
+  }
+
+  KeyedPlan addToUnion(Union union, List<KeyedPlan> inputs) {
+    Supplier<Integer> shapeId = Suppliers.memoize(() -> shapes.getShapeId(union));
+    List<LogicalNode> plans = new ArrayList<>();
+    List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    KeyedPlan result = inputs.getFirst();
+    for (int i = 0; i < inputs.size(); i++) {
+      KeyedPlan input =
+          i == 0 ? computeKey(result, result.key()) : separateInput(inputs.get(i), result, shapeId);
+      plans.add(input.plan());
+      inputColumns.add(Lists.append(union.inputColumns().get(i), input.keyColumn()));
+      result =
+          result
+              .withOrigins(result.origins().uniteWith(input.origins()))
+              .addEarlierCalls(input.earlierCalls());
+    }
+    ColumnReference key = createKeyColumn();
+    return result.withKeyColumn(
+        new Union(plans, inputColumns, Lists.append(union.columns(), key)), key);
+  }
+
+  KeyedPlan addToJoin(Join join, KeyedPlan leftRows, KeyedPlan rightRows) {
+    boolean usesLeft = UniqueRows.isIdentifiedByLeft(join);
+    if (usesLeft != UniqueRows.isIdentifiedByRight(join)) {
+      KeyedPlan used = usesLeft ? leftRows : rightRows;
+      KeyedPlan other = usesLeft ? rightRows : leftRows;
+      return used.withPlan(join.withInputs(List.of(leftRows.plan(), rightRows.plan())))
+          .withOrigins(used.origins().addUnusedInput(other.origins(), "join"))
+          .addEarlierCalls(other.earlierCalls());
+    }
+    KeyedPlan left = computeKey(leftRows, leftRows.key());
+    KeyedPlan right = separateInput(rightRows, left, () -> shapes.getShapeId(join));
+    Expression zero = Expressions.createBigint(0);
+    Expression key =
+        factory.createCall(
+            "^",
+            join.kind() == JoinKind.FULL
+                ? factory.createCall("coalesce", left.key(), zero)
+                : left.key(),
+            join.kind() == JoinKind.INNER
+                ? right.key()
+                : factory.createCall("coalesce", right.key(), zero));
+    return computeKey(left.withPlan(join.withInputs(List.of(left.plan(), right.plan()))), key)
+        .withOrigins(left.origins().joinWith(right.origins()))
+        .addEarlierCalls(right.earlierCalls());
+  }
+
+  /** A pair of rows has the key of the table's row; only a row without a match has the source's. */
+  KeyedPlan addToMerge(
+      Join join, KeyedPlan target, KeyedPlan sourceRows, boolean isTargetLeft, String tableName) {
+    KeyedPlan source = computeKey(sourceRows, sourceRows.key());
+    List<LogicalNode> inputs = List.of(target.plan(), source.plan());
+    KeyedPlan result =
+        target
+            .withPlan(join.withInputs(isTargetLeft ? inputs : inputs.reversed()))
+            .withOrigins(target.origins().addUnusedInput(source.origins(), "merge " + tableName));
+    return join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && !isTargetLeft)
+        ? computeKey(result, factory.createCall("coalesce", target.keyColumn(), source.key()))
+        : result;
+  }
+
+  /** Returns {@code rows} with keys that are independent of their present ones. */
+  KeyedPlan separateKey(KeyedPlan rows) {
+    long sourceId = KeyOrigins.hashValues("selection", rows.origins().getFormula());
+    return rows.withKey(saltKey(rows.key(), sourceId), KeyOrigins.createSource(sourceId));
+  }
+
+  /** Computes the key column of {@code input}, salted if it could repeat the keys of another. */
+  private KeyedPlan separateInput(KeyedPlan input, KeyedPlan other, Supplier<Integer> shapeId) {
+    if (!input.origins().sharesSourceWith(other.origins())) {
+      return computeKey(input, input.key());
+    }
+    long salt = other.origins().getFormula();
+    return computeKey(input, saltKey(input.key(), salt))
+        .withOrigins(input.origins().deriveOrigin("after " + salt, Set.of(shapeId.get())));
+  }
+
+  private KeyedPlan createSource(LogicalNode plan, ColumnReference index, long sourceId) {
+    KeyedPlan rows = new KeyedPlan(plan, index, index, KeyOrigins.createSource(sourceId), Set.of());
+    return computeKey(rows, saltKey(index, sourceId));
+  }
+
+  private KeyedPlan computeKey(KeyedPlan rows, Expression key) {
+    List<Assignment> assignments = new ArrayList<>();
+    ColumnReference column = registry.assignColumn(key, assignments);
+    return rows.withKeyColumn(Plans.addColumns(rows.plan(), assignments), column);
+  }
+
+  private Expression saltKey(Expression key, long salt) {
+    return factory.createCall("xxhash64", key, Expressions.createBigint(salt));
+  }
+
+  private ColumnReference createKeyColumn() {
+    return registry.createColumn("", DataType.BIGINT, List.of());
+  }
+
+  private static List<List<Expression>> appendIndexes(List<List<Expression>> rows) {
+    return Lists.map(
+        Lists.findIndexes(rows, _ -> true),
+        i -> Lists.append(rows.get(i), Expressions.createBigint(i)));
+  }
+}

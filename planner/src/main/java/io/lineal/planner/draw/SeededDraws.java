@@ -1,0 +1,65 @@
+package io.lineal.planner.draw;
+
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SeededCalls;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Turns each seeded call into a function of its seed and of a key column that identifies the row.
+ * It runs before the optimizer, so no rewrite or distribution can change a draw. See
+ * journal/bug-seeded-draws-depend-on-plan.md.
+ */
+public final class SeededDraws {
+  private SeededDraws() {}
+
+  /** Rewrites {@code outputs}, and changes their shared plans. */
+  public static List<QueryOutput> bindCalls(
+      List<QueryOutput> outputs, ColumnRegistry registry, ExpressionFactory factory) {
+    List<Call> calls = findUnboundCalls(outputs);
+    List<QueryOutput> result = outputs;
+    for (DrawSequence sequence : Lists.removeDuplicates(Lists.map(calls, DrawSequence::create))) {
+      result = bindSequence(result, sequence, new RowKeys(registry, factory));
+    }
+    List<Call> unboundCalls = calls.isEmpty() ? calls : findUnboundCalls(result);
+    if (!unboundCalls.isEmpty()) {
+      throw DrawSequence.createError(
+          unboundCalls.getFirst(),
+          "cannot repeat its values in a lambda, a join condition or VALUES. Move the call to a select list or WHERE clause, or remove the seed");
+    }
+    return result;
+  }
+
+  private static List<QueryOutput> bindSequence(
+      List<QueryOutput> outputs, DrawSequence sequence, RowKeys keys) {
+    List<LogicalNode> drawingNodes = Lists.filter(listAllNodes(outputs), sequence::isBindableIn);
+    drawingNodes.forEach(node -> RepeatedSeeds.checkGuards(node, sequence));
+    Set<SharedPlan> keyedPlans = Set.copyOf(Plans.listSharedPlans(drawingNodes));
+    List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
+    DrawBinder binder = new DrawBinder(sequence, keys, sharedPlans);
+    sharedPlans
+        .reversed()
+        .forEach(shared -> binder.rewriteSharedPlan(shared, keyedPlans.contains(shared)));
+    return Lists.map(outputs, output -> output.withPlan(binder.rewritePlan(output.plan())));
+  }
+
+  private static List<Call> findUnboundCalls(List<QueryOutput> outputs) {
+    return Lists.filter(
+        SeededCalls.findCalls(Lists.flatMap(listAllNodes(outputs), LogicalNode::getExpressions)),
+        SeededCalls::hasConstantSeed);
+  }
+
+  private static List<LogicalNode> listAllNodes(List<QueryOutput> outputs) {
+    List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
+    return Lists.flatMap(
+        Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan)),
+        Plans::listNodes);
+  }
+}

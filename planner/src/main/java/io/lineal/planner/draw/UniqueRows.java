@@ -1,0 +1,63 @@
+package io.lineal.planner.draw;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.Window;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the joins in which one input identifies each row, as with a scalar subquery. */
+final class UniqueRows {
+  private UniqueRows() {}
+
+  /** Returns whether each row of {@code join} comes from a different row of its left input. */
+  static boolean isIdentifiedByLeft(Join join) {
+    return switch (join.kind()) {
+      case SEMI, ANTI, MARK, SINGLE -> true;
+      case INNER, LEFT ->
+          isUnique(join.right(), Lists.map(EquiCondition.findAll(join), EquiCondition::right));
+      case FULL -> false;
+    };
+  }
+
+  static boolean isIdentifiedByRight(Join join) {
+    return join.kind() == JoinKind.INNER
+        && isUnique(join.left(), Lists.map(EquiCondition.findAll(join), EquiCondition::left));
+  }
+
+  /** Returns whether no two rows of {@code plan} are equal in all of {@code values}. */
+  private static boolean isUnique(LogicalNode plan, List<Expression> values) {
+    return switch (plan) {
+      case Aggregate aggregate -> values.containsAll(aggregate.keys());
+      case Values rows -> rows.rows().size() <= 1;
+      case Limit limit when limit.limit() <= 1 -> true;
+      case Project project ->
+          isUnique(project.input(), findSources(values, project.getDefinitions()));
+      case SharedRead read ->
+          isUnique(
+              read.source().getPlan(),
+              findSources(values, Lists.zipToMap(read.columns(), read.sourceColumns())));
+      case Join join -> isIdentifiedByLeft(join) && isUnique(join.left(), values);
+      case Filter _, Sort _, Limit _, Window _, BroadcastHint _ ->
+          isUnique(plan.getInputs().getFirst(), values);
+      default -> false;
+    };
+  }
+
+  private static List<Expression> findSources(
+      List<Expression> values, Map<? extends Expression, Expression> definitions) {
+    return Lists.map(values, value -> definitions.getOrDefault(value, value));
+  }
+}

@@ -1,0 +1,307 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobRequest;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Checks on generated scripts that {@code rand(7) < 0.6} and {@code rand(7) >= 0.6} give disjoint
+ * and complete parts. Every relation has the columns {@code id}, which is unique, {@code k} and
+ * {@code v}.
+ */
+class SeededSplitTest {
+  private static final int ROW_COUNT = 600;
+  private static final String ROWS = "SELECT id, id % 5 k, concat('v', id % 3) v FROM range(600)";
+
+  private static final List<String> SOURCES =
+      List.of("stored", "csv_rows", "json_rows", "(" + ROWS + ")");
+
+  /** Steps that keep all rows, and with them their keys. */
+  private static final List<String> NEUTRAL_STEPS =
+      List.of(
+          "(SELECT * FROM %s ORDER BY v DESC)",
+          "(SELECT * FROM %s ORDER BY k LIMIT 100000)",
+          "(SELECT * FROM %s LIMIT 100000)",
+          "(SELECT * FROM %s DISTRIBUTE BY k)",
+          "(SELECT /*+ REPARTITION(3) */ * FROM %s)",
+          "(SELECT id, k, max(v) OVER (PARTITION BY k) v FROM %s)",
+          "(SELECT * FROM %s QUALIFY row_number() OVER (PARTITION BY k ORDER BY rand(8)) > 0)",
+          "(SELECT * FROM %s WHERE k IN (SELECT k FROM names))",
+          "(SELECT id, k, (SELECT max(name) FROM names n WHERE n.k = r.k) v FROM %s r)",
+          "(SELECT id, k, (SELECT max(name) FROM names n WHERE n.k >= r.k) v FROM %s r)",
+          "(SELECT * FROM %s WHERE rand(9) < 2)",
+          "(SELECT id, k, string(rand(7)) v FROM %s)",
+          "(SELECT r.* FROM %s r ANTI JOIN names n ON n.k = r.k + 99)");
+
+  /** Steps that form new rows. The first three keep all ids. */
+  private static final List<String> DERIVING_STEPS =
+      List.of(
+          "(SELECT id, k, name v FROM %s JOIN names USING (k))",
+          "(SELECT id, k, name v FROM names JOIN %s USING (k))",
+          "(SELECT DISTINCT * FROM %s)",
+          "(SELECT id, r.k, name v FROM %s r LEFT JOIN names n ON r.k = n.k + 2)",
+          "(SELECT coalesce(id, 90000 + n.k) id, coalesce(r.k, 0) k, v FROM %s r FULL JOIN names n ON r.k = n.k + 2)",
+          "(SELECT id div 2 id, min(k) k, max(v) v FROM %s GROUP BY 1)",
+          "(SELECT coalesce(id, -9) id, count(DISTINCT k) % 5 k, max(v) v FROM %s GROUP BY ROLLUP (id))",
+          "(SELECT id * 2 + e id, k, v FROM %s LATERAL VIEW explode(array(0, 1)) AS e)",
+          "(SELECT id * 2 id, k, v FROM %s UNION ALL SELECT 1, 0, 'v')",
+          "(SELECT id * 2 id, k, v FROM %s UNION ALL SELECT id * 2 + 1, k, v FROM stored)");
+
+  /** Each selects the ids that pass the comparison {@code %2$s} and have {@code k <> 3}. */
+  private static final List<String> READERS =
+      List.of(
+          "SELECT id FROM %s WHERE rand(7) %s 0.6 AND k <> 3",
+          "SELECT id FROM %s WHERE k <> 3 AND rand(7) %s 0.6",
+          "SELECT id FROM (SELECT * FROM %s WHERE rand(7) %s 0.6) WHERE k <> 3 AND (v <> '' OR v IS NULL)",
+          "SELECT id FROM (SELECT *, rand(7) r FROM %s) WHERE r %s 0.6 AND k <> 3",
+          "SELECT id FROM %s WHERE k <> 3 AND rand(7) %s (SELECT max(k) * 0.15 FROM names)",
+          "SELECT id FROM (SELECT *, rand(7) r, count(*) OVER (PARTITION BY v) n FROM %s) WHERE r %s 0.6 AND n > 0 AND k <> 3",
+          "SELECT id FROM (SELECT * FROM %s WHERE rand(7) %s 0.6) JOIN names USING (k) WHERE names.k <> 3");
+
+  /** Statements that change {@code t}, but neither add nor remove an id that is not negative. */
+  private static final List<String> NEUTRAL_CHANGES =
+      List.of(
+          "INSERT INTO t VALUES (-1, 0, 'v')",
+          "INSERT INTO t SELECT -2 - id, k, v FROM t WHERE id >= 0",
+          "DELETE FROM t WHERE id < 0 AND k > 1",
+          "UPDATE t SET v = 'u' WHERE k = 1",
+          "UPDATE t SET v = 'u' WHERE rand(7) < 0.3",
+          "UPDATE t r SET v = (SELECT max(name) FROM names n WHERE n.k >= r.k) WHERE rand(7) < 0.5",
+          "MERGE INTO t USING names s ON t.k = s.k + 2 WHEN MATCHED THEN UPDATE SET v = name WHEN NOT MATCHED THEN INSERT (id, k, v) VALUES (-1, 0, name)",
+          "MERGE INTO t USING names s ON t.k = s.k + 2 WHEN MATCHED AND rand(7) < 0.5 THEN UPDATE SET v = name");
+
+  /** Each removes the rows of {@code t} that have {@code rand(7) < 0.6}, or sets v to 'removed'. */
+  private static final List<String> REMOVALS =
+      List.of(
+          "DELETE FROM t WHERE rand(7) < 0.6",
+          "DELETE FROM t WHERE k IN (SELECT k FROM names) AND rand(7) < (SELECT 0.6)",
+          "DELETE FROM t WHERE id IN (SELECT id FROM t TABLESAMPLE (60 PERCENT) REPEATABLE (7))",
+          "UPDATE t SET v = 'removed' WHERE rand(7) < 0.6",
+          "UPDATE t SET v = if(rand(7) < 0.6, 'removed', v)",
+          "INSERT OVERWRITE t SELECT * FROM t WHERE rand(7) >= 0.6",
+          "MERGE INTO t USING range(9000) s ON t.id = s.id WHEN MATCHED AND rand(7) < 0.6 THEN DELETE",
+          "MERGE INTO t USING range(9000) s ON t.id = s.id WHEN MATCHED AND rand(7) < 0.6 THEN DELETE WHEN NOT MATCHED AND false THEN INSERT (id) VALUES (0)",
+          "MERGE INTO t USING (SELECT 1) s ON false WHEN NOT MATCHED BY SOURCE AND rand(7) < 0.6 THEN DELETE");
+
+  private static LinealWarehouse warehouse;
+  private static Path directory;
+
+  @BeforeAll
+  static void createTables(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory;
+    warehouse = new LinealWarehouse(directory);
+    warehouse.runJob(
+        "CREATE TABLE stored PARTITIONED BY (k) AS "
+            + ROWS
+            + "; CREATE TABLE names AS SELECT id k, concat('n', id) name FROM range(5)");
+    writeTextTable("csv_rows", "csv", "id,k,v\n", "%d,%d,\"v\n%d\"\n");
+    writeTextTable("json_rows", "json", "", "{\"id\": %d, \"k\": %d, \"v\": \"v%d\"}\n\n");
+  }
+
+  /** Writes a file that tasks divide, and a compressed one. */
+  private static void writeTextTable(String name, String extension, String header, String row)
+      throws IOException {
+    Path table = Files.createDirectories(directory.resolve("warehouse").resolve(name));
+    for (int part = 0; part < 2; part++) {
+      String text =
+          IntStream.range(part * ROW_COUNT / 2, (part + 1) * ROW_COUNT / 2)
+              .mapToObj(id -> row.formatted(id, id % 5, id % 3))
+              .collect(Collectors.joining("", header, ""));
+      try (OutputStream output =
+          part == 0
+              ? Files.newOutputStream(table.resolve("a." + extension))
+              : new GZIPOutputStream(
+                  Files.newOutputStream(table.resolve("b." + extension + ".gz")))) {
+        output.write(text.getBytes(StandardCharsets.UTF_8));
+      }
+    }
+  }
+
+  @AfterAll
+  static void closeWarehouse() throws IOException {
+    warehouse.close();
+  }
+
+  static IntStream listSeeds() {
+    int firstSeed = Integer.getInteger("lineal.first_seed", 0);
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("lineal.query_count", 27));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void twoJobsWithOtherSettingsDivideARelation(int seed) {
+    Random random = createRandom(seed);
+    String source = chooseItem(SOURCES, random);
+    List<String> steps = chooseItems(DERIVING_STEPS, random);
+    String low = createPart(createRelation(source, steps, random), "<", random);
+    String high = createPart(createRelation(source, steps, random), ">=", random);
+
+    List<List<Object>> lowRows = runQuery(low, random);
+    List<List<Object>> highRows = runQuery(high, random);
+
+    assertThat(Stream.concat(lowRows.stream(), highRows.stream()).map(List::getFirst).sorted())
+        .as("%s%n%s", low, high)
+        .isEqualTo(readIds(source, steps, random));
+    assertThat(List.of(lowRows, highRows)).allMatch(rows -> !rows.isEmpty());
+  }
+
+  /** A step that only one of the parts has keeps all ids. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void oneScriptDividesARelationOrIsRefused(int seed) {
+    Random random = createRandom(seed);
+    String source = chooseItem(SOURCES, random);
+    List<String> steps = chooseItems(DERIVING_STEPS, random);
+    boolean usesView = random.nextBoolean();
+    String view = createRelation(source, steps, random);
+    List<String> parts = new ArrayList<>();
+    for (String comparison : List.of("<", ">=")) {
+      String relation = usesView ? "w" : createRelation(source, steps, random);
+      List<String> ownSteps =
+          !usesView && random.nextInt(3) == 0
+              ? List.of(DERIVING_STEPS.get(random.nextInt(3)))
+              : List.of();
+      parts.add(createPart(createRelation(relation, ownSteps, random), comparison, random));
+    }
+    String script =
+        "CREATE TEMP VIEW w AS SELECT * FROM %s; (%s) UNION ALL (%s)"
+            .formatted(view, parts.getFirst(), parts.getLast());
+
+    try {
+      assertThat(runQuery(script, random).stream().map(List::getFirst).sorted())
+          .as(script)
+          .isEqualTo(readIds(source, steps, random));
+    } catch (LinealException e) {
+      assertThat(e.getCode()).as("%s%n%s", script, e).isEqualTo(ErrorCode.SQL_UNSUPPORTED);
+      assertThat(e).as(script).hasMessageContaining("is repeated at");
+      assertThat(usesView).as("%s%n%s", script, e).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void archivesExactlyTheRemovedRows(int seed) {
+    Random random = createRandom(seed);
+    warehouse.runJob("CREATE OR REPLACE TABLE t PARTITIONED BY (k) AS " + ROWS);
+    boolean appendsRows = random.nextBoolean();
+    List<String> statements = new ArrayList<>(chooseItems(NEUTRAL_CHANGES, random));
+    if (appendsRows) {
+      statements.add("INSERT INTO t SELECT id + 600, k, v FROM t WHERE id >= 0");
+    }
+    statements.add("CREATE OR REPLACE TABLE archive AS SELECT id FROM t WHERE rand(7) < 0.6");
+    statements.addAll(chooseItems(NEUTRAL_CHANGES, random));
+    statements.add(REMOVALS.get(seed % REMOVALS.size()));
+    String script = String.join(";\n", statements);
+
+    warehouse.runJob(
+        new JobRequest(script, Map.of(), warehouse.getUri()).withSettings(chooseSettings(random)));
+
+    assertThat(
+            warehouse.readRows(
+                """
+                SELECT count(*), count(DISTINCT id), avg(is_archived) BETWEEN 0.4 AND 0.8 FROM (
+                  SELECT id, 1 is_archived FROM archive UNION ALL SELECT id, 0 FROM t WHERE v <> 'removed')
+                WHERE id >= 0"""))
+        .as(script)
+        .containsExactly("%1$d|%1$d|true".formatted(appendsRows ? 2 * ROW_COUNT : ROW_COUNT));
+  }
+
+  /** Each query has at least 600 rows. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT rand(7) r FROM csv_rows",
+        "SELECT rand(7) r FROM (TABLE json_rows UNION ALL TABLE csv_rows)",
+        "SELECT rand(7) r FROM (TABLE stored UNION ALL TABLE stored UNION ALL (TABLE stored UNION ALL TABLE stored))",
+        "SELECT rand(7) r FROM stored a JOIN stored b ON a.id div 3 = b.id div 3",
+        "SELECT rand(7) r FROM stored a JOIN stored b USING (id) JOIN stored c USING (id)",
+        "SELECT rand(7) r FROM stored JOIN (SELECT DISTINCT id, k FROM stored) USING (id)",
+        "SELECT rand(7) r FROM stored a FULL JOIN names n ON a.k = n.k + 3",
+        "SELECT rand(7) r FROM stored GROUP BY CUBE (id, k)",
+        "SELECT rand(7) r FROM stored LATERAL VIEW OUTER explode(array_repeat(1, int(k)))",
+        "SELECT (SELECT max(rand(7)) FROM names n WHERE n.k = s.k) r FROM stored s",
+        "INSERT INTO stored TABLE stored; INSERT INTO stored TABLE stored; UPDATE stored SET v = 'u' WHERE k = 1; SELECT rand(7) r FROM stored",
+        "MERGE INTO stored t USING stored s ON t.id = s.id + 300 WHEN NOT MATCHED THEN INSERT *; SELECT rand(7) r FROM stored"
+      })
+  void noTwoRowsShareADraw(String script) {
+    warehouse.runJob("CREATE OR REPLACE TABLE copy AS TABLE stored");
+
+    List<String> draws = warehouse.readRows(script.replace("stored", "copy"));
+
+    assertThat(draws).hasSizeGreaterThanOrEqualTo(ROW_COUNT).doesNotHaveDuplicates();
+  }
+
+  private static List<Object> readIds(String source, List<String> steps, Random random) {
+    String relation = steps.stream().reduce(source, SeededSplitTest::applyStep);
+    return runQuery("SELECT id FROM " + relation + " WHERE k <> 3", random).stream()
+        .map(List::getFirst)
+        .sorted()
+        .toList();
+  }
+
+  private static String createRelation(String source, List<String> steps, Random random) {
+    return Stream.concat(chooseItems(NEUTRAL_STEPS, random).stream(), steps.stream())
+        .reduce(source, SeededSplitTest::applyStep);
+  }
+
+  private static String applyStep(String relation, String step) {
+    return step.replace("%s", relation);
+  }
+
+  private static String createPart(String relation, String comparison, Random random) {
+    return chooseItem(READERS, random).formatted(relation, comparison);
+  }
+
+  private static List<List<Object>> runQuery(String sql, Random random) {
+    return PlanRunner.runPlanWithSplits(
+        PlanRunner.planQuery(
+            sql, PlanRunner.createCatalog(directory.resolve("warehouse")), chooseSettings(random)),
+        random.nextLong(),
+        directory);
+  }
+
+  private static Map<String, String> chooseSettings(Random random) {
+    return Map.of(
+        "scan.tasks", chooseItem(List.of("1", "3", "11"), random),
+        "shuffle.partitions", chooseItem(List.of("1", "2", "5"), random),
+        "join.broadcast_threshold", chooseItem(List.of("0", "32m"), random),
+        "join.shared_filter", chooseItem(List.of("never", "always"), random),
+        "scan.late_materialization", chooseItem(List.of("never", "always"), random));
+  }
+
+  /** The first values of {@link Random} are alike for adjacent seeds. */
+  private static Random createRandom(int seed) {
+    return new Random(new SplittableRandom(seed).nextLong());
+  }
+
+  private static List<String> chooseItems(List<String> items, Random random) {
+    return Stream.generate(() -> chooseItem(items, random)).limit(random.nextInt(3)).toList();
+  }
+
+  private static String chooseItem(List<String> items, Random random) {
+    return items.get(random.nextInt(items.size()));
+  }
+}
