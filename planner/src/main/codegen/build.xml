@@ -45,6 +45,8 @@
       <arg value="-OUTPUT_DIRECTORY=${package.directory}"/>
       <arg file="${work.directory}/output/javacc/Parser.jj"/>
     </java>
+    <!-- Calcite's own method is quadratic in the operators of an expression. -->
+    <replace file="${package.directory}/SparkGrammar.java" token="SqlParserUtil.toTree(" value="OperatorLists.buildTree("/>
     <!-- JavaCC 4.0, the version that the template needs, emits this tag without its annotation. -->
     <replace file="${package.directory}/SimpleCharStream.java" token="@deprecated" value="Deprecated."/>
   </target>

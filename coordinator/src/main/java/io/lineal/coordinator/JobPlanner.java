@@ -14,6 +14,7 @@ import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.stage.PlanLimits;
+import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -77,9 +78,12 @@ public final class JobPlanner {
     List<Path> jars = new ArrayList<>();
     try {
       for (String uri : context.jarUris()) {
-        byte[] content = UserJars.readJar(store, uri);
-        jars.add(
-            Files.write(Files.createTempFile("lineal-", "-" + Uris.getFileName(uri)), content));
+        jars.add(Files.createTempFile("lineal-", "-" + Uris.getFileName(uri)));
+        if (request.jars().contains(uri)) {
+          PinnedObjects.downloadObject(store, UserJars.getJar(store, uri), jars.getLast());
+        } else {
+          PinnedObjects.downloadPinnedObject(store, uri, jars.getLast());
+        }
       }
       try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
         return checkLoadable(Planner.planJob(request.sql(), catalog, functions, settings, context));

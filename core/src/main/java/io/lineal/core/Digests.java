@@ -18,8 +18,12 @@ public final class Digests {
   }
 
   public static byte[] computeDigestBytes(byte[] content) {
+    return createDigest().digest(content);
+  }
+
+  public static MessageDigest createDigest() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(content);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("The JDK lacks SHA-256", e);
     }

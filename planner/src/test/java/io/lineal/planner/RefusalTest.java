@@ -7,6 +7,8 @@ import io.lineal.core.error.ErrorCode;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -123,6 +125,44 @@ class RefusalTest {
   @MethodSource("listGeneratedScripts")
   void plansLargeGeneratedScripts(String sql) {
     assertThat(catalog.planJob(sql).stages()).hasSizeBetween(1, 50);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void parsesALongChainOfOperatorsInLinearTime() {
+    String prefix = "SELECT a FROM t WHERE ";
+    assertThatThrownBy(() -> catalog.planJob(prefix + "a = 1 OR ".repeat(100_000) + "a = 1; SELEC"))
+        .hasMessageContaining("a statement is a query");
+    assertThatThrownBy(() -> catalog.planJob(prefix + "a + ".repeat(200_000) + "a = 1"))
+        .hasMessageContaining("A chain of over");
+  }
+
+  @Test
+  void longConditionKeepsThePrecedenceOfItsOperators() {
+    String term = "NOT a BETWEEN %1$d AND b + 1 AND b IS NULL AND a NOT BETWEEN b AND %1$d";
+    String explicitTerm =
+        "(((NOT (a BETWEEN %1$d AND (b + 1))) AND (b IS NULL)) AND (a NOT BETWEEN b AND %1$d))";
+
+    assertThat(
+            catalog.planJob("SELECT a FROM t WHERE " + repeatNumbered(term, " OR ", 20)).stages())
+        .isEqualTo(
+            catalog
+                .planJob("SELECT a FROM t WHERE " + repeatNumbered(explicitTerm, " OR ", 20))
+                .stages());
+  }
+
+  @Test
+  void longQueryKeepsThePrecedenceOfItsSetOperators() {
+    String sql = "SELECT a FROM t";
+    String explicitSql = sql;
+    for (int index = 0; index < 30; index++) {
+      String operator = index % 2 == 0 ? " EXCEPT " : " UNION ALL ";
+      String term = "SELECT a + %d FROM t INTERSECT SELECT a FROM u".formatted(index);
+      sql += operator + term;
+      explicitSql = "(" + explicitSql + ")" + operator + "(" + term + ")";
+    }
+
+    assertThat(catalog.planJob(sql).stages()).isEqualTo(catalog.planJob(explicitSql).stages());
   }
 
   private static String repeatNumbered(String template, String separator, int count) {

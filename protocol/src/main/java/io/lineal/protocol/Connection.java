@@ -1,5 +1,6 @@
 package io.lineal.protocol;
 
+import io.lineal.core.Release;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -91,6 +92,7 @@ public final class Connection implements Closeable {
     } else {
       handshake.authenticateAsServer();
     }
+    handshake.exchangeRelease(Release.VERSION);
     connection.setReadTimeout(Duration.ZERO);
     return connection;
   }

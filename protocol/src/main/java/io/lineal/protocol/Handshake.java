@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Each proof covers the TLS session's exported key, so it is useless in any other session.
  */
 final class Handshake {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** "LNL" and the protocol version. */
   private static final int MAGIC = 0x4c4e4c00 | VERSION;
@@ -36,6 +36,19 @@ final class Handshake {
     this.secret = secret;
     this.channelBinding = channelBinding;
     this.peerName = connection.toString();
+  }
+
+  /** Ends the handshake. Plans and messages may differ between releases of one protocol version. */
+  void exchangeRelease(String release) throws IOException {
+    output.writeUTF(release);
+    output.flush();
+    String peerRelease = input.readUTF();
+    if (!peerRelease.equals(release)) {
+      throw new AuthenticationException(
+          peerName,
+          "runs Lineal %s, but this process runs %s; run the same Lineal release on all processes"
+              .formatted(peerRelease, release));
+    }
   }
 
   void authenticateAsClient() throws IOException {

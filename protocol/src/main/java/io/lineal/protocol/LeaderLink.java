@@ -32,19 +32,28 @@ public final class LeaderLink<T> implements Closeable {
 
     /** Ends the current session; it precedes every {@code onLeaderConnected} but the first. */
     void onLeaderDisconnected();
+
+    /** Returns whether the worker has nothing that a stale leader could change or delete. */
+    default boolean isIdle() {
+      return false;
+    }
   }
 
   private static final System.Logger LOG = System.getLogger(LeaderLink.class.getName());
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration EPOCH_TIMEOUT = Duration.ofSeconds(10);
   private static final long MIN_RETRY_DELAY_MILLIS = 10;
   private static final long MAX_RETRY_DELAY_MILLIS = 500;
 
   private final TransportSecurity security;
   private final Class<T> messageType;
   private final Handler<T> handler;
+  private final Duration epochTimeout;
   private final List<Thread> threads = new ArrayList<>();
   private @Nullable MessageChannel leaderChannel;
   private long highestEpoch;
+  private long loggedEpoch;
+  private long sessionEndNanos;
   private volatile boolean closed;
 
   public LeaderLink(
@@ -52,6 +61,16 @@ public final class LeaderLink<T> implements Closeable {
       TransportSecurity security,
       Class<T> messageType,
       Handler<T> handler) {
+    this(coordinators, security, messageType, handler, EPOCH_TIMEOUT);
+  }
+
+  LeaderLink(
+      List<InetSocketAddress> coordinators,
+      TransportSecurity security,
+      Class<T> messageType,
+      Handler<T> handler,
+      Duration epochTimeout) {
+    this.epochTimeout = epochTimeout;
     this.security = security;
     this.messageType = messageType;
     this.handler = handler;
@@ -105,7 +124,14 @@ public final class LeaderLink<T> implements Closeable {
   }
 
   private synchronized boolean startSession(long epoch, MessageChannel channel) {
-    if (epoch < highestEpoch) {
+    if (epoch < highestEpoch && !canForgetEpoch()) {
+      if (leaderChannel == null && loggedEpoch != epoch) {
+        loggedEpoch = epoch;
+        LOG.log(
+            Level.WARNING,
+            "Ignoring the leader of epoch %d, since this worker has seen epoch %d. If the state directory was restored or replaced, the worker joins once it has dropped its jobs"
+                .formatted(epoch, highestEpoch));
+      }
       return false;
     }
     if (leaderChannel != null) {
@@ -115,6 +141,16 @@ public final class LeaderLink<T> implements Closeable {
     leaderChannel = channel;
     handler.onLeaderConnected(epoch, channel);
     return true;
+  }
+
+  /**
+   * A restored or new job log has lower epochs. A worker without a job and without a leader is no
+   * different from a new process, which follows any epoch.
+   */
+  private boolean canForgetEpoch() {
+    return leaderChannel == null
+        && System.nanoTime() - sessionEndNanos > epochTimeout.toNanos()
+        && handler.isIdle();
   }
 
   private void runSession(MessageChannel channel) throws IOException {
@@ -137,6 +173,7 @@ public final class LeaderLink<T> implements Closeable {
     if (channel.equals(leaderChannel)) {
       channel.close();
       leaderChannel = null;
+      sessionEndNanos = System.nanoTime();
       handler.onLeaderDisconnected();
     }
   }

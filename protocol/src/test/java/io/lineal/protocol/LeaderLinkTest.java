@@ -2,9 +2,11 @@ package io.lineal.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,7 @@ class LeaderLinkTest {
   }
 
   private final BlockingQueue<String> calls = new LinkedBlockingQueue<>();
+  private final AtomicBoolean idle = new AtomicBoolean();
   private final FakeCoordinator first = new FakeCoordinator();
   private final FakeCoordinator second = new FakeCoordinator();
   private final LeaderLink<String> link =
@@ -61,7 +64,13 @@ class LeaderLinkTest {
             public void onLeaderDisconnected() {
               calls.add("disconnected");
             }
-          });
+
+            @Override
+            public boolean isIdle() {
+              return idle.get();
+            }
+          },
+          Duration.ZERO);
 
   @BeforeEach
   void startLink() {
@@ -96,6 +105,26 @@ class LeaderLinkTest {
     channel.close();
     second.announceEpoch(5).sendMessage("again");
     assertNextCalls("disconnected", "connected 5", "again");
+  }
+
+  @Test
+  void followsALowerEpochOnlyWithoutALeaderAndWithoutJobs() throws InterruptedException {
+    MessageChannel lostLeader = second.announceEpoch(3);
+    assertNextCalls("connected 3");
+    idle.set(true);
+    first.announceEpoch(1);
+    MessageChannel secondAttempt = first.channels.take();
+    idle.set(false);
+    lostLeader.close();
+    assertNextCalls("disconnected");
+    secondAttempt.sendMessage(new LeaderAnnouncement(1));
+    MessageChannel thirdAttempt = first.channels.take();
+    assertThat(calls).isEmpty();
+
+    idle.set(true);
+    thirdAttempt.sendMessage(new LeaderAnnouncement(1));
+
+    assertNextCalls("connected 1");
   }
 
   private void assertNextCalls(String... expectedCalls) throws InterruptedException {

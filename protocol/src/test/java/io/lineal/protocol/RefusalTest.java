@@ -2,7 +2,9 @@ package io.lineal.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.Release;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
@@ -81,6 +84,23 @@ class RefusalTest {
           .singleElement()
           .asString()
           .contains(expectedReason, "has version " + Handshake.VERSION);
+    }
+  }
+
+  @Test
+  void peerOfAnotherReleaseIsRefused() throws Exception {
+    try (Listener listener =
+            Listener.startListening(ConnectionTest.ANY_PORT, TransportSecurity.NONE, _ -> {});
+        Socket socket = new Socket()) {
+      socket.connect(listener.getAddress());
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeInt(0x4c4e4c00 | Handshake.VERSION);
+      // The nonce, and the proof of a cluster without a secret.
+      output.write(new byte[64]);
+      output.writeUTF("0.0.1");
+
+      assertThat(messages.poll(30, TimeUnit.SECONDS))
+          .contains("Refused a connection", "Lineal 0.0.1", "runs " + Release.VERSION);
     }
   }
 

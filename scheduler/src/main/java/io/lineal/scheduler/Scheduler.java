@@ -13,7 +13,9 @@ import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.JobTable;
 import io.lineal.scheduler.status.JobStatusFactory;
 import io.lineal.scheduler.status.StageActivity;
+import io.lineal.scheduler.workers.Worker;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +135,13 @@ public final class Scheduler {
 
   public List<ClusterStatus.WorkerStatus> getWorkerStatuses() {
     return leader == null ? List.of() : leader.getWorkers().createStatuses();
+  }
+
+  public OptionalLong findLeastWorkerHeapBytes() {
+    return getLeader().getWorkers().getWorkers().stream()
+        .filter(worker -> !worker.hasCondition(Worker.Condition.DISCONNECTED))
+        .mapToLong(worker -> worker.memoryBytes)
+        .min();
   }
 
   /** Returns the slots of all connected workers. */

@@ -1,7 +1,5 @@
 package io.lineal.worker;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
@@ -11,6 +9,7 @@ import io.lineal.execution.StageExecutor;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import io.lineal.shuffle.api.JobExchange;
+import io.lineal.storage.PinnedObjects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,12 +135,8 @@ final class JobState {
       jarDirectory = Files.createDirectories(directory);
       List<Path> jars = new ArrayList<>();
       for (String uri : plan.jarUris()) {
-        byte[] content = resources.store().readObject(uri);
-        if (content == null) {
-          throw new LinealException(
-              ErrorCode.INPUT_CHANGED, "User function archive " + uri + " no longer exists");
-        }
-        jars.add(Files.write(directory.resolve(jars.size() + ".jar"), content));
+        jars.add(directory.resolve(jars.size() + ".jar"));
+        PinnedObjects.downloadPinnedObject(resources.store(), uri, jars.getLast());
       }
       return jars;
     } catch (IOException e) {

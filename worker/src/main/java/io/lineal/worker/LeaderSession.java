@@ -61,7 +61,7 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
       address = addressResolver.apply(channel.getLocalAddress());
     }
     LOG.log(Level.INFO, "Worker " + address + " registers with the leader of epoch " + epoch);
-    state.registerWithLeader(address, highestEpoch, channel::sendMessage);
+    state.registerWithLeader(address, Math.min(highestEpoch, epoch), channel::sendMessage);
     highestEpoch = epoch;
   }
 
@@ -88,6 +88,11 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
       timerTask =
           timer.schedule(state::endAllJobs, ISOLATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
+  }
+
+  @Override
+  public boolean isIdle() {
+    return !state.hasJobs();
   }
 
   @Override

@@ -83,6 +83,10 @@ final class WorkerState {
             slots.listBatches()));
   }
 
+  synchronized boolean hasJobs() {
+    return !jobs.isEmpty();
+  }
+
   synchronized void disconnectFromLeader() {
     channel = null;
   }

@@ -9,12 +9,17 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
-/** Refuses a job that would make the log's state too large to snapshot or to replay. */
+/**
+ * Refuses a job that would make the log's state too large to snapshot or to replay, or whose plan
+ * would exhaust a worker's heap.
+ */
 final class JobAdmission {
-  /** What the log holds now. */
-  record LogUsage(List<JobSubmission> runningJobs, long endedJobBytes) {}
+  /** What the log holds now, and the heap of the smallest worker, if one is connected. */
+  record LogUsage(
+      List<JobSubmission> runningJobs, long endedJobBytes, OptionalLong workerHeapBytes) {}
 
   private static final int MAX_RUNNING_JOB_COUNT = 1000;
 
@@ -23,7 +28,10 @@ final class JobAdmission {
       Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
 
   /** Leaves room for the rest of the message that takes the plan to a worker. */
-  private static final long MAX_JOB_BYTES = Math.min(MAX_STATE_BYTES, 500 << 20);
+  private static final long MAX_JOB_BYTES = 500 << 20;
+
+  /** A worker holds that message and the plan's objects, beside the data of its batches. */
+  private static final int WORKER_HEAP_DIVISOR = 8;
 
   private static final int COPY_COUNT = 3;
 
@@ -37,14 +45,7 @@ final class JobAdmission {
 
   /** Reserves room for a job until {@link #releaseJob}, which follows its submit. */
   void reserveJob(JobSubmission submission) {
-    long size = Serialization.measureBinarySize(submission);
-    if (size > MAX_JOB_BYTES) {
-      throw new LinealException(
-          ErrorCode.OUT_OF_MEMORY,
-          "The job's plan has %d MiB, most of it usually file lists, and this coordinator accepts %d MiB: an eighth of its heap, and at most 500 MiB. Read fewer files, split the script, or raise the coordinators' heap"
-              .formatted(Math.ceilDiv(size, 1 << 20), MAX_JOB_BYTES >> 20));
-    }
-    reserveBytes(submission.jobId(), size);
+    reserveBytes(submission.jobId(), Serialization.measureBinarySize(submission));
   }
 
   synchronized void releaseJob(String jobId) {
@@ -53,6 +54,15 @@ final class JobAdmission {
 
   private synchronized void reserveBytes(String jobId, long size) {
     LogUsage usage = usageReader.get();
+    long maxBytes =
+        Math.min(
+            MAX_STATE_BYTES, usage.workerHeapBytes().orElse(Long.MAX_VALUE) / WORKER_HEAP_DIVISOR);
+    if (size > Math.min(maxBytes, MAX_JOB_BYTES)) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The job's plan, with its list of files, has %d MiB. The limit is %d MiB: an eighth of the coordinator's heap and of the smallest worker's, and at most 500 MiB. Read fewer files, split the script, or raise those heaps"
+              .formatted(Math.ceilDiv(size, 1 << 20), Math.min(maxBytes, MAX_JOB_BYTES) >> 20));
+    }
     Map<String, Long> sizes = new HashMap<>(pendingSizes);
     for (JobSubmission job : usage.runningJobs()) {
       Long knownSize = knownSizes.get(job.jobId());
@@ -70,11 +80,10 @@ final class JobAdmission {
     long usedBytes =
         sizes.values().stream().mapToLong(Long::longValue).sum()
             + Math.max(0, usage.endedJobBytes() - SchedulerConfig.MAX_ENDED_JOB_BYTES);
-    if (usedBytes + size > MAX_STATE_BYTES
-        || !Heap.hasAvailableBytes(COPY_COUNT * (usedBytes + size))) {
+    if (usedBytes + size > maxBytes || !Heap.hasAvailableBytes(COPY_COUNT * (usedBytes + size))) {
       throw new LinealException(
           ErrorCode.TOO_MANY_JOBS,
-          "Jobs that run or await their cleanup take %d MiB of the job log, and the coordinator's heap has no room for another %d MiB; submit again when some have ended, or raise the heap"
+          "Jobs that run or await their cleanup take %d MiB of the job log, and the coordinator or the smallest worker has no room for another %d MiB; submit again when some have ended, or raise their heaps"
               .formatted(usedBytes >> 20, Math.ceilDiv(size, 1 << 20)));
     }
     sizes.put(jobId, size);

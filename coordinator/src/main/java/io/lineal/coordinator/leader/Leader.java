@@ -323,7 +323,10 @@ public final class Leader implements AutoCloseable {
   private JobAdmission.LogUsage readLogUsage() {
     return runQuery(
         (state, _) ->
-            new JobAdmission.LogUsage(state.getRunningSubmissions(), state.getEndedJobBytes()));
+            new JobAdmission.LogUsage(
+                state.getRunningSubmissions(),
+                state.getEndedJobBytes(),
+                state.findLeastWorkerHeapBytes()));
   }
 
   private Command.Reply sendRequest(LongFunction<Event> eventFactory) {

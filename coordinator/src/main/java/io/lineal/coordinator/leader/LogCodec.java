@@ -1,8 +1,12 @@
 package io.lineal.coordinator.leader;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
 import io.lineal.core.Heap;
 import io.lineal.core.Serialization;
@@ -29,7 +33,7 @@ public final class LogCodec {
   }
 
   static long measureRecords(List<LogRecord> records) {
-    return 1 + Serialization.measureBinarySize(records.toArray(LogRecord[]::new));
+    return 1 + Serialization.measureBinarySize(new RecordArray(records));
   }
 
   static byte[] encodeRecords(List<LogRecord> records, long measuredSize) {
@@ -37,7 +41,7 @@ public final class LogCodec {
     payload.put((byte) LogRecord.FORMAT_VERSION);
     try {
       Serialization.BINARY.writeValue(
-          new ByteBufferBackedOutputStream(payload), records.toArray(LogRecord[]::new));
+          new ByteBufferBackedOutputStream(payload), new RecordArray(records));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -118,6 +122,31 @@ public final class LogCodec {
       parser.skipChildren();
     }
     return parser;
+  }
+
+  /** Writes each record in a call of its own, as it is read, so that none refers to another. */
+  private static final class RecordArray extends JsonSerializable.Base {
+    private final List<LogRecord> records;
+
+    RecordArray(List<LogRecord> records) {
+      this.records = records;
+    }
+
+    @Override
+    public void serialize(JsonGenerator generator, SerializerProvider provider) throws IOException {
+      generator.writeStartArray();
+      for (LogRecord record : records) {
+        Serialization.BINARY.writeValue(generator, record);
+      }
+      generator.writeEndArray();
+    }
+
+    @Override
+    public void serializeWithType(
+        JsonGenerator generator, SerializerProvider provider, TypeSerializer typeSerializer)
+        throws IOException {
+      serialize(generator, provider);
+    }
   }
 
   /** Refuses a record before its objects exhaust the heap, which would end the process. */

@@ -15,7 +15,6 @@ import io.lineal.coordinator.leader.Leadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
-import io.lineal.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,18 +27,18 @@ import org.jspecify.annotations.Nullable;
 /** The job service of a coordinator in this process. The HTTP API is a thin layer over it. */
 public final class LocalJobService implements JobService {
   private final CoordinatorConfig config;
-  private final Store store;
+  private final ResultReader results;
   private final Leadership leadership;
   private final JobPlanner planner;
   private final JobSubmitter submitter;
 
   public LocalJobService(CoordinatorConfig config, LeaderContext context, Leadership leadership) {
     this.config = config;
-    this.store = context.store();
+    this.results = new ResultReader(context.store());
     this.leadership = leadership;
     this.planner =
         new JobPlanner(
-            store,
+            context.store(),
             config.defaultWarehouse(),
             !Addresses.resolveAddress(config.controlAddress()).getAddress().isLoopbackAddress());
     this.submitter =
@@ -88,7 +87,7 @@ public final class LocalJobService implements JobService {
 
   @Override
   public void readResult(String jobId, long offset, Consumer<List<@Nullable Object>> rowConsumer) {
-    ResultReader.readRows(store, getJob(jobId), offset, rowConsumer);
+    results.readRows(getJob(jobId), offset, rowConsumer);
   }
 
   @Override

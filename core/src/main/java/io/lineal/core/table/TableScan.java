@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -33,7 +35,9 @@ public record TableScan(
     Map<String, String> options,
     List<Field> schema,
     Map<String, Integer> fieldIds,
-    List<InputFile> files,
+    @JsonSerialize(contentUsing = SharedInputFiles.Writer.class)
+        @JsonDeserialize(contentUsing = SharedInputFiles.Reader.class)
+        List<InputFile> files,
     List<Integer> columns,
     @Nullable Expression pruningPredicate,
     @Nullable List<Integer> pairedColumns,

@@ -41,7 +41,7 @@ public final class UserFunctionLoader {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new URLClassLoader(urls, UserFunction.class.getClassLoader());
+    return new VerifyingClassLoader(urls, UserFunction.class.getClassLoader());
   }
 
   public static FunctionFamily loadFunctions(List<Path> jars, ClassLoader loader) {

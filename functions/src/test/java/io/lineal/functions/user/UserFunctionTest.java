@@ -15,6 +15,7 @@ import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,6 +78,23 @@ class UserFunctionTest {
     assertThatThrownBy(() -> FunctionRegistry.create(List.of(jar)))
         .isInstanceOf(LinealException.class)
         .hasMessageContaining("text.jar");
+  }
+
+  @Test
+  void refusesAClassThatIsDamagedAfterTheJarWasOpened() throws IOException {
+    loadMethods(
+        """
+        static class Fees { static String getFee() { return "fee=1000003"; } }
+        @UserFunction public static String fee(long x) { return Fees.getFee(); }
+        """);
+    Path jar = directory.resolve("stored.jar");
+    String classes = directory.resolve("classes").toString();
+    runTool("jar", "--create", "--no-compress", "--file", jar.toString(), "-C", classes, ".");
+    Functions functions = FunctionRegistry.create(List.of(jar));
+    String content = Files.readString(jar, StandardCharsets.ISO_8859_1);
+    Files.writeString(jar, content.replace("=1000003", "=1000002"), StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(() -> evaluateCall(functions, "fee(1)")).hasMessageContaining("is damaged");
   }
 
   private static Object evaluateCall(Functions functions, String text) {

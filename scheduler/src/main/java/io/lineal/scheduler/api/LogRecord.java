@@ -71,6 +71,9 @@ public sealed interface LogRecord {
   /** The job ends with this error, unless its unresolved intent completes it. */
   record StopRequested(String jobId, ErrorCode code, String message) implements LogRecord {}
 
+  /** The job's time without progress, which the next leader continues to count. */
+  record StallMeasured(String jobId, long stallMillis) implements LogRecord {}
+
   record TimelineExtended(String jobId, TimelineEvent event) implements LogRecord {}
 
   /**

@@ -52,6 +52,7 @@ public final class JobLifecycle {
   private final CheckpointScopes scopes;
   private final Cleanup cleanup;
   private final JobRetention retention;
+  private final StallTimes stalls = new StallTimes();
 
   /** The last running status of each job whose end is not durable yet. */
   private final Map<String, JobStatus> endingStatuses = new HashMap<>();
@@ -97,6 +98,7 @@ public final class JobLifecycle {
   public void resumeJob(DurableJob state) {
     JobRun job = jobs.addJob(state);
     job.markResumed();
+    stalls.resumeJob(state);
     scopes.recallLosses(state);
     for (StageState stage : state.getStages()) {
       if (stage.findAttempt() != null) {
@@ -134,7 +136,8 @@ public final class JobLifecycle {
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
   public void checkProgress(JobRun job) {
     int timeoutSeconds = job.state.getSetting(Settings.PROGRESS_TIMEOUT);
-    if (timers.getNowMillis() - job.getLastProgressMillis() >= timeoutSeconds * 1000L
+    long timeoutMillis = timeoutSeconds * 1000L;
+    if (stalls.updateStall(job, timers.getNowMillis(), timeoutMillis) >= timeoutMillis
         && job.state.findUnresolvedIntent() == null) {
       stopJob(
           job,
@@ -228,6 +231,7 @@ public final class JobLifecycle {
         new LogRecord.JobEnded(job.getId(), ended, job.areLateWritesPossible());
     endingStatuses.put(job.getId(), statusFactory.createRunningStatus(nowMillis));
     jobs.removeJob(job);
+    stalls.removeJob(job.getId());
     job.emitDecision(record);
     job.channel.runWhenDurable(() -> endingStatuses.remove(job.getId()));
     retention.retainJob(ended);

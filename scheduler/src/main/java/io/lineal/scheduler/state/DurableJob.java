@@ -25,6 +25,7 @@ public final class DurableJob {
   private CheckpointScope checkpointScope = CheckpointScope.NO_STAGE;
   private LogRecord.@Nullable IntentLogged unresolvedIntent;
   private LogRecord.@Nullable StopRequested stopRequest;
+  private LogRecord.@Nullable StallMeasured stall;
 
   DurableJob(LogRecord.JobSubmitted record) {
     this.submission = record.submission();
@@ -50,6 +51,12 @@ public final class DurableJob {
     }
     records.add(record);
     switch (record) {
+      case LogRecord.StallMeasured measured -> {
+        if (stall != null) {
+          records.remove(records.indexOf(stall));
+        }
+        stall = measured;
+      }
       case LogRecord.PlanDiscarded discarded -> {
         planDiscarded = true;
         stopRequest = new LogRecord.StopRequested(getId(), discarded.code(), discarded.message());
@@ -175,6 +182,10 @@ public final class DurableJob {
 
   public List<TimelineEvent> getTimeline() {
     return timeline;
+  }
+
+  public long getStallMillis() {
+    return stall == null ? 0 : stall.stallMillis();
   }
 
   public int getRollbackCount() {

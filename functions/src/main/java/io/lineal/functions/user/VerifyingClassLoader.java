@@ -1,0 +1,59 @@
+package io.lineal.functions.user;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the CRC32 of each class and resource that it finds in a jar, which the JDK does not. */
+final class VerifyingClassLoader extends URLClassLoader {
+  static {
+    registerAsParallelCapable();
+  }
+
+  VerifyingClassLoader(URL[] jars, ClassLoader parent) {
+    super(jars, parent);
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    var _ = findResource(name.replace('.', '/') + ".class");
+    return super.findClass(name);
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    URL url = super.findResource(name);
+    try {
+      if (url != null && url.openConnection() instanceof JarURLConnection connection) {
+        verifyEntry(connection);
+      }
+    } catch (IOException e) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "%s is damaged: %s. Check the jar, and submit the job again"
+              .formatted(url, e.getMessage()),
+          e);
+    }
+    return url;
+  }
+
+  private static void verifyEntry(JarURLConnection connection) throws IOException {
+    // A cached jar would stay open after the loader is closed.
+    connection.setUseCaches(false);
+    CRC32 checksum = new CRC32();
+    try (InputStream input = new CheckedInputStream(connection.getInputStream(), checksum)) {
+      input.transferTo(OutputStream.nullOutputStream());
+      if (checksum.getValue() != connection.getJarEntry().getCrc()) {
+        throw new IOException("its checksum does not match");
+      }
+    }
+  }
+}
