@@ -9,7 +9,7 @@ import io.lineal.coordinator.election.ClusterIds;
 import io.lineal.coordinator.election.ElectedLeadership;
 import io.lineal.coordinator.http.ApiBackend;
 import io.lineal.coordinator.http.ApiServer;
-import io.lineal.coordinator.leader.CatalogDenials;
+import io.lineal.coordinator.leader.CommitTimeouts;
 import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
@@ -48,7 +48,7 @@ public final class Coordinator implements AutoCloseable {
   Coordinator(CoordinatorConfig config, Store store, StoreMetrics storeMetrics) {
     this.storeMetrics = storeMetrics;
     // A malformed value must stop the start, not each later takeover.
-    CatalogDenials.readRenewalTimeout();
+    CommitTimeouts.readRenewalTimeout();
     restrictStateToOwner(config, store);
     context =
         new LeaderContext(

@@ -22,12 +22,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +70,9 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.uploads = new UploadQueue(store, budget);
     this.schema = schema;
     this.splitter = splitter;
-    this.uriPrefix = Uris.resolveUri(directoryUri, execution.toString());
+    // A restored or copied job log repeats execution ids, and must not overwrite committed files.
+    String token = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    this.uriPrefix = Uris.resolveUri(directoryUri, execution + "-" + token);
     this.budget = budget;
     this.bufferLimitBytes = Math.max(budget.getLimitBytes(), MIN_BUFFER_BYTES);
   }

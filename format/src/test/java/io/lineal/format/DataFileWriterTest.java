@@ -74,7 +74,8 @@ class DataFileWriterTest {
     CRC32C checksum = new CRC32C();
     checksum.update(Files.readAllBytes(path));
     assertThat(file.checksum()).isEqualTo((int) checksum.getValue());
-    assertThat(path).hasFileName("1-2-0.parquet").hasSize(file.size());
+    assertThat(path).hasSize(file.size());
+    assertThat(path.getFileName().toString()).matches("1-2-\\p{XDigit}{16}-0\\.parquet");
     assertThat(file.metrics())
         .map(
             metrics ->

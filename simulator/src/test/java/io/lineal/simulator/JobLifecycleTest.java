@@ -91,6 +91,29 @@ class JobLifecycleTest {
         .hasSize(committed ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1800", "true, 60"})
+  void anUndecidedCommitEndsTheJobAfterItsTimeout(boolean cancels, int timeoutSeconds) {
+    cluster.submitJob(createWrite(4, 1));
+    cluster.completeBatches(_ -> true);
+    Command.PublishCommit first = cluster.completePrepare();
+    if (cancels) {
+      cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
+    }
+
+    for (long delayMillis : List.of(timeoutSeconds * 1000L - 1000, 1000L, 0L)) {
+      assertThat(cluster.getStatus().state()).isEqualTo(JobState.COMMITTING);
+      long requestId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
+      cluster.handleEvent(new Event.CommitOutcomeUnknown(ManualCluster.JOB_ID, requestId, "503"));
+      cluster.pauseLeader(delayMillis);
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.getCommands(Command.PrepareCommit.class)).hasSize(1);
+    assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().undecidedCommit())
+        .isEqualTo(first.intent().commit());
+  }
+
   @Test
   void theEndIsInvisibleUntilItIsDurable() {
     cluster.submitJob(createWrite(4, 1));

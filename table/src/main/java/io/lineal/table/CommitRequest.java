@@ -1,6 +1,7 @@
 package io.lineal.table;
 
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
@@ -12,13 +13,29 @@ import java.util.Map;
  * @param entries the files and removals that the accepted batches have reported
  * @param inputs the job's scans, for the consistency record
  * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+ * @param earlierCommits the job's logged commits, to any table
  */
 public record CommitRequest(
     String jobId,
     TableTarget target,
     List<DataFile> entries,
     List<TableScan> inputs,
-    Map<Integer, Long> stageAttemptIds) {
+    Map<Integer, Long> stageAttemptIds,
+    List<TableCommit> earlierCommits) {
+
+  /** Describes the first commit of a job. */
+  public CommitRequest(
+      String jobId,
+      TableTarget target,
+      List<DataFile> entries,
+      List<TableScan> inputs,
+      Map<Integer, Long> stageAttemptIds) {
+    this(jobId, target, entries, inputs, stageAttemptIds, List.of());
+  }
+
+  List<TableCommit> listEarlierCommitsToTarget() {
+    return earlierCommits.stream().filter(commit -> commit.isTo(target)).toList();
+  }
 
   /** Returns the files to add. */
   public List<DataFile> files() {

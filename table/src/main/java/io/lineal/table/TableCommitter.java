@@ -1,33 +1,52 @@
 package io.lineal.table;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.SnapshotWriter;
+import io.lineal.table.iceberg.CommitBlockedException;
+import io.lineal.table.iceberg.CommitBlockedException.Evidence;
+import io.lineal.table.iceberg.CommitOutcome;
 import io.lineal.table.iceberg.CommitRefusedException;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * Publishes staged files as Iceberg snapshots. Stateless and thread-safe; every call blocks. See
+ * Publishes staged files as Iceberg snapshots. Thread-safe; every call blocks. See
  * journal/commit-protocol.md.
  */
 public final class TableCommitter {
   private static final AtomicBoolean PRELOADED = new AtomicBoolean();
 
   private final Store store;
+
+  /**
+   * The intents that this object prepared and of which no copy can be in flight, with whether a
+   * copy was sent and rejected. Losing an entry is safe. Another leader may have sent a copy too,
+   * but this one then cannot log its conclusion.
+   */
+  private final Map<TableCommit, Boolean> rejectionsByCommit =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   public TableCommitter(Store store) {
     this.store = store;
@@ -62,36 +81,176 @@ public final class TableCommitter {
     TableCommitter committer = new TableCommitter(store);
     CommitRequest request =
         new CommitRequest("preload", target, List.of(file), List.of(), Map.of(1, 1L));
-    committer.publishCommit(committer.prepareCommit(request));
+    CommitIntent intent = committer.prepareCommit(request);
+    committer.publishCommit(intent);
     // The second overwrite also reads metadata and manifests.
-    committer.prepareCommit(request);
+    committer.prepareCommit(
+        new CommitRequest(
+            "preload", target, List.of(file), List.of(), Map.of(1, 1L), List.of(intent.commit())));
+  }
+
+  /**
+   * Writes the file by which workers recognize the file system of a table.
+   *
+   * @throws CommitBlockedException if the table is missing, as it is without its mount
+   */
+  public void writeMountProbe(String jobId, TableTarget target) {
+    if (target.catalogUrl() == null && target.existedAtSubmit()) {
+      checkDirectoryExists(target.location() + "/metadata");
+    }
+    if (target.dataLocation().startsWith(Uris.FILE_PREFIX)) {
+      store.putObject(JobLayout.getMountProbeUri(target, jobId), List.of());
+    }
   }
 
   /**
    * Writes manifests and the consistency record into the job's own directory, and publishes
-   * nothing. May be repeated or abandoned at any time.
+   * nothing. May be repeated or abandoned at any time. If the table already has the commit, the
+   * intent only adopts it.
    *
    * @throws LinealException COMMIT_CONFLICT if the commit cannot follow the table's current version
+   * @throws CommitBlockedException if the table or the job's directory is missing
    */
   public CommitIntent prepareCommit(CommitRequest request) {
-    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, request.target());
+    TableTarget target = request.target();
+    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
     TableMetadata base = catalog.loadMetadata();
-    return IcebergErrors.translateErrors(
-        catalog.getAddress(),
-        () -> new SnapshotWriter(store, request).writeSnapshot(catalog, base));
+    if (base == null
+        && (target.existedAtSubmit() || !request.listEarlierCommitsToTarget().isEmpty())) {
+      throw CommitBlockedException.createForMissingTable(catalog.getAddress());
+    }
+    TableCommit adoptedCommit = CommitAdoption.findCommit(store, request, base);
+    if (adoptedCommit != null) {
+      return new CommitIntent(adoptedCommit, catalog.getAddress(), new byte[0]);
+    }
+    // Otherwise reading the current manifests shows that the table is mounted.
+    if (!request.files().isEmpty() || base == null || base.currentSnapshot() == null) {
+      checkDirectoryExists(JobLayout.getDataDirectory(target, request.jobId()));
+    }
+    CommitIntent intent =
+        IcebergErrors.translateErrors(
+            catalog.getAddress(),
+            () -> new SnapshotWriter(store, request).writeSnapshot(catalog, base));
+    rejectionsByCommit.put(intent.commit(), false);
+    return intent;
   }
 
   /**
    * Makes or resolves a logged intent. Returns true if it is committed, and false if it never can
    * be, in which case the caller prepares another. After any exception but {@link
-   * CommitRefusedException} the outcome is unknown: the caller repeats this call, and deletes
-   * nothing until it returns.
+   * CommitRefusedException} the caller repeats this call, and deletes nothing until it returns.
+   *
+   * @throws CommitBlockedException with the evidence about all copies of the request
    */
   public boolean publishCommit(CommitIntent intent) {
-    MetadataCatalog catalog =
-        TableDefinition.isCatalogUrl(intent.key())
-            ? new RestCatalog(store, intent.key())
-            : DirectoryCatalog.openForKey(store, intent.key());
-    return catalog.applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content()));
+    if (intent.commit().adopted()) {
+      return true;
+    }
+    if (!hasStagedFiles(intent.commit())) {
+      // The next preparation names the missing file.
+      return revokeCommit(intent);
+    }
+    Boolean wasRejected = rejectionsByCommit.remove(intent.commit());
+    try {
+      return openCatalog(intent).applyProposal(getProposal(intent));
+    } catch (CommitRefusedException e) {
+      throw wasRejected != null ? e : new CommitBlockedException(e.getReply(), Evidence.NONE);
+    } catch (CommitBlockedException e) {
+      if (wasRejected == null || e.getEvidence() == Evidence.NONE) {
+        throw new CommitBlockedException(e, Evidence.NONE);
+      }
+      if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        // The table is past the base version, and no copy was accepted.
+        return false;
+      }
+      boolean isUnsent = e.getEvidence() == Evidence.UNSENT;
+      rejectionsByCommit.put(intent.commit(), wasRejected || !isUnsent);
+      throw isUnsent && wasRejected ? new CommitBlockedException(e, Evidence.REJECTED) : e;
+    }
+  }
+
+  /**
+   * Resolves a logged intent like {@link #publishCommit}, but makes a pending one impossible
+   * instead of sending it.
+   *
+   * @throws CommitBlockedException if it stays undecided, as one that creates its table can
+   */
+  public boolean revokeCommit(CommitIntent intent) {
+    if (intent.commit().adopted()) {
+      return true;
+    }
+    if (Boolean.FALSE.equals(rejectionsByCommit.get(intent.commit()))
+        && findOutcome(intent, Evidence.UNSENT) != CommitOutcome.APPLIED) {
+      return false;
+    }
+    CommitOutcome outcome = findOutcome(intent, Evidence.NONE);
+    if (outcome == CommitOutcome.PENDING) {
+      openCatalog(intent).revokeProposal(getProposal(intent));
+      outcome = findOutcome(intent, Evidence.NONE);
+    }
+    return switch (outcome) {
+      case APPLIED -> true;
+      case IMPOSSIBLE -> false;
+      case UNDECIDED ->
+          throw CommitBlockedException.createForUndecidedCommit(intent.key(), Evidence.NONE);
+      case PENDING ->
+          throw new CommitBlockedException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "%s does not have the commit, but an earlier request could still apply. Check that every coordinator has the table's mount, and that the job's files exist"
+                  .formatted(intent.key()),
+              Evidence.NONE);
+    };
+  }
+
+  private CommitOutcome findOutcome(CommitIntent intent, Evidence evidence) {
+    try {
+      return openCatalog(intent).findOutcome(getProposal(intent));
+    } catch (CommitBlockedException e) {
+      throw new CommitBlockedException(e, evidence);
+    }
+  }
+
+  /** An intent can be days old, and the store that this process sees may not be the table's. */
+  private boolean hasStagedFiles(TableCommit commit) {
+    byte[] content = store.readObject(commit.recordUri());
+    if (content == null) {
+      return false;
+    }
+    ConsistencyRecord record = ConsistencyRecord.decodeRecord(commit.recordUri(), content);
+    Map<String, Long> sizesByUri = new HashMap<>();
+    record.listUris().stream()
+        .map(TableCommitter::getParentUri)
+        .distinct()
+        .flatMap(directoryUri -> store.listObjects(directoryUri).stream())
+        .forEach(object -> sizesByUri.put(object.uri(), object.size()));
+    return sizesByUri.keySet().containsAll(record.metadataUris())
+        && record.files().stream()
+            .allMatch(file -> Objects.equals(sizesByUri.get(file.uri()), file.size()));
+  }
+
+  /** An unmounted file system looks like an empty directory, which a write would fill. */
+  private void checkDirectoryExists(String directoryUri) {
+    if (directoryUri.startsWith(Uris.FILE_PREFIX)
+        && store.listDirectory(directoryUri).objects().isEmpty()
+        && !store
+            .listDirectory(getParentUri(directoryUri))
+            .directoryUris()
+            .contains(directoryUri)) {
+      throw CommitBlockedException.createForMissingTable(directoryUri);
+    }
+  }
+
+  private MetadataCatalog openCatalog(CommitIntent intent) {
+    return TableDefinition.isCatalogUrl(intent.key())
+        ? new RestCatalog(store, intent.key())
+        : DirectoryCatalog.openForKey(store, intent.key());
+  }
+
+  private static MetadataCatalog.Proposal getProposal(CommitIntent intent) {
+    return new MetadataCatalog.Proposal(intent.key(), intent.content());
+  }
+
+  private static String getParentUri(String uri) {
+    return uri.substring(0, uri.lastIndexOf('/'));
   }
 }

@@ -140,7 +140,8 @@ abstract class CommitContract {
         target,
         List.of(DataFile.createRemoval(5), warehouse.stageFile(target, "rewrite", 9)),
         List.of(scan.withFiles(List.of(file))),
-        Map.of());
+        Map.of(),
+        warehouse.getCommits("rewrite"));
   }
 
   @Test

@@ -5,10 +5,12 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
@@ -16,7 +18,9 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Stores;
+import io.lineal.storage.file.Directories;
 import io.lineal.table.files.Globs;
+import io.lineal.table.iceberg.CommitBlockedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +29,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DirectoryCommitTest extends CommitContract {
+class DirectoryCommitTest extends RestoredStateContract {
   private Path directory;
 
   @Override
@@ -61,6 +66,112 @@ class DirectoryCommitTest extends CommitContract {
     assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit)))
         .isZero();
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Override
+  void deleteOldVersions() throws IOException {
+    for (int version = 1; Files.exists(getVersionPath(version + 1)); version++) {
+      Files.delete(getVersionPath(version));
+    }
+  }
+
+  private Path getVersionPath(int version) {
+    return directory.resolve("t/metadata/v" + version + ".metadata.json");
+  }
+
+  @Test
+  void cleanupKeepsDataFilesThatARestoreHasExtractedBeforeTheirMetadata() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    TableCommit commit = warehouse.commitFiles(target, "b", file);
+    Files.delete(getVersionPath(2));
+    Directories.deleteRecursively(directory.resolve("t/metadata/lineal-b"));
+
+    assertThat(new JobCleaner(warehouse.store).cleanTables("b", List.of(target), List.of(commit)))
+        .isZero();
+    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Test
+  void cleanupKeepsTheDataDirectoryOfATableThatWasMovedAndCreatedAgain() throws IOException {
+    TableTarget target = planWriteWithDataDirectory(directory.resolveSibling("bulk").toString());
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    TableCommit commit = warehouse.commitFiles(target, "a", file);
+    Files.move(directory.resolve("t"), directory.resolve("old"));
+    warehouse.commitRow(CREATE, "b", 2);
+
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit));
+
+    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  private TableTarget planWriteWithDataDirectory(String dataDirectory) {
+    String definition = Globs.escapeText(warehouse.location) + "/t?data_directory=" + dataDirectory;
+    return new WarehouseCatalog(warehouse.store, Map.of("t", definition), null, Settings.DEFAULT)
+        .planWrite("t", APPEND, TestWarehouse.SCHEMA, null, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void nothingIsWrittenBelowAnEmptyMountPoint(boolean tableExists, boolean isNewLeader)
+      throws IOException {
+    if (tableExists) {
+      warehouse.commitRow(CREATE, "a", 1);
+    }
+    TableTarget target = warehouse.planWrite(OVERWRITE);
+    CommitIntent intent = warehouse.prepareCommit(target, "b");
+    TableCommitter committer =
+        isNewLeader ? new TableCommitter(warehouse.store) : warehouse.committer;
+    CommitRequest request = new CommitRequest("b", target, List.of(), List.of(), Map.of());
+    Path disk = Files.move(directory, directory.resolveSibling("disk"));
+    Files.createDirectory(directory);
+
+    assertThatThrownBy(
+            () -> {
+              assertThat(committer.publishCommit(intent)).isFalse();
+              committer.prepareCommit(request);
+            })
+        .isInstanceOf(CommitBlockedException.class)
+        .hasMessageContaining("mount");
+    assertThat(directory).isEmptyDirectory();
+
+    Files.delete(directory);
+    Files.move(disk, directory);
+    assertThat(committer.publishCommit(intent)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intentIsNotPublishedOnARestoredTable(boolean hasNewCommit) throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(APPEND, "b", 2);
+    TableTarget target = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "c", warehouse.stageFile(target, "c", 3));
+    Files.delete(getVersionPath(2));
+    if (hasNewCommit) {
+      warehouse.commitRow(APPEND, "d", 4);
+    }
+
+    assertThatThrownBy(() -> new TableCommitter(warehouse.store).publishCommit(intent))
+        .isInstanceOf(CommitBlockedException.class);
+    assertThat(getVersionPath(3)).doesNotExist();
+  }
+
+  @Test
+  void outcomeIsFoundAlthoughTheManifestsOfTheNextVersionHaveExpired() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    warehouse.commitRow(APPEND, "c", 3);
+    warehouse.commitRow(APPEND, "d", 4);
+    expireHistory();
+    deleteOldVersions();
+    warehouse.commitRow(APPEND, "e", 5);
+    expireHistory();
+
+    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isTrue();
   }
 
   @Test

@@ -5,7 +5,6 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression;
@@ -15,7 +14,6 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.storage.Stores;
-import io.lineal.table.iceberg.CommitRefusedException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -80,17 +78,18 @@ class ForeignEngineTest {
   }
 
   @Test
-  void commitWithoutAnyTraceIsAConflict() throws IOException {
+  void commitWithoutAnyTraceIsUndecidedUnlessItWasNeverSent() throws IOException {
     CommitIntent intent = prepareAppend(9);
     appendRows(2, 3);
     warehouse.commitRow(OVERWRITE, "b", 4);
     warehouse.openMaintenance().expireSnapshots(FUTURE, 1);
     deleteVersions(4);
 
-    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
-        .isInstanceOfSatisfying(
-            CommitRefusedException.class,
-            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT));
+    assertFailure(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "no longer shows",
+        () -> new TableCommitter(warehouse.store).publishCommit(intent));
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
     assertThat(warehouse.readIds()).containsExactly(4L);
   }
 

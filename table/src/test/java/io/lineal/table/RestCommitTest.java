@@ -4,26 +4,40 @@ import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.CommitBlockedException;
+import io.lineal.table.iceberg.CommitBlockedException.Evidence;
+import io.lineal.table.iceberg.CommitRefusedException;
+import io.lineal.table.iceberg.RestCatalog;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits through Iceberg's reference REST server, behind a proxy that injects faults. */
-class RestCommitTest extends CommitContract {
+class RestCommitTest extends RestoredStateContract {
 
   private RestCatalogServer server;
   private FaultyProxy proxy;
@@ -42,7 +56,7 @@ class RestCommitTest extends CommitContract {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"REPLY_503", "REPLY_409", "LOSE_REPLY"})
+  @EnumSource(names = {"REPLY_503", "REPLY_409", "LOSE_REPLY", "REPLY_PAGE"})
   void unknownOutcomeIsResolvedByRepeatingTheIntent(Fault fault) { // F30, F31
     CommitIntent intent = prepareAppend("a", 1);
     proxy.addFaults("POST", fault);
@@ -123,6 +137,111 @@ class RestCommitTest extends CommitContract {
         ErrorCode.TABLE_UNSUPPORTED,
         "injected refusal",
         () -> warehouse.committer.publishCommit(intent));
+  }
+
+  @Test
+  void missingTableDoesNotDecideAnAppliedCommit() {
+    warehouse.commitRow(CREATE, "a", 1);
+    CommitIntent intent = prepareAppend("b", 2);
+    proxy.addFaults("POST", Fault.REPLACE_REPLY_WITH_503);
+    proxy.addFaults("GET", Fault.REPLY_CATALOG_404);
+
+    assertBlocked(intent, Evidence.NONE);
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLY_CATALOG_400", "REPLY_CATALOG_404"})
+  void refusalDoesNotDecideWhileAnEarlierCopyMayBeInFlight(Fault fault) {
+    warehouse.commitRow(CREATE, "a", 1);
+    CommitIntent intent = prepareAppend("b", 2);
+    proxy.addFaults("POST", Fault.REPLY_503, fault);
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(intent));
+
+    assertBlocked(intent, Evidence.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 405, 413, 422})
+  void rejectionCountsOnlyIfTheTableConfirmsIt(int status) {
+    warehouse.commitRow(CREATE, "a", 1);
+    CommitIntent intent = prepareAppend("b", 2);
+
+    server.setGate(_ -> status);
+    assertBlocked(intent, Evidence.REJECTED);
+    server.setGate(request -> request.method().equals("POST") ? status : 0);
+    assertBlocked(intent, Evidence.UNAPPLIED);
+  }
+
+  @Test
+  void nameOfAViewIsRefused() throws Exception {
+    CommitIntent intent = prepareAppend("a", 1);
+    postRequest(
+        "namespaces/analytics/views",
+        """
+        {"name": "t", "properties": {}, "schema": {"type": "struct", "schema-id": 0, "fields": []},
+         "view-version": {"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {},
+           "default-namespace": [],
+           "representations": [{"type": "sql", "sql": "SELECT 1", "dialect": "spark"}]}}""");
+
+    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
+        .isInstanceOf(CommitRefusedException.class)
+        .hasMessageContaining("View with same name");
+  }
+
+  @Test
+  void delayedReplacementDoesNotApplyAfterARollback() {
+    long firstSnapshotId = warehouse.commitRow(CREATE, "a", 1).snapshotId();
+    TableTarget target = warehouse.planWrite(TableTarget.WriteMode.REPLACE, "region");
+    CommitIntent intent =
+        warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2, "eu"));
+    warehouse.commitRow(APPEND, "c", 3);
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    RestCatalog catalog = new RestCatalog(warehouse.store, intent.key());
+    TableMetadata table = catalog.loadMetadata();
+    TableMetadata rolledBack =
+        TableMetadata.buildFrom(table).setBranchSnapshot(firstSnapshotId, "main").build();
+    assertThat(catalog.applyProposal(catalog.proposeChange(table, rolledBack))).isTrue();
+
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void cleanupKeepsARenamedTableWhoseNameHasANewOne() throws Exception {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    TableCommit commit = warehouse.commitFiles(target, "a", file);
+    warehouse.store.deleteObjects(List.of(commit.recordUri()));
+    postRequest(
+        "tables/rename",
+        """
+        {"source": {"namespace": ["analytics"], "name": "t"},
+         "destination": {"namespace": ["analytics"], "name": "old"}}""");
+    warehouse.commitRow(CREATE, "b", 2);
+
+    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit)))
+        .isZero();
+  }
+
+  private void assertBlocked(CommitIntent intent, Evidence expectedEvidence) {
+    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
+        .isInstanceOfSatisfying(
+            CommitBlockedException.class,
+            e -> assertThat(e.getEvidence()).isEqualTo(expectedEvidence));
+  }
+
+  private void postRequest(String path, String body) throws Exception {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(server.getUrl() + "v1/" + path))
+              .header("Content-Type", "application/json")
+              .POST(HttpRequest.BodyPublishers.ofString(body))
+              .build();
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode() / 100).as(response.body()).isEqualTo(2);
+    }
   }
 
   @Test

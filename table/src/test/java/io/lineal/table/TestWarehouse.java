@@ -25,9 +25,11 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,6 +50,7 @@ class TestWarehouse {
   final Store store;
   final String location;
   final TableCommitter committer;
+  private final Map<String, List<TableCommit>> commitsByJob = new ConcurrentHashMap<>();
 
   TestWarehouse(Store store, String location) {
     this.store = store;
@@ -112,17 +115,27 @@ class TestWarehouse {
   }
 
   CommitIntent prepareCommit(TableTarget target, String jobId, DataFile... files) {
+    if (files.length == 0) {
+      committer.writeMountProbe(jobId, target);
+    }
     return committer.prepareCommit(
-        new CommitRequest(jobId, target, List.of(files), List.of(), Map.of(2, 77L)));
+        new CommitRequest(
+            jobId, target, List.of(files), List.of(), Map.of(2, 77L), getCommits(jobId)));
   }
 
   TableCommit commitFiles(TableTarget target, String jobId, DataFile... files) {
     while (true) {
       CommitIntent intent = prepareCommit(target, jobId, files);
       if (committer.publishCommit(intent)) {
+        getCommits(jobId).add(intent.commit());
         return intent.commit();
       }
     }
+  }
+
+  /** Returns the commits that the job's log would have. */
+  List<TableCommit> getCommits(String jobId) {
+    return commitsByJob.computeIfAbsent(jobId, _ -> new ArrayList<>());
   }
 
   TableCommit commitRow(WriteMode mode, String jobId, long id) {

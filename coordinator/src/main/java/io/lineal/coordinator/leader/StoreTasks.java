@@ -14,26 +14,24 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
-import io.lineal.storage.Store;
-import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.TableCommitter;
-import io.lineal.table.iceberg.CommitDeniedException;
+import io.lineal.table.iceberg.CommitBlockedException;
+import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.CommitRefusedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Makes one attempt at a commit or cleanup command, and returns the event that answers it. */
 final class StoreTasks {
-  private final Store store;
   private final TableCommitter committer;
   private final JobCleaner cleaner;
   private final CoordinatorMetrics metrics;
-  private final CatalogDenials denials = new CatalogDenials();
+  private final CommitTimeouts timeouts = new CommitTimeouts();
 
   StoreTasks(LeaderContext context) {
-    this.store = context.store();
     this.committer = new TableCommitter(context.store());
     this.cleaner = new JobCleaner(context.store());
     this.metrics = context.metrics();
@@ -43,15 +41,14 @@ final class StoreTasks {
     String jobId = command.job().jobId();
     try {
       for (StagePlan stage : command.job().plan().stages()) {
-        if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)
-            && target.dataLocation().startsWith(Uris.FILE_PREFIX)) {
-          store.putObject(JobLayout.getMountProbeUri(target, jobId), List.of());
+        if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
+          committer.writeMountProbe(jobId, target);
         }
       }
+      timeouts.removeJob(jobId);
       return new Event.MountProbesWritten(jobId, command.requestId());
     } catch (LinealException e) {
-      return new Event.PrepareFailed(
-          jobId, command.requestId(), e.getCode(), String.valueOf(e.getMessage()));
+      return describeFailure(jobId, command.requestId(), e, e instanceof CommitBlockedException);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "mount probe", e);
       return new Event.PrepareFailed(jobId, command.requestId(), ErrorCode.INTERNAL, e.toString());
@@ -67,57 +64,87 @@ final class StoreTasks {
               command.target(),
               command.files(),
               listScans(command.job().plan()),
-              command.stageAttemptIds());
+              command.stageAttemptIds(),
+              command.earlierCommits());
       CommitIntent intent = committer.prepareCommit(request);
-      denials.recordNewIntent(jobId);
+      timeouts.removeJob(jobId);
       return new Event.CommitPrepared(jobId, command.requestId(), intent);
     } catch (LinealException e) {
-      boolean awaitsRenewal =
-          e.getCode() == ErrorCode.ACCESS_DENIED
-              && command.target().catalogUrl() != null
-              && !denials.recordDenial(jobId);
-      return new Event.PrepareFailed(
-          jobId,
-          command.requestId(),
-          awaitsRenewal ? ErrorCode.STORE_UNAVAILABLE : e.getCode(),
-          String.valueOf(e.getMessage()));
+      boolean isBlocked =
+          e instanceof CommitBlockedException
+              || (e.getCode() == ErrorCode.ACCESS_DENIED && command.target().catalogUrl() != null);
+      return describeFailure(jobId, command.requestId(), e, isBlocked);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "commit preparation", e);
       return new Event.PrepareFailed(jobId, command.requestId(), ErrorCode.INTERNAL, e.toString());
     }
   }
 
+  /** A blocked step counts as an outage, which the scheduler retries, until its timeout. */
+  private Event describeFailure(
+      String jobId, long requestId, LinealException failure, boolean isBlocked) {
+    boolean isRetried = isBlocked && !timeouts.recordFailure(jobId, failure.getCode());
+    return new Event.PrepareFailed(
+        jobId,
+        requestId,
+        isRetried ? ErrorCode.STORE_UNAVAILABLE : failure.getCode(),
+        String.valueOf(failure.getMessage()));
+  }
+
   Event publishCommit(Command.PublishCommit command) {
     String jobId = command.job().jobId();
     try {
       boolean committed = committer.publishCommit(command.intent());
-      denials.removeJob(jobId);
+      timeouts.removeJob(jobId);
       return new Event.CommitResolved(jobId, command.requestId(), committed);
-    } catch (CommitDeniedException e) {
-      if (denials.recordDenial(jobId) && denials.isKnownUnapplied(jobId)) {
-        return new Event.CommitRefused(
-            jobId,
-            command.requestId(),
-            e.getCode(),
-            "The commit was denied and changed nothing. " + e.getMessage());
-      }
-      JobLogger.logFailure(jobId, "commit", e);
-      return new Event.CommitOutcomeUnknown(
-          jobId, command.requestId(), String.valueOf(e.getMessage()));
+    } catch (CommitBlockedException e) {
+      // A renewed token decides a commit that may have applied, so that waits as for an outage.
+      boolean isOutage = e.getCode() == ErrorCode.ACCESS_DENIED && e.getEvidence() == Evidence.NONE;
+      return !isOutage && timeouts.recordFailure(jobId, e.getCode())
+          ? endBlockedCommit(command, e)
+          : describeUnknownOutcome(command, e);
     } catch (CommitRefusedException e) {
-      return new Event.CommitRefused(
-          jobId, command.requestId(), e.getCode(), String.valueOf(e.getMessage()));
+      return describeRefusal(command, e);
     } catch (RuntimeException e) {
-      denials.removeJob(jobId);
-      JobLogger.logFailure(jobId, "commit", e);
-      return new Event.CommitOutcomeUnknown(
-          jobId, command.requestId(), String.valueOf(e.getMessage()));
+      timeouts.removeJob(jobId);
+      return describeUnknownOutcome(command, e);
     }
+  }
+
+  private Event endBlockedCommit(Command.PublishCommit command, CommitBlockedException failure) {
+    String jobId = command.job().jobId();
+    timeouts.removeJob(jobId);
+    try {
+      return !failure.isUnapplied() && committer.revokeCommit(command.intent())
+          ? new Event.CommitResolved(jobId, command.requestId(), true)
+          : describeRefusal(command, new CommitRefusedException(failure));
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "revocation of the commit", e);
+      return new Event.CommitAbandoned(
+          jobId, command.requestId(), String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private static Event describeRefusal(
+      Command.PublishCommit command, CommitRefusedException refusal) {
+    ErrorCode code =
+        refusal.getCode() == ErrorCode.OUTCOME_UNKNOWN
+            ? ErrorCode.COMMIT_CONFLICT
+            : refusal.getCode();
+    return new Event.CommitRefused(
+        command.job().jobId(), command.requestId(), code, String.valueOf(refusal.getMessage()));
+  }
+
+  private static Event describeUnknownOutcome(
+      Command.PublishCommit command, RuntimeException failure) {
+    JobLogger.logFailure(command.job().jobId(), "commit", failure);
+    return new Event.CommitOutcomeUnknown(
+        command.job().jobId(), command.requestId(), String.valueOf(failure.getMessage()));
   }
 
   Event finishJob(Command.CleanJob command) {
     String jobId = command.job().status().jobId();
-    denials.removeJob(jobId);
+    timeouts.removeJob(jobId);
     try {
       deleteJobFiles(command.job(), command.deleteResult());
       return new Event.CleanupFinished(jobId, true);
@@ -129,16 +156,18 @@ final class StoreTasks {
 
   void deleteJobFiles(EndedJob job, boolean deleteResult) {
     String jobId = job.status().jobId();
-    int objectCount =
-        cleaner.cleanTables(jobId, job.targets(), job.commits())
-            + cleaner.deleteDirectory(JobLayout.getLegacyCheckpointDirectory(job.rootUri(), jobId));
-    for (String directory : JobLayout.listCheckpointDirectories(job.rootUri(), jobId)) {
-      objectCount += cleaner.deleteDirectory(directory);
-    }
+    List<String> directoryUris =
+        new ArrayList<>(JobLayout.listCheckpointDirectories(job.rootUri(), jobId));
+    directoryUris.add(JobLayout.getLegacyCheckpointDirectory(job.rootUri(), jobId));
     if (deleteResult) {
-      objectCount += cleaner.deleteDirectory(JobLayout.getResultDirectory(job.rootUri(), jobId));
+      directoryUris.add(JobLayout.getResultDirectory(job.rootUri(), jobId));
     }
-    metrics.recordDeletedObjects(objectCount);
+    metrics.recordDeletedObjects(
+        JobCleaner.runSteps(
+            List.of(
+                () ->
+                    cleaner.cleanTables(jobId, job.targets(), job.commits(), job.undecidedCommit()),
+                () -> directoryUris.stream().mapToInt(cleaner::deleteDirectory).sum())));
   }
 
   private static List<TableScan> listScans(JobPlan plan) {

@@ -1,11 +1,34 @@
 package io.lineal.core.table;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One snapshot of a job. Cleanup needs it for as long as it runs for that job.
  *
  * @param recordUri the consistency record, which lists every file of the job that the snapshot
  *     names
  * @param createsTable whether the table did not exist before
+ * @param tableUuid null, with a {@code sequenceNumber} of 0, in log records before version 3
+ * @param adopted whether the job found the snapshot in the table although its log lacks it, as
+ *     after a restore of the log. Its rows then come from other attempts than the logged ones
  */
 public record TableCommit(
-    String tableName, long snapshotId, long rowCount, String recordUri, boolean createsTable) {}
+    String tableName,
+    long snapshotId,
+    long rowCount,
+    String recordUri,
+    boolean createsTable,
+    @Nullable String tableUuid,
+    long sequenceNumber,
+    boolean adopted) {
+  /** Describes a commit without the identity of its table. */
+  public TableCommit(
+      String tableName, long snapshotId, long rowCount, String recordUri, boolean createsTable) {
+    this(tableName, snapshotId, rowCount, recordUri, createsTable, null, 0, false);
+  }
+
+  /** The statements of a script can spell a table's name in different letter cases. */
+  public boolean isTo(TableTarget target) {
+    return tableName.equalsIgnoreCase(target.name());
+  }
+}

@@ -159,6 +159,10 @@ public record TableTarget(
         base);
   }
 
+  public boolean existedAtSubmit() {
+    return base != null || baseSnapshotId != null;
+  }
+
   public ColumnDeclaration getDeclaration(String columnName) {
     return declarations.getOrDefault(columnName, ColumnDeclaration.EMPTY);
   }

@@ -3,6 +3,7 @@ package io.lineal.scheduler.api;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,8 @@ public sealed interface Command {
       int stageId,
       TableTarget target,
       List<DataFile> files,
-      Map<Integer, Long> stageAttemptIds)
+      Map<Integer, Long> stageAttemptIds,
+      List<TableCommit> earlierCommits)
       implements Command {}
 
   /** Makes a logged intent, or finds out that it has been made or never can be. */

@@ -5,6 +5,7 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is kept of a job after its end.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param resultFiles the rows of the job's query, in order; empty unless the job succeeded
  * @param targets every table that the job may have written to
  * @param commits every committed intent
+ * @param undecidedCommit the intent that may have applied or still can
  */
 public record EndedJob(
     JobStatus status,
@@ -20,7 +22,8 @@ public record EndedJob(
     String attachment,
     List<DataFile> resultFiles,
     List<TableTarget> targets,
-    List<TableCommit> commits) {
+    List<TableCommit> commits,
+    @Nullable TableCommit undecidedCommit) {
   /** Returns what cleanup needs: no text, report or key, and only the first result file. */
   public EndedJob removeDetails() {
     return new EndedJob(
@@ -45,6 +48,7 @@ public record EndedJob(
         "",
         resultFiles.stream().limit(1).toList(),
         targets,
-        commits);
+        commits,
+        undecidedCommit);
   }
 }

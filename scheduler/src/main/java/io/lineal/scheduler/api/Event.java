@@ -43,6 +43,11 @@ public sealed interface Event {
   record CommitRefused(String jobId, long requestId, ErrorCode code, String message)
       implements Event {}
 
+  /**
+   * Answers {@link Command.PublishCommit}: the outcome is unknown, and repetition has not helped.
+   */
+  record CommitAbandoned(String jobId, long requestId, String message) implements Event {}
+
   /** Answers {@link Command.PublishCommit} after any other exception. The scheduler repeats it. */
   record CommitOutcomeUnknown(String jobId, long requestId, String message) implements Event {}
 

@@ -181,8 +181,9 @@ public final class Leader {
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
       case Event.CommitResolved resolved -> commits.handleResolution(resolved);
       case Event.CommitRefused refused -> commits.handleRefusal(refused);
-      case Event.CommitOutcomeUnknown unknown ->
-          commits.retryLater(unknown.jobId(), unknown.requestId(), unknown.message());
+      case Event.CommitOutcomeUnknown unknown -> commits.handleUnknownOutcome(unknown);
+      case Event.CommitAbandoned abandoned ->
+          commits.abandonCommit(abandoned.jobId(), abandoned.requestId(), abandoned.message());
       case Event.CleanupFinished finished -> cleanup.handleFinishedPass(finished);
       case Event.HistoryWriteFinished finished -> retention.handleFinishedWrite(finished);
     }

@@ -19,6 +19,7 @@ import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.StageState;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Commits {
   private static final long RETRY_DELAY_MILLIS = 500;
 
+  /** How long a job that was told to stop waits for the outcome of its intent. */
+  private static final long STOP_TIMEOUT_MILLIS = 60_000;
+
   private final SchedulerConfig config;
   private final Timers timers;
   private final IdAllocator ids;
@@ -38,6 +42,9 @@ public final class Commits {
   private final ReplicaMap replicas;
   private final JobLifecycle lifecycle;
   private final CommitQueue queue = new CommitQueue();
+
+  /** When this leader first failed to decide each unresolved intent. */
+  private final Map<String, Long> undecidedSinceMillisByJob = new HashMap<>();
 
   public Commits(
       SchedulerConfig config,
@@ -160,7 +167,8 @@ public final class Commits {
             stage.getId(),
             Objects.requireNonNull(stage.findTarget()),
             stage.getAttempt().getFiles(),
-            stageAttemptIds));
+            stageAttemptIds,
+            JobLifecycle.getCommits(job)));
   }
 
   public void handleMountProbes(Event.MountProbesWritten event) {
@@ -181,7 +189,8 @@ public final class Commits {
   }
 
   public void handlePrepareFailure(Event.PrepareFailed event) {
-    if (event.code().getCategory() == ErrorCode.Category.TRANSIENT) {
+    if (event.code().getCategory() == ErrorCode.Category.TRANSIENT
+        && event.code() != ErrorCode.OUTCOME_UNKNOWN) {
       retryLater(event.jobId(), event.requestId(), event.message());
       return;
     }
@@ -200,7 +209,7 @@ public final class Commits {
       return;
     }
     LogRecord.IntentLogged intent = Objects.requireNonNull(job.state.findUnresolvedIntent());
-    job.emitDecision(new LogRecord.IntentResolved(job.getId(), event.committed()));
+    resolveIntent(job, event.committed());
     if (event.committed()) {
       TableCommit commit = intent.intent().commit();
       job.markProgress();
@@ -225,13 +234,52 @@ public final class Commits {
   public void handleRefusal(Event.CommitRefused event) {
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job != null) {
-      job.emitDecision(new LogRecord.IntentResolved(job.getId(), false));
+      resolveIntent(job, false);
       lifecycle.stopJob(job, event.code(), event.message());
     }
   }
 
+  /** Repeats the publication, until the job's timeout. */
+  public void handleUnknownOutcome(Event.CommitOutcomeUnknown event) {
+    JobRun job = jobs.findJob(event.jobId());
+    if (job == null || job.getCommitRequestId() != event.requestId()) {
+      return;
+    }
+    long nowMillis = timers.getNowMillis();
+    long timeoutMillis =
+        Math.min(
+            job.state.getSetting(Settings.PROGRESS_TIMEOUT) * 1000L,
+            job.state.findStopRequest() == null ? Long.MAX_VALUE : STOP_TIMEOUT_MILLIS);
+    if (nowMillis - undecidedSinceMillisByJob.computeIfAbsent(job.getId(), _ -> nowMillis)
+        < timeoutMillis) {
+      retryLater(event.jobId(), event.requestId(), event.message());
+    } else {
+      abandonCommit(event.jobId(), event.requestId(), event.message());
+    }
+  }
+
+  /** Ends a job without the outcome of its intent, which is never prepared or sent again. */
+  public void abandonCommit(String jobId, long requestId, String message) {
+    JobRun job = takeRequest(jobId, requestId);
+    if (job == null) {
+      return;
+    }
+    undecidedSinceMillisByJob.remove(jobId);
+    TableCommit commit = Objects.requireNonNull(job.state.findUnresolvedIntent()).intent().commit();
+    lifecycle.failJob(
+        job,
+        ErrorCode.OUTCOME_UNKNOWN,
+        "It is unknown whether snapshot %d of table %s is committed: %s. Its files are kept while the table can name them. Check the table before you run the job again."
+            .formatted(commit.snapshotId(), commit.tableName(), message));
+  }
+
+  private void resolveIntent(JobRun job, boolean committed) {
+    undecidedSinceMillisByJob.remove(job.getId());
+    job.emitDecision(new LogRecord.IntentResolved(job.getId(), committed));
+  }
+
   /** Repeats the prepare or publish step after a delay. */
-  public void retryLater(String jobId, long requestId, String message) {
+  private void retryLater(String jobId, long requestId, String message) {
     JobRun job = takeRequest(jobId, requestId);
     if (job != null) {
       job.setLastError("the commit failed: " + message);

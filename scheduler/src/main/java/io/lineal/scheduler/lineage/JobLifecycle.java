@@ -183,6 +183,11 @@ public final class JobLifecycle {
       }
       return;
     }
+    failJob(job, code, message);
+  }
+
+  /** Ends a job at once. Cleanup keeps the files of an unresolved intent. */
+  void failJob(JobRun job, ErrorCode code, String message) {
     String published =
         getCommits(job).stream()
             .map(commit -> commit.tableName() + " (snapshot " + commit.snapshotId() + ")")
@@ -215,6 +220,7 @@ public final class JobLifecycle {
     long nowMillis = timers.getNowMillis();
     JobStatusFactory statusFactory = job.createStatusFactory();
     JobSubmission submission = job.state.getSubmission();
+    LogRecord.IntentLogged intent = job.state.findUnresolvedIntent();
     EndedJob ended =
         new EndedJob(
             statusFactory.createStatus(state, code, message, nowMillis),
@@ -226,7 +232,8 @@ public final class JobLifecycle {
                 .map(StageState::findTarget)
                 .filter(Objects::nonNull)
                 .toList(),
-            getCommits(job));
+            getCommits(job),
+            intent == null ? null : intent.intent().commit());
     LogRecord.JobEnded record =
         new LogRecord.JobEnded(job.getId(), ended, job.areLateWritesPossible());
     endingStatuses.put(job.getId(), statusFactory.createRunningStatus(nowMillis));
@@ -239,7 +246,7 @@ public final class JobLifecycle {
     cleanup.startCleanup(record, record.lateWritesPossible());
   }
 
-  private static List<TableCommit> getCommits(JobRun job) {
+  static List<TableCommit> getCommits(JobRun job) {
     return job.state.getStages().stream()
         .map(StageState::findCommit)
         .filter(Objects::nonNull)

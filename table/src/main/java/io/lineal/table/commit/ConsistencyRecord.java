@@ -44,6 +44,7 @@ public record ConsistencyRecord(
   public record OutputFile(String uri, long size, long rowCount, String crc32c) {}
 
   public static final String JOB_ID_PROPERTY = "lineal.job-id";
+  public static final String ROW_COUNT_PROPERTY = "lineal.row-count";
   public static final String URI_PROPERTY = "lineal.record-uri";
   public static final String DIGEST_PROPERTY = "lineal.record-sha256";
 
@@ -113,7 +114,7 @@ public record ConsistencyRecord(
         uri,
         DIGEST_PROPERTY,
         Digests.computeDigest(content),
-        "lineal.row-count",
+        ROW_COUNT_PROPERTY,
         Long.toString(rowCount),
         "lineal.stage-attempts",
         stageAttemptIds.entrySet().stream().map(Object::toString).collect(Collectors.joining(",")),

@@ -77,7 +77,15 @@ public final class SnapshotWriter {
         TableChanges.addSnapshot(table, snapshot, record.createSummary(recordUri, recordContent));
     MetadataCatalog.Proposal proposal = catalog.proposeChange(base, updated);
     return new CommitIntent(
-        new TableCommit(target.name(), snapshotId, record.rowCount(), recordUri, base == null),
+        new TableCommit(
+            target.name(),
+            snapshotId,
+            record.rowCount(),
+            recordUri,
+            base == null,
+            updated.uuid(),
+            snapshot.sequenceNumber(),
+            false),
         proposal.key(),
         proposal.content());
   }

@@ -1,6 +1,5 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.ConsistencyRecord;
@@ -10,70 +9,88 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
 
 /**
- * Decides from a later version of a table whether a proposed version is its ancestor. The object of
- * the proposed version cannot tell if another engine deletes old versions: a paused writer can then
- * create it again, although no reader looks at it (F33).
+ * Decides from a version of a table whether a proposed snapshot has applied, by one rule for both
+ * catalogs. A table gives each sequence number to one snapshot, so a proposal whose number is taken
+ * can no longer apply. The absence of a snapshot or of its files alone proves nothing, because
+ * expiry and compaction remove both (F30, F33).
  */
 final class CommitAncestry {
   private CommitAncestry() {}
 
-  /**
-   * Returns whether {@code later} descends from {@code proposed}.
-   *
-   * @throws CommitRefusedException if {@code later} has neither a trace of it nor of another change
-   *     in its place
-   */
-  static boolean isAncestor(Store store, TableMetadata proposed, TableMetadata later) {
-    if (hasDiverged(proposed, later)) {
-      return false;
+  /** Decides from the list of snapshots alone, which also an old version of the table can give. */
+  static CommitOutcome findOutcomeInSnapshots(Snapshot proposed, TableMetadata table) {
+    Long id = proposed.snapshotId();
+    if (table.snapshot(id) != null
+        || table.snapshots().stream().anyMatch(other -> id.equals(other.parentId()))) {
+      return CommitOutcome.APPLIED;
     }
-    Snapshot snapshot = proposed.currentSnapshot();
-    if (snapshot == null || hasTrace(store, snapshot, later)) {
-      return true;
+    if (table.lastSequenceNumber() < proposed.sequenceNumber()) {
+      return CommitOutcome.PENDING;
     }
-    throw new CommitRefusedException(
-        ErrorCode.COMMIT_CONFLICT,
-        "Another engine has deleted the history of %s since snapshot %d was proposed. The table has none of its files, so it was never committed, or its rows were rewritten. Check the table before you run the job again"
-            .formatted(later.location(), snapshot.snapshotId()));
+    return isBypassed(proposed, table)
+            || table.snapshots().stream()
+                .anyMatch(other -> other.sequenceNumber() == proposed.sequenceNumber())
+        ? CommitOutcome.IMPOSSIBLE
+        : CommitOutcome.UNDECIDED;
   }
 
-  /** A descendant adds only snapshots with higher sequence numbers. */
-  private static boolean hasDiverged(TableMetadata proposed, TableMetadata later) {
-    long sequenceNumber = proposed.lastSequenceNumber();
-    return !Objects.equals(later.uuid(), proposed.uuid())
-        || later.lastSequenceNumber() < sequenceNumber
-        || later.snapshots().stream()
-            .anyMatch(
-                snapshot ->
-                    snapshot.sequenceNumber() <= sequenceNumber
-                        && proposed.snapshot(snapshot.snapshotId()) == null);
+  /** Also reads the manifests of {@code table}, which must be the current version. */
+  static CommitOutcome findOutcome(Store store, Snapshot proposed, TableMetadata table) {
+    CommitOutcome outcome = findOutcomeInSnapshots(proposed, table);
+    if (outcome != CommitOutcome.UNDECIDED) {
+      return outcome;
+    }
+    // Manifests and files outlive their snapshot, and keep its sequence number.
+    Manifests manifests = new Manifests(store, table);
+    List<ManifestFile> allManifests =
+        table.snapshots().stream()
+            .flatMap(other -> manifests.listManifests(other).stream())
+            .filter(manifest -> manifest.sequenceNumber() >= proposed.sequenceNumber())
+            .distinct()
+            .toList();
+    if (allManifests.stream()
+            .anyMatch(manifest -> Objects.equals(manifest.snapshotId(), proposed.snapshotId()))
+        || hasDataFile(manifests, allManifests, proposed)) {
+      return CommitOutcome.APPLIED;
+    }
+    return allManifests.stream()
+            .anyMatch(manifest -> manifest.sequenceNumber() == proposed.sequenceNumber())
+        ? CommitOutcome.IMPOSSIBLE
+        : CommitOutcome.UNDECIDED;
   }
 
-  private static boolean hasTrace(Store store, Snapshot snapshot, TableMetadata later) {
-    Long id = snapshot.snapshotId();
-    if (later.snapshot(id) != null
-        || later.snapshots().stream().anyMatch(other -> id.equals(other.parentId()))) {
-      return true;
+  /** Returns whether the main branch is known from before the proposal until now, without it. */
+  private static boolean isBypassed(Snapshot proposed, TableMetadata table) {
+    if (table.currentSnapshot() == null) {
+      return table.snapshotLog().isEmpty() && table.snapshots().isEmpty();
     }
-    // The snapshot may have expired while its files are live. They keep its sequence number.
+    for (Snapshot ancestor :
+        SnapshotUtil.ancestorsOf(table.currentSnapshot().snapshotId(), table::snapshot)) {
+      if (ancestor.sequenceNumber() < proposed.sequenceNumber()
+          || (proposed.parentId() != null && proposed.parentId().equals(ancestor.parentId()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasDataFile(
+      Manifests manifests, List<ManifestFile> allManifests, Snapshot proposed) {
     String jobDirectory =
         "/%s%s/"
             .formatted(
                 JobLayout.JOB_DIRECTORY_PREFIX,
-                snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
-    Manifests manifests = new Manifests(store, later);
-    List<ManifestFile> dataManifests =
-        later.snapshots().stream()
-            .flatMap(other -> manifests.listLiveManifests(other, ManifestContent.DATA).stream())
-            .distinct()
-            .toList();
+                proposed.summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
     return manifests
         .mapDataFiles(
-            dataManifests,
+            allManifests.stream()
+                .filter(manifest -> manifest.content() == ManifestContent.DATA)
+                .toList(),
             file ->
-                Objects.equals(file.fileSequenceNumber(), snapshot.sequenceNumber())
+                Objects.equals(file.fileSequenceNumber(), proposed.sequenceNumber())
                     && file.location().contains(jobDirectory))
         .contains(true);
   }

@@ -7,6 +7,7 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
@@ -92,13 +94,20 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   @Override
   public boolean applyProposal(Proposal proposal) {
-    boolean hasKey = ConditionalWrites.claimKey(store, proposal.key(), proposal.content());
-    NavigableMap<Long, String> versions = listVersions().urisByVersion();
-    if (!isCommitted(proposal, hasKey, versions)) {
+    CommitOutcome outcome = findOutcome(proposal);
+    Evidence evidence = Evidence.UNSENT;
+    if (outcome == CommitOutcome.PENDING) {
+      evidence = Evidence.NONE;
+      outcome = createVersion(proposal);
+    }
+    if (outcome == CommitOutcome.IMPOSSIBLE) {
       return false;
     }
+    if (outcome != CommitOutcome.APPLIED) {
+      throw CommitBlockedException.createForUndecidedCommit(location, evidence);
+    }
     try {
-      updateVersionHint(versions);
+      updateVersionHint();
     } catch (LinealException e) {
       // The commit stands, and the job's cleanup repairs the hint.
       LOGGER.log(System.Logger.Level.WARNING, "Cannot update the version hint of " + location, e);
@@ -106,15 +115,57 @@ public final class DirectoryCatalog implements MetadataCatalog {
     return true;
   }
 
+  @Override
+  public CommitOutcome findOutcome(Proposal proposal) {
+    // Read before the listing, which shows whether a paused writer has created the object again.
+    byte[] content = store.readObject(proposal.key());
+    NavigableMap<Long, String> versions = listVersions().urisByVersion();
+    long version = parseVersion(proposal.key());
+    TableMetadata proposed =
+        TableMetadataParser.fromJson(new String(proposal.content(), StandardCharsets.UTF_8));
+    if (versions.higherKey(version) != null) {
+      return findOutcomeInLaterVersions(proposed, version, versions);
+    }
+    boolean hasKey = Arrays.equals(content, proposal.content());
+    Map.Entry<Long, String> earlier = versions.lowerEntry(version);
+    if (earlier == null) {
+      // Without its mount, a table is an empty directory in which any version can be created.
+      if (content == null ? version > 1 : hasKey && !hasManifestList(proposed)) {
+        throw CommitBlockedException.createForMissingTable(location);
+      }
+    } else {
+      TableMetadata base = readMetadata(earlier.getValue());
+      if (!Objects.equals(base.uuid(), proposed.uuid())) {
+        return CommitOutcome.UNDECIDED;
+      }
+      if (content == null && earlier.getKey() < version - 1) {
+        throw CommitBlockedException.createForMissingTable(formatVersionUri(version - 1));
+      }
+      if (content == null && !isSuccessor(proposed, base)) {
+        return CommitOutcome.UNDECIDED;
+      }
+    }
+    return content == null
+        ? CommitOutcome.PENDING
+        : hasKey ? CommitOutcome.APPLIED : CommitOutcome.IMPOSSIBLE;
+  }
+
+  /** Takes the proposal's version with a copy of its base. */
+  @Override
+  public void revokeProposal(Proposal proposal) {
+    long version = parseVersion(proposal.key());
+    byte[] baseContent = version == 1 ? null : store.readObject(formatVersionUri(version - 1));
+    if (baseContent != null) {
+      ConditionalWrites.claimKey(store, proposal.key(), baseContent);
+    }
+  }
+
   /**
    * Points {@code version-hint.text}, which other engines trust, at the latest version. A slow
    * writer can overwrite a newer hint, so each writer checks again after its write.
    */
   public void updateVersionHint() {
-    updateVersionHint(listVersions().urisByVersion());
-  }
-
-  private void updateVersionHint(NavigableMap<Long, String> versions) {
+    NavigableMap<Long, String> versions = listVersions().urisByVersion();
     if (versions.isEmpty()) {
       return;
     }
@@ -146,30 +197,65 @@ public final class DirectoryCatalog implements MetadataCatalog {
         .anyMatch(name -> !name.startsWith("."));
   }
 
-  /**
-   * Returns whether a proposal is part of the table's history.
-   *
-   * @param hasKey whether its object exists with its content
-   * @param versions listed after {@code hasKey} was determined
-   */
-  private boolean isCommitted(
-      Proposal proposal, boolean hasKey, NavigableMap<Long, String> versions) {
-    long version = parseVersion(proposal.key());
-    TableMetadata proposed =
-        TableMetadataParser.fromJson(new String(proposal.content(), StandardCharsets.UTF_8));
-    Map.Entry<Long, String> later = versions.higherEntry(version);
-    if (later != null) {
-      return CommitAncestry.isAncestor(store, proposed, readMetadata(later.getValue()));
+  private CommitOutcome createVersion(Proposal proposal) {
+    boolean hasKey = ConditionalWrites.claimKey(store, proposal.key(), proposal.content());
+    CommitOutcome outcome;
+    try {
+      outcome = findOutcome(proposal);
+    } catch (CommitBlockedException e) {
+      throw new CommitBlockedException(e, Evidence.NONE);
     }
-    Map.Entry<Long, String> earlier = versions.lowerEntry(version);
-    if (hasKey
-        && earlier != null
-        && !Objects.equals(readMetadata(earlier.getValue()).uuid(), proposed.uuid())) {
+    if (hasKey && outcome == CommitOutcome.UNDECIDED && proposal.key().equals(findCurrentUri())) {
       // The table was dropped and created again, and this version would hide the new one.
       store.deleteObjects(List.of(proposal.key()));
-      return false;
+      return CommitOutcome.IMPOSSIBLE;
     }
-    return hasKey;
+    return outcome;
+  }
+
+  /** The object of the proposed version cannot tell: another engine may have deleted it (F33). */
+  private CommitOutcome findOutcomeInLaterVersions(
+      TableMetadata proposed, long version, NavigableMap<Long, String> versions) {
+    TableMetadata next = readMetadata(versions.higherEntry(version).getValue());
+    if (!Objects.equals(next.uuid(), proposed.uuid())) {
+      return version == 1 ? CommitOutcome.IMPOSSIBLE : CommitOutcome.UNDECIDED;
+    }
+    // A descendant adds only snapshots with higher sequence numbers.
+    if (next.lastSequenceNumber() < proposed.lastSequenceNumber()
+        || next.snapshots().stream()
+            .anyMatch(
+                snapshot ->
+                    snapshot.sequenceNumber() <= proposed.lastSequenceNumber()
+                        && proposed.snapshot(snapshot.snapshotId()) == null)) {
+      return CommitOutcome.IMPOSSIBLE;
+    }
+    Snapshot snapshot = proposed.currentSnapshot();
+    CommitOutcome outcome =
+        snapshot == null
+            ? CommitOutcome.APPLIED
+            : CommitAncestry.findOutcomeInSnapshots(snapshot, next);
+    // Expiry may have deleted the manifests of every version but the current one.
+    return outcome == CommitOutcome.UNDECIDED
+        ? CommitAncestry.findOutcome(store, snapshot, readMetadata(versions.lastEntry().getValue()))
+        : outcome;
+  }
+
+  /** Returns false if a restored table has got another version in place of the proposal's base. */
+  private static boolean isSuccessor(TableMetadata proposed, TableMetadata base) {
+    Snapshot current = base.currentSnapshot();
+    return base.lastSequenceNumber() <= proposed.lastSequenceNumber()
+        && (current == null || proposed.snapshot(current.snapshotId()) != null)
+        && proposed.snapshots().stream()
+            .allMatch(
+                snapshot ->
+                    snapshot.sequenceNumber() > base.lastSequenceNumber()
+                        || base.snapshot(snapshot.snapshotId()) != null);
+  }
+
+  private boolean hasManifestList(TableMetadata table) {
+    return table.currentSnapshot() == null
+        || store.findObject(Uris.normalizeUri(table.currentSnapshot().manifestListLocation()))
+            != null;
   }
 
   private @Nullable String findCurrentUri() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -176,7 +177,15 @@ public final class Manifests {
 
   /** Returns the URIs of the manifest lists, manifests, data and delete files of snapshots. */
   public Set<String> collectReachableUris(Collection<Snapshot> snapshots) {
-    return collectFiles(snapshots, false).stream().flatMap(Set::stream).collect(Collectors.toSet());
+    return collectReachableUris(snapshots, _ -> true);
+  }
+
+  /** Omits the manifests that {@code filter} rejects, and their files. */
+  public Set<String> collectReachableUris(
+      Collection<Snapshot> snapshots, Predicate<ManifestFile> filter) {
+    return collectFiles(snapshots, filter, false).stream()
+        .flatMap(Set::stream)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -184,10 +193,11 @@ public final class Manifests {
    * manifests, and of manifest lists. Deleting them in this order can be resumed at any point.
    */
   public List<Set<String>> collectRemainingUris(Collection<Snapshot> snapshots) {
-    return collectFiles(snapshots, true);
+    return collectFiles(snapshots, _ -> true, true);
   }
 
-  private List<Set<String>> collectFiles(Collection<Snapshot> snapshots, boolean skipsMissing) {
+  private List<Set<String>> collectFiles(
+      Collection<Snapshot> snapshots, Predicate<ManifestFile> filter, boolean skipsMissing) {
     Map<String, ManifestFile> manifestsByPath = new HashMap<>();
     snapshots.stream()
         .gather(
@@ -195,6 +205,7 @@ public final class Manifests {
                 CONCURRENT_READ_COUNT,
                 snapshot -> readUnlessMissing(skipsMissing, () -> listManifests(snapshot))))
         .flatMap(List::stream)
+        .filter(filter)
         .forEach(manifest -> manifestsByPath.putIfAbsent(manifest.path(), manifest));
     List<String> fileLocations =
         mapManifests(

@@ -30,7 +30,24 @@ public interface MetadataCatalog {
 
   /**
    * Applies a proposal, idempotently. Returns true if it is applied, and false if it never can be.
-   * After an exception other than {@link CommitRefusedException} the outcome is unknown.
+   * After an exception the outcome is unknown, unless that says otherwise. An exception covers only
+   * this call, and not earlier ones with the same proposal.
+   *
+   * @throws CommitRefusedException if the catalog refuses the proposal
+   * @throws CommitBlockedException if the table is missing or cannot decide, or access is denied
    */
   boolean applyProposal(Proposal proposal);
+
+  /**
+   * Decides a proposal from the table's metadata, and changes nothing.
+   *
+   * @throws CommitBlockedException if the table or the proposal's base version is missing
+   */
+  CommitOutcome findOutcome(Proposal proposal);
+
+  /**
+   * Tries to make a pending proposal impossible by a change that keeps all rows. It cannot if the
+   * proposal creates the table. {@link #findOutcome} then tells which of the two has applied.
+   */
+  void revokeProposal(Proposal proposal);
 }

@@ -7,15 +7,13 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
-import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.RestClient.Response;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataUpdate;
@@ -123,7 +121,9 @@ public final class RestCatalog implements MetadataCatalog {
   public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
     long maxTimeMillis = Math.max(maxLoadTimeMillis, base == null ? 0 : base.lastUpdatedMillis());
     List<MetadataUpdate> changes =
-        updated.changes().stream().map(update -> limitTimestamp(update, maxTimeMillis)).toList();
+        updated.changes().stream()
+            .map(update -> adaptSnapshot(update, maxTimeMillis, base != null))
+            .toList();
     if (base != null) {
       return new Proposal(tableUrl, encodeRequest(createRequirements(base, updated), changes));
     }
@@ -155,45 +155,130 @@ public final class RestCatalog implements MetadataCatalog {
     try {
       response = RestClient.postRequest(tableUrl, proposal.content());
     } catch (RestClient.UnusableTokenException e) {
-      throw new CommitDeniedException(e);
+      throw new CommitBlockedException(e, Evidence.UNSENT);
     }
-    if (response.isSuccess()) {
+    UpdateTableRequest request = decodeRequest(proposal);
+    if (isConfirmation(response, request)) {
       return true;
     }
-    // No error proves a failure: an earlier copy of the request may have succeeded (F30, F31).
-    UpdateTableRequest request =
-        UpdateTableRequestParser.fromJson(new String(proposal.content(), StandardCharsets.UTF_8));
-    TableMetadata current;
+    // No reply proves a failure: another copy of the request may have succeeded (F30, F31).
+    Evidence evidence = response.isRejection() ? Evidence.REJECTED : Evidence.NONE;
+    TableMetadata table;
+    CommitOutcome outcome;
     try {
-      current = loadMetadata();
+      table = loadMetadata();
+      outcome = findOutcome(request, table);
+    } catch (CommitBlockedException e) {
+      throw new CommitBlockedException(e, evidence);
     } catch (LinealException e) {
-      throw response.isDenial() ? new CommitDeniedException(response.createException()) : e;
+      throw response.isRejection() && response.status() != 409
+          ? new CommitBlockedException(response.createException(), evidence)
+          : e;
     }
-    Snapshot snapshot = findAddedSnapshot(request);
-    if (current != null && snapshot != null && containsCommit(current, snapshot)) {
-      return true;
+    if (outcome == CommitOutcome.APPLIED || outcome == CommitOutcome.IMPOSSIBLE) {
+      return outcome == CommitOutcome.APPLIED;
     }
-    if (isObsolete(request, current, snapshot)) {
-      return false;
+    if (outcome == CommitOutcome.UNDECIDED) {
+      throw CommitBlockedException.createForUndecidedCommit(tableUrl, evidence);
     }
-    if (response.isCatalogError(400) || response.isCatalogError(404)) {
-      // Every copy of the request has the same bytes, so the catalog refuses them all.
-      throw new CommitRefusedException(response.createException());
+    if (!response.isRejection()) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE, "The table lacks the commit. " + response.describeReply());
     }
-    throw response.isDenial()
-        ? new CommitDeniedException(response.createException())
-        : response.createException();
+    if (table == null && response.status() == 404) {
+      // Whatever hides the table from this request can also hide one that it has created.
+      throw new CommitBlockedException(response.createException(), Evidence.REJECTED);
+    }
+    throw response.isRefusal()
+        ? new CommitRefusedException(response.createException())
+        : new CommitBlockedException(response.createException(), Evidence.UNAPPLIED);
   }
 
-  /** A catalog refuses a snapshot that is over a minute ahead of its own clock. */
-  private static MetadataUpdate limitTimestamp(MetadataUpdate update, long maxTimeMillis) {
+  @Override
+  public CommitOutcome findOutcome(Proposal proposal) {
+    return findOutcome(decodeRequest(proposal), loadMetadata());
+  }
+
+  /** Uses up the proposal's sequence number with a snapshot that the same request removes. */
+  @Override
+  public void revokeProposal(Proposal proposal) {
+    UpdateTableRequest request = decodeRequest(proposal);
+    Snapshot snapshot = findAddedSnapshot(request);
+    if (snapshot == null || createsTable(request)) {
+      return;
+    }
+    long placeholderId = snapshot.snapshotId() + 1;
+    ObjectNode json = convertToJson(snapshot).put("snapshot-id", placeholderId);
+    json.putObject("summary").put("operation", snapshot.operation());
+    RestClient.postRequest(
+        tableUrl,
+        encodeRequest(
+            request.requirements(),
+            List.of(
+                new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString())),
+                new MetadataUpdate.RemoveSnapshots(placeholderId))));
+  }
+
+  /** A gateway can answer 200 with a page of its own. */
+  private static boolean isConfirmation(Response response, UpdateTableRequest request) {
+    TableMetadata table;
+    try {
+      table = parseMetadata(response);
+    } catch (LinealException e) {
+      return false;
+    }
+    Snapshot snapshot = findAddedSnapshot(request);
+    return snapshot != null
+        ? table.snapshot(snapshot.snapshotId()) != null
+        : request.updates().stream()
+            .noneMatch(
+                update ->
+                    update instanceof MetadataUpdate.RemoveSnapshots removal
+                        && removal.snapshotIds().stream()
+                            .anyMatch(id -> table.snapshot(id) != null));
+  }
+
+  private CommitOutcome findOutcome(UpdateTableRequest request, @Nullable TableMetadata table) {
+    if (table == null) {
+      if (createsTable(request)) {
+        return CommitOutcome.PENDING;
+      }
+      throw CommitBlockedException.createForMissingTable(tableUrl);
+    }
+    Snapshot snapshot = findAddedSnapshot(request);
+    if (snapshot == null) {
+      return meetsRequirements(request, table) ? CommitOutcome.PENDING : CommitOutcome.IMPOSSIBLE;
+    }
+    if (!hasUuid(request, table.uuid()) && table.snapshot(snapshot.snapshotId()) == null) {
+      return createsTable(request) ? CommitOutcome.IMPOSSIBLE : CommitOutcome.UNDECIDED;
+    }
+    CommitOutcome outcome = CommitAncestry.findOutcome(store, snapshot, table);
+    // A failed requirement may come from a stale cache, or hold again after a rollback.
+    return outcome == CommitOutcome.PENDING && !meetsRequirements(request, table)
+        ? CommitOutcome.UNDECIDED
+        : outcome;
+  }
+
+  private static MetadataUpdate adaptSnapshot(
+      MetadataUpdate update, long maxTimeMillis, boolean tableExists) {
     if (!(update instanceof MetadataUpdate.AddSnapshot addition)) {
       return update;
     }
+    Snapshot snapshot = addition.snapshot();
+    // A catalog refuses a snapshot that is over a minute ahead of its own clock.
     ObjectNode json =
-        JsonUtil.parse(SnapshotParser.toJson(addition.snapshot()), ObjectNode.class::cast);
-    json.put("timestamp-ms", Math.min(addition.snapshot().timestampMillis(), maxTimeMillis));
+        convertToJson(snapshot)
+            .put("timestamp-ms", Math.min(snapshot.timestampMillis(), maxTimeMillis));
+    if (tableExists && snapshot.parentId() == null) {
+      // A catalog checks the sequence number only of a snapshot with a parent, so a delayed request
+      // could apply after a rollback. Readers take an unknown parent for an expired one.
+      json.put("parent-snapshot-id", snapshot.snapshotId() ^ Long.MAX_VALUE);
+    }
     return new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString()));
+  }
+
+  private static ObjectNode convertToJson(Snapshot snapshot) {
+    return JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast);
   }
 
   private void checkNamespaceExists() {
@@ -219,43 +304,37 @@ public final class RestCatalog implements MetadataCatalog {
     return requirements;
   }
 
-  private boolean containsCommit(TableMetadata table, Snapshot snapshot) {
-    if (table.snapshot(snapshot.snapshotId()) != null
-        || table.snapshots().stream()
-            .anyMatch(other -> Objects.equals(other.parentId(), snapshot.snapshotId()))) {
-      return true;
-    }
-    if (table.lastSequenceNumber() < snapshot.sequenceNumber()
-        || table.snapshots().stream()
-            .anyMatch(other -> other.sequenceNumber() == snapshot.sequenceNumber())) {
-      return false;
-    }
-    // The snapshot with our sequence number has expired. If it was ours, its files may live on.
-    String recordUri =
-        Objects.requireNonNull(snapshot.summary().get(ConsistencyRecord.URI_PROPERTY));
-    byte[] content = store.readObject(recordUri);
-    Set<String> reachableUris = new Manifests(store, table).collectReachableUris(table.snapshots());
-    return content != null
-        && ConsistencyRecord.decodeRecord(recordUri, content).files().stream()
-            .anyMatch(file -> reachableUris.contains(file.uri()));
+  private static boolean createsTable(UpdateTableRequest request) {
+    return request.requirements().stream()
+        .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
   }
 
-  /** Returns whether the catalog must reject every copy of the request that is still in flight. */
-  private static boolean isObsolete(
-      UpdateTableRequest request, @Nullable TableMetadata table, @Nullable Snapshot snapshot) {
-    if (table == null) {
-      return request.requirements().stream()
-          .noneMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
-    }
+  /** Returns whether the request changes or creates the table with {@code uuid}. */
+  private static boolean hasUuid(UpdateTableRequest request, String uuid) {
+    return request.requirements().stream()
+            .anyMatch(
+                requirement ->
+                    requirement instanceof UpdateRequirement.AssertTableUUID assertion
+                        && assertion.uuid().equalsIgnoreCase(uuid))
+        || request.updates().stream()
+            .anyMatch(
+                update ->
+                    update instanceof MetadataUpdate.AssignUUID assignment
+                        && assignment.uuid().equalsIgnoreCase(uuid));
+  }
+
+  private static boolean meetsRequirements(UpdateTableRequest request, TableMetadata table) {
     try {
       request.requirements().forEach(requirement -> requirement.validate(table));
-    } catch (CommitFailedException e) {
       return true;
+    } catch (CommitFailedException e) {
+      return false;
     }
-    // A commit to another branch took the sequence number.
-    return snapshot != null
-        && snapshot.parentId() != null
-        && table.lastSequenceNumber() >= snapshot.sequenceNumber();
+  }
+
+  private static UpdateTableRequest decodeRequest(Proposal proposal) {
+    return UpdateTableRequestParser.fromJson(
+        new String(proposal.content(), StandardCharsets.UTF_8));
   }
 
   private static @Nullable Snapshot findAddedSnapshot(UpdateTableRequest request) {

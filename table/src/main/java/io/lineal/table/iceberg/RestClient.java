@@ -50,6 +50,25 @@ final class RestClient {
       return status == 401 || status == 403 || status == 419;
     }
 
+    /** Returns whether the server says that it has not executed this copy of the request. */
+    boolean isRejection() {
+      return status / 100 == 4 && status != 408 && status != 429;
+    }
+
+    /** Returns whether the catalog itself rejected the request, for a cause that will not pass. */
+    boolean isRefusal() {
+      return isRejection()
+          && !isDenial()
+          && findErrorField("message") != null
+          && (status != 409 || "AlreadyExistsException".equals(findErrorField("type")));
+    }
+
+    String describeReply() {
+      return "Catalog request %s returned HTTP %d: %s"
+          .formatted(
+              url, status, Objects.requireNonNullElse(findErrorField("message"), "no message"));
+    }
+
     String getSuccessBody() {
       if (!isSuccess()) {
         throw createException();
@@ -63,7 +82,8 @@ final class RestClient {
               ? ErrorCode.ACCESS_DENIED
               : switch (status) {
                 case 404 -> ErrorCode.TABLE_NOT_FOUND;
-                case 408, 409, 429 -> ErrorCode.STORE_UNAVAILABLE;
+                case 408, 429 -> ErrorCode.STORE_UNAVAILABLE;
+                case 409 -> isRefusal() ? ErrorCode.COMMIT_CONFLICT : ErrorCode.STORE_UNAVAILABLE;
                 default ->
                     status >= 500 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.TABLE_UNSUPPORTED;
               };
@@ -72,22 +92,18 @@ final class RestClient {
               ? "; set %s and %s, or renew the token in %s"
                   .formatted(URL_VARIABLE, TOKEN_VARIABLE, TOKEN_FILE_VARIABLE)
               : "";
-      return new LinealException(
-          code,
-          "Catalog request %s returned HTTP %d: %s%s"
-              .formatted(
-                  url, status, Objects.requireNonNullElse(findMessage(), "no message"), remedy));
+      return new LinealException(code, describeReply() + remedy);
     }
 
     /** Returns whether the catalog itself, and not a proxy before it, replied with the status. */
     boolean isCatalogError(int expectedStatus) {
-      return status == expectedStatus && findMessage() != null;
+      return status == expectedStatus && findErrorField("message") != null;
     }
 
     /** Only a catalog's error message is shown, not the reply of an arbitrary server. */
-    private @Nullable String findMessage() {
+    private @Nullable String findErrorField(String name) {
       try {
-        return Serialization.JSON.readTree(body).at("/error/message").textValue();
+        return Serialization.JSON.readTree(body).at("/error/" + name).textValue();
       } catch (IOException e) {
         return null;
       }

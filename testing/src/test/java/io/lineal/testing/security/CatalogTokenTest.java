@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster commits to a REST catalog that stops accepting its token. */
 @Timeout(120)
@@ -91,12 +91,23 @@ class CatalogTokenTest {
     assertThat(countRows("renewed")).isEqualTo(100L);
   }
 
+  @Test
+  void denialThatTheTableCannotConfirmEndsTheJobWithAnUnknownOutcome() throws Exception {
+    String table = "unconfirmed";
+    denyFromFirstCommit(table, true, () -> 401);
+
+    JobStatus status = client.waitForJob(submitWrite(table), TIMEOUT);
+
+    assertThat(status.errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(status.errorMessage()).contains("HTTP 401").doesNotContain("changed nothing");
+    assertThat(listDataFiles(table)).isNotEmpty();
+  }
+
   @ParameterizedTest
-  @CsvSource({"401, true", "403, false"})
-  void lastingDenialEndsTheJobAndDeletesItsFiles(int statusCode, boolean deniesReads)
-      throws Exception {
+  @ValueSource(ints = {401, 403})
+  void lastingDenialEndsTheJobAndDeletesItsFiles(int statusCode) throws Exception {
     String table = "denied_" + statusCode;
-    denyFromFirstCommit(table, deniesReads, () -> statusCode);
+    denyFromFirstCommit(table, false, () -> statusCode);
 
     JobStatus status = client.waitForJob(submitWrite(table), TIMEOUT);
 

@@ -8,6 +8,8 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
@@ -43,6 +45,7 @@ class SerializableWriteTest {
   private static LinealWarehouse warehouse;
   private static int tableCount;
 
+  private final List<TableCommit> commits = new ArrayList<>();
   private String table;
 
   @BeforeAll
@@ -141,7 +144,7 @@ class SerializableWriteTest {
   void replacementFromTheTableConflictsWithADroppedColumn(String sql) {
     createTable();
     List<TableTarget> targets = planTargets(sql);
-    targets.subList(0, targets.size() - 1).forEach(SerializableWriteTest::commitTarget);
+    targets.subList(0, targets.size() - 1).forEach(this::commitTarget);
     dropColumn();
 
     assertConflict(targets.getLast());
@@ -283,13 +286,17 @@ class SerializableWriteTest {
     return targets;
   }
 
-  private static void commitTarget(TableTarget target) {
+  private void commitTarget(TableTarget target) {
     TableCommitter committer = new TableCommitter(PlanRunner.STORE);
-    CommitRequest request = new CommitRequest("job", target, List.of(), List.of(), Map.of());
-    assertThat(committer.publishCommit(committer.prepareCommit(request))).isTrue();
+    committer.writeMountProbe("job", target);
+    CommitIntent intent =
+        committer.prepareCommit(
+            new CommitRequest("job", target, List.of(), List.of(), Map.of(), commits));
+    assertThat(committer.publishCommit(intent)).isTrue();
+    commits.add(intent.commit());
   }
 
-  private static void assertConflict(TableTarget target) {
+  private void assertConflict(TableTarget target) {
     assertThatThrownBy(() -> commitTarget(target))
         .isInstanceOfSatisfying(
             LinealException.class,

@@ -1,0 +1,45 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Decides, for one leader's term, when a blocked commit ends its job. Until then the step is
+ * repeated, so that a token can be renewed or a mount can return. A job has one step at a time.
+ */
+public final class CommitTimeouts {
+  private static final String TIMEOUT_VARIABLE = "LINEAL_CATALOG_RENEWAL_SECONDS";
+
+  /** A missing table or a rejection is usually permanent, unlike an unavailable store. */
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Duration renewalTimeout = readRenewalTimeout();
+  private final Map<String, Long> firstFailureNanosByJob = new ConcurrentHashMap<>();
+
+  /** Records a failure, and returns whether the job's failures have outlasted its timeout. */
+  boolean recordFailure(String jobId, ErrorCode code) {
+    long nowNanos = System.nanoTime();
+    Duration timeout = code == ErrorCode.ACCESS_DENIED ? renewalTimeout : BLOCKED_TIMEOUT;
+    return nowNanos - firstFailureNanosByJob.computeIfAbsent(jobId, _ -> nowNanos)
+        >= timeout.toNanos();
+  }
+
+  /** Called after any other answer, and at the job's end. */
+  void removeJob(String jobId) {
+    firstFailureNanosByJob.remove(jobId);
+  }
+
+  /** Throws INVALID_ARGUMENT for a malformed value. */
+  public static Duration readRenewalTimeout() {
+    String text = System.getenv().getOrDefault(TIMEOUT_VARIABLE, "");
+    if (!text.matches("\\d{0,9}")) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s is '%s'; expected a whole number of seconds".formatted(TIMEOUT_VARIABLE, text));
+    }
+    return Duration.ofSeconds(text.isEmpty() ? 60 : Long.parseLong(text));
+  }
+}

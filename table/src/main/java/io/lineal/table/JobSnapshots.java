@@ -1,0 +1,92 @@
+package io.lineal.table;
+
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.iceberg.Manifests;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * What the current version of a table has from one job. The job's log cannot tell, because it may
+ * be a copy or a restored backup. Only snapshots after the job's submit are read.
+ */
+final class JobSnapshots {
+  private final Store store;
+  private final String jobId;
+  private final TableTarget target;
+  private final TableMetadata table;
+  private final long baseSequenceNumber;
+
+  JobSnapshots(Store store, String jobId, TableTarget target, TableMetadata table) {
+    this.store = store;
+    this.jobId = jobId;
+    this.target = target;
+    this.table = table;
+    this.baseSequenceNumber = target.base() == null ? 0 : target.base().lastSequenceNumber();
+  }
+
+  /** Returns whether this is the table that the job saw at submit, and no older version of it. */
+  boolean followsSubmit() {
+    if (target.base() != null) {
+      return Objects.equals(target.base().uuid(), table.uuid())
+          && table.lastSequenceNumber() >= baseSequenceNumber;
+    }
+    return target.baseSnapshotId() == null || table.snapshot(target.baseSnapshotId()) != null;
+  }
+
+  /** Returns whether this is the table of a commit, at or after the commit's sequence number. */
+  boolean followsCommit(TableCommit commit) {
+    return commit.tableUuid() == null
+        ? table.snapshot(commit.snapshotId()) != null
+        : commit.tableUuid().equals(table.uuid())
+            && table.lastSequenceNumber() >= commit.sequenceNumber();
+  }
+
+  /** Returns the job's snapshots that have not expired, oldest first. */
+  List<Snapshot> listOwnSnapshots() {
+    return listLaterSnapshots().stream()
+        .filter(
+            snapshot ->
+                snapshot.summary() != null
+                    && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY)))
+        .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+        .toList();
+  }
+
+  /** Returns the snapshots after the job's submit that have not expired. */
+  List<Snapshot> listLaterSnapshots() {
+    return table.snapshots().stream()
+        .filter(snapshot -> snapshot.sequenceNumber() > baseSequenceNumber)
+        .toList();
+  }
+
+  /** Returns whether a snapshot after the job's submit has expired, which may have been its own. */
+  boolean hasExpiredSnapshot() {
+    return listLaterSnapshots().stream().mapToLong(Snapshot::sequenceNumber).distinct().count()
+        < table.lastSequenceNumber() - baseSequenceNumber;
+  }
+
+  /**
+   * Returns the URIs of the files that {@code snapshots} reach and that the job may have written.
+   */
+  Set<String> collectReachableUris(List<Snapshot> snapshots) {
+    return new Manifests(store, table)
+        .collectReachableUris(
+            snapshots, manifest -> manifest.sequenceNumber() > baseSequenceNumber);
+  }
+
+  /** Names are unique within a job and, unlike URIs, have one spelling. */
+  Set<String> collectReachableNames(List<Snapshot> snapshots) {
+    return collectReachableUris(snapshots).stream()
+        .map(Uris::getFileName)
+        .collect(Collectors.toSet());
+  }
+}

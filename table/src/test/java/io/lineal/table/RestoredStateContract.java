@@ -1,0 +1,222 @@
+package io.lineal.table;
+
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
+import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
+import static io.lineal.table.TestWarehouse.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.DataType;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits and cleanup, in every kind of catalog, with a job log that does not match the table. */
+abstract class RestoredStateContract extends CommitContract {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanupKeepsACommitThatTheLogLacks(boolean expiresSnapshot) {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
+    DataFile unusedFile = warehouse.stageFile(target, "b", 9);
+    warehouse.commitRow(APPEND, "c", 3);
+    if (expiresSnapshot) {
+      expireHistory();
+    }
+
+    new JobCleaner(warehouse.store).cleanTables("b", List.of(target), List.of());
+
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
+    assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+    assertThat(warehouse.store.findObject(unusedFile.uri())).isNull();
+  }
+
+  @Test
+  void jobAdoptsEachCommitThatItsLogLacks() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    TableCommit first = commitAppend(target, 2, List.of());
+    TableCommit second = commitAppend(target, 3, List.of(first));
+
+    TableCommit repeatedFirst = commitAppend(target, 2, List.of());
+    TableCommit repeatedSecond = commitAppend(target, 3, List.of(repeatedFirst));
+    new JobCleaner(warehouse.store)
+        .cleanTables("b", List.of(target), List.of(repeatedFirst, repeatedSecond));
+
+    assertThat(repeatedFirst.snapshotId()).isEqualTo(first.snapshotId());
+    assertThat(repeatedSecond.snapshotId()).isEqualTo(second.snapshotId());
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void newCommitOfARandomStageDoesNotFollowAnAdoptedOne() {
+    TableTarget target = warehouse.planWrite(APPEND);
+    commitAppend(target, 1, List.of());
+    TableCommit adopted = commitAppend(target, 1, List.of());
+
+    assertFailure(
+        ErrorCode.CONSUMER_ALREADY_COMMITTED,
+        "restored or copied",
+        () -> commitAppend(target, 2, List.of(adopted)));
+  }
+
+  @Test
+  void expiredCommitThatTheLogLacksIsNotRepeated() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    commitAppend(target, 2, List.of());
+    warehouse.commitRow(APPEND, "c", 3);
+    expireHistory();
+
+    assertFailure(
+        ErrorCode.OUTCOME_UNKNOWN, "expired snapshot", () -> commitAppend(target, 2, List.of()));
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void cleanupKeepsAnUndecidedCommitUntilItIsImpossible() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile unusedFile = warehouse.stageFile(target, "b", 9);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    TableCommit commit = warehouse.prepareCommit(target, "b", file).commit();
+    JobCleaner cleaner = new JobCleaner(warehouse.store);
+
+    assertThat(cleaner.cleanTables("b", List.of(target), List.of(), commit)).isEqualTo(1);
+    assertThat(warehouse.store.findObject(unusedFile.uri())).isNull();
+    warehouse.commitRow(APPEND, "c", 3);
+    cleaner.cleanTables("b", List.of(target), List.of(), commit);
+
+    assertThat(warehouse.store.findObject(file.uri())).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intentIsNotPublishedWithoutItsFiles(boolean isNewLeader) {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    CommitIntent intent = warehouse.prepareCommit(target, "b", file);
+    warehouse.store.deleteObjects(List.of(file.uri()));
+    TableCommitter committer =
+        isNewLeader ? new TableCommitter(warehouse.store) : warehouse.committer;
+
+    assertThat(committer.publishCommit(intent)).isFalse();
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedIntentCannotApply(boolean replacesSchema) {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target =
+        replacesSchema
+            ? warehouse.planWrite(TableTarget.WriteMode.REPLACE, "region")
+            : warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "b");
+
+    assertThat(new TableCommitter(warehouse.store).revokeCommit(intent)).isFalse();
+
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertThat(warehouse.openMaintenance().listHistory()).hasSize(1);
+    warehouse.commitRow(APPEND, "c", 3);
+    assertThat(warehouse.readIds()).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void revocationFindsAnAppliedIntent() {
+    TableTarget target = warehouse.planWrite(OVERWRITE);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+
+    assertThat(new TableCommitter(warehouse.store).revokeCommit(intent)).isTrue();
+  }
+
+  @Test
+  void appliedIntentIsFoundAfterExpiryAndOrphanRemoval() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    warehouse.commitRow(APPEND, "c", 3);
+    warehouse.commitRow(APPEND, "d", 4);
+    expireHistory();
+    warehouse.store.deleteObjects(List.of(intent.commit().recordUri()));
+    deleteOldVersions();
+
+    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isTrue();
+  }
+
+  @Test
+  void appliedDeleteWithoutADataFileIsFoundByItsManifest() throws Exception {
+    TableTarget create = warehouse.planWrite(CREATE, "region");
+    warehouse.commitFiles(
+        create,
+        "a",
+        warehouse.stageFile(create, "a", 1, "eu"),
+        warehouse.stageFile(create, "a", 2, "us"));
+    TableTarget target =
+        warehouse
+            .planWrite(TableTarget.WriteMode.OVERWRITE_PARTITIONS)
+            .withClearedPartitions(List.of(List.of(new Literal("eu", DataType.STRING))));
+    CommitIntent intent = warehouse.prepareCommit(target, "b");
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    for (String jobId : List.of("c", "d")) {
+      TableTarget append = warehouse.planWrite(APPEND);
+      warehouse.commitFiles(append, jobId, warehouse.stageFile(append, jobId, 3, "us"));
+    }
+    expireHistory();
+    deleteOldVersions();
+
+    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isTrue();
+  }
+
+  @Test
+  void appliedIntentWithoutAnyTraceHasAnUnknownOutcome() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    for (String jobId : List.of("c", "d", "e")) {
+      warehouse.commitRow(OVERWRITE, jobId, 2);
+    }
+    expireHistory();
+    deleteOldVersions();
+
+    assertFailure(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "no longer shows",
+        () -> new TableCommitter(warehouse.store).publishCommit(intent));
+  }
+
+  /** Deletes every metadata file but the current one, if the catalog could read them. */
+  void deleteOldVersions() throws Exception {}
+
+  void expireHistory() {
+    warehouse.openMaintenance().expireSnapshots(Instant.now().plusSeconds(3600), 1);
+  }
+
+  private TableCommit commitAppend(TableTarget target, long id, List<TableCommit> earlierCommits) {
+    CommitIntent intent =
+        warehouse.committer.prepareCommit(
+            new CommitRequest(
+                "b",
+                target,
+                List.of(warehouse.stageFile(target, "b", id)),
+                List.of(),
+                Map.of(2, 77L),
+                earlierCommits));
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    return intent.commit();
+  }
+}
