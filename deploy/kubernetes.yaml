@@ -1,6 +1,10 @@
-# Two coordinators and preemptible workers. Set the image, the bucket and the node selector, then:
+# Two coordinators and preemptible workers. Set the image, the bucket and the node selector. Create
+# cluster.p12 and the clients' client.p12 as in docs/security.md, with these names:
+#   -ext SAN=dns:lineal,dns:lineal-coordinator-0.lineal-coordinators,dns:lineal-coordinator-1.lineal-coordinators
+# Then:
 #   kubectl create secret generic lineal --from-literal=LINEAL_TOKEN=$(openssl rand -hex 32) \
-#     --from-literal=LINEAL_WORKER_SECRET=$(openssl rand -hex 32)
+#     --from-literal=LINEAL_WORKER_SECRET=$(openssl rand -hex 32) --from-literal=LINEAL_TLS_PASSWORD=$LINEAL_TLS_PASSWORD
+#   kubectl create secret generic lineal-tls --from-file=cluster.p12
 #   kubectl apply -f kubernetes.yaml
 # On EKS, add to both pod specs a serviceAccountName whose IAM role can access the bucket.
 apiVersion: v1
@@ -10,7 +14,7 @@ metadata:
 spec:
   # Only the leader is ready, so this name always reaches it.
   selector: {app: lineal-coordinator}
-  ports: [{name: http, port: 7400}]
+  ports: [{name: https, port: 7400}]
 ---
 apiVersion: v1
 kind: Service
@@ -49,13 +53,16 @@ spec:
             - --http-address=0.0.0.0:7400
             - --control-address=0.0.0.0:7401
             - --advertised-host=$(POD_NAME).lineal-coordinators
+            - --tls-key-store=/etc/lineal/cluster.p12
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           envFrom: [{secretRef: {name: lineal}}]
-          livenessProbe: {httpGet: {path: /health, port: 7400}, initialDelaySeconds: 10}
-          readinessProbe: {httpGet: {path: /ready, port: 7400}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /health, port: 7400, scheme: HTTPS}, initialDelaySeconds: 10}
+          readinessProbe: {httpGet: {path: /ready, port: 7400, scheme: HTTPS}, periodSeconds: 2}
           resources:
             limits: {cpu: "4", memory: 8Gi}
+          volumeMounts: [{name: tls, mountPath: /etc/lineal, readOnly: true}]
+      volumes: [{name: tls, secret: {secretName: lineal-tls}}]
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -80,9 +87,11 @@ spec:
             - --coordinator-address=lineal-coordinator-0.lineal-coordinators:7401,lineal-coordinator-1.lineal-coordinators:7401
             - --shuffle-address=0.0.0.0:7402
             - --data-directory=/data
+            - --tls-key-store=/etc/lineal/cluster.p12
           env:
             - {name: LINEAL_WORKER_SECRET, valueFrom: {secretKeyRef: {name: lineal, key: LINEAL_WORKER_SECRET}}}
+            - {name: LINEAL_TLS_PASSWORD, valueFrom: {secretKeyRef: {name: lineal, key: LINEAL_TLS_PASSWORD}}}
           resources:
             limits: {cpu: "16", memory: 32Gi}
-          volumeMounts: [{name: data, mountPath: /data}]
-      volumes: [{name: data, emptyDir: {}}]
+          volumeMounts: [{name: data, mountPath: /data}, {name: tls, mountPath: /etc/lineal, readOnly: true}]
+      volumes: [{name: data, emptyDir: {}}, {name: tls, secret: {secretName: lineal-tls}}]

@@ -78,9 +78,13 @@ public final class ClusterCommand {
           @Nullable String state,
       @Option(
               names = "--no-warm-up",
+              fallbackValue = "true",
               description = "Starts sooner, but the first jobs wait for the JIT compiler.")
           boolean skipWarmUp,
-      @Option(names = FOREGROUND_OPTION, description = "Runs until SIGTERM instead of returning.")
+      @Option(
+              names = FOREGROUND_OPTION,
+              fallbackValue = "true",
+              description = "Runs until SIGTERM instead of returning.")
           boolean foreground)
       throws IOException {
     LocalCluster cluster = options.getCluster();

@@ -85,7 +85,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "How long finished jobs stay listed.")
   Duration historyRetention;
 
-  @Option(names = ChildProcesses.SUPERVISED_OPTION, hidden = true)
+  @Option(names = ChildProcesses.SUPERVISED_OPTION, fallbackValue = "true", hidden = true)
   boolean supervised;
 
   @Option(names = ChildProcesses.WARM_UP_OPTION, hidden = true)

@@ -31,6 +31,7 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Option(
       names = "--analyze",
+      fallbackValue = "true",
       description = "Runs the script, commits included, and adds each stage's measurements.")
   boolean analyze;
 

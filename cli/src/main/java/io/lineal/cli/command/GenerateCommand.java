@@ -3,7 +3,6 @@ package io.lineal.cli.command;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.demo.AttributionWorkload;
 import io.lineal.cli.demo.GeneratedLogs;
-import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.output.ProgressPrinter;
@@ -114,10 +113,12 @@ public final class GenerateCommand implements Callable<Integer> {
   }
 
   private int generateTables(GeneratedLogs logs, String warehouse) throws IOException {
-    try (Engine engine = engineOptions.openEngine(warehouse)) {
-      return ExitCodes.reportOutcome(
-          engine.runJob(
-              logs.createRequest(clickCount, seed, warehouse, settings), new ProgressPrinter()));
-    }
+    return engineOptions.runWithEngine(
+        warehouse,
+        engine ->
+            ExitCodes.reportOutcome(
+                engine.runJob(
+                    logs.createRequest(clickCount, seed, warehouse, settings),
+                    new ProgressPrinter())));
   }
 }

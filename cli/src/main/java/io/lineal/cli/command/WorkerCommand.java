@@ -72,7 +72,7 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "The longest time from SIGTERM to exit.")
   Duration drainTimeout;
 
-  @Option(names = ChildProcesses.SUPERVISED_OPTION, hidden = true)
+  @Option(names = ChildProcesses.SUPERVISED_OPTION, fallbackValue = "true", hidden = true)
   boolean supervised;
 
   @Option(names = ChildProcesses.WARM_UP_OPTION, hidden = true)

@@ -2,6 +2,7 @@ package io.lineal.cli.launch;
 
 import io.lineal.cli.Main;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,8 +26,18 @@ public record ClusterState(Member supervisor, List<Member> coordinators, List<Me
     /** Returns the process if it is alive and its id has not been reused by another process. */
     public Optional<ProcessHandle> findProcess() {
       return ProcessHandle.of(pid)
-          .filter(process -> process.info().commandLine().orElse("").contains(Main.class.getName()))
+          .filter(_ -> isLinealProcess(pid))
           .filter(_ -> startId == null || startId.equals(readStartId(pid)));
+    }
+
+    /** The JDK cuts a command line after 4,096 bytes, which the class path can exceed. */
+    private static boolean isLinealProcess(long pid) {
+      try {
+        return Files.readString(Path.of("/proc/" + pid + "/cmdline"), StandardCharsets.ISO_8859_1)
+            .contains(Main.class.getName());
+      } catch (IOException _) {
+        return false;
+      }
     }
 
     /**

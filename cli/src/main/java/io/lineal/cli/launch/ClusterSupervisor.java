@@ -73,6 +73,7 @@ public final class ClusterSupervisor {
           .map(SupervisedProcess::killProcess)
           .toList()
           .forEach(CompletableFuture::join);
+      coordinatorsByUrl.keySet().forEach(LocalCredentials::deleteCredentials);
     }
   }
 

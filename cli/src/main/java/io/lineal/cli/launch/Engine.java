@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** A coordinator with workers. Closing it stops the processes that it started. */
 public interface Engine extends AutoCloseable {
@@ -51,6 +52,21 @@ public interface Engine extends AutoCloseable {
       throw e;
     } catch (RuntimeException | Error e) {
       throw JobService.createUnknownOutcomeError(status.jobId(), ExitCodes.translateFailure(e));
+    }
+  }
+
+  /**
+   * Returns the exit code of {@code command}, which a failure to close this engine cannot change.
+   */
+  default int runAndClose(ToIntFunction<Engine> command) {
+    try {
+      return command.applyAsInt(this);
+    } finally {
+      try {
+        close();
+      } catch (IOException | RuntimeException e) {
+        System.err.println("Cannot delete the run's temporary files: " + e);
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import io.lineal.storage.file.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -110,7 +111,7 @@ public record LocalCluster(Path directory) {
           "process " + member.pid() + " to exit", () -> member.findProcess().isEmpty());
     }
     for (ClusterState.Member worker : state.workers()) {
-      Directories.deleteRecursively(Path.of(worker.location()));
+      Directories.deleteRecursively(directory.resolve(Path.of(worker.location()).getFileName()));
     }
     for (String url : state.getUrls()) {
       LocalCredentials.deleteCredentials(url);
@@ -167,8 +168,19 @@ public record LocalCluster(Path directory) {
     return members.stream().filter(member -> member.findProcess().isPresent());
   }
 
+  /** Returns null also for a copy of another directory's file, which names that one's processes. */
   private @Nullable ClusterState findState() {
-    return LocalFiles.readJson(getStateFile(), ClusterState.class);
+    ClusterState state = LocalFiles.readJson(getStateFile(), ClusterState.class);
+    try {
+      return state != null && Files.isSameFile(Path.of(state.supervisor().location()), directory)
+          ? state
+          : null;
+    } catch (NoSuchFileException _) {
+      // The directory has been moved.
+      return state;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Path getStateFile() {

@@ -1,6 +1,7 @@
 package io.lineal.cli.launch;
 
 import io.lineal.storage.file.Directories;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -98,7 +99,12 @@ final class SupervisedProcess {
       if (dataDirectory != null) {
         Directories.deleteRecursively(dataDirectory);
       }
-      process = command.start();
+      // A JVM cannot start in a deleted directory, and a cluster outlives its working directory.
+      File workingDirectory = new File(System.getProperty("user.dir"));
+      process =
+          command
+              .directory(workingDirectory.isDirectory() ? workingDirectory : new File("/"))
+              .start();
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
 
   /** The options that {@link Assignments} merges. Only their keys can be repeated. */
   private static final Set<String> ASSIGNMENT_KEYS = Set.of("table", "param", "set");
+
+  /** A space ends a key, so {@code table expire.retain-last = 5} would be a value of "table". */
+  private static final Pattern TWO_WORD_COMMAND =
+      Pattern.compile("(?m)^(\\h*(?:table|job|cluster))\\h+(?=[a-z]+\\.)");
 
   private final Supplier<@Nullable Path> fileOption;
   private @Nullable Map<String, List<String>> values;
@@ -99,7 +104,8 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
           }
         };
     try {
-      parser.load(new StringReader(TextFiles.readText(file)));
+      parser.load(
+          new StringReader(TWO_WORD_COMMAND.matcher(TextFiles.readText(file)).replaceAll("$1.")));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

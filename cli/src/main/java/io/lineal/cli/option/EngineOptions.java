@@ -53,20 +53,11 @@ public final class EngineOptions {
     return () -> service;
   }
 
-  /** Returns the exit code of {@code command}, which a failure to stop the engine cannot change. */
+  /** Runs {@code command} on a new engine, unless a signal has arrived. Returns its exit code. */
   public int runWithEngine(@Nullable String warehouse, ToIntFunction<Engine> command)
       throws IOException {
     Termination.checkSignal();
-    Engine engine = openEngine(warehouse);
-    try {
-      return command.applyAsInt(engine);
-    } finally {
-      try {
-        engine.close();
-      } catch (IOException | RuntimeException e) {
-        System.err.println("Cannot delete the run's temporary files: " + e);
-      }
-    }
+    return openEngine(warehouse).runAndClose(command);
   }
 
   /** Plans a job for the engine, without starting one. */

@@ -2,6 +2,7 @@ package io.lineal.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.cli.launch.Engine;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -148,6 +149,24 @@ class CommandOutcomeTest {
     LINEAL.runCommand(arguments).getCheckedOutput();
 
     assertThat(LINEAL.runCommand(arguments).exitCode()).isZero();
+  }
+
+  @Test
+  void failureToStopTheEngineKeepsTheExitCode() {
+    Engine engine =
+        new Engine() {
+          @Override
+          public JobService getJobService() {
+            return service;
+          }
+
+          @Override
+          public void close() throws IOException {
+            throw new IOException("Read-only file system");
+          }
+        };
+
+    assertThat(engine.runAndClose(_ -> 0)).isZero();
   }
 
   @Test

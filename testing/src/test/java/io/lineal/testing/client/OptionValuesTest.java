@@ -2,6 +2,7 @@ package io.lineal.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.cli.Main;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 /** What a command runs and prints is what the user wrote and what the query returned. */
 class OptionValuesTest {
@@ -60,6 +62,34 @@ class OptionValuesTest {
                     "query 'SELECT :a a, :b b, :c c, :d d, n FROM t' --config conf --param d=line --format csv")
                 .getCheckedOutput())
         .isEqualTo("a,b,c,d,n\n$$,${user.home},specific,line,7\n");
+  }
+
+  @Test
+  void keyCanNameACommandOfTwoWords() throws IOException {
+    Files.writeString(directory.resolve("job.sql"), "CREATE TABLE t AS SELECT 1 AS a");
+    Files.writeString(directory.resolve("conf"), "warehouse = w\ntable history.format = json\n");
+    runInShell("run job.sql --config conf").getCheckedOutput();
+
+    assertThat(runInShell("table history t --config conf").getCheckedOutput()).startsWith("[");
+  }
+
+  @Test
+  void flagKeepsItsMeaningWhenTheConfigurationSetsIt() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("conf"), "analyze = true\nforeground = true\nno-warm-up = true\n");
+    for (String command :
+        List.of(
+            "explain job.sql --analyze",
+            "cluster start --directory=d --foreground",
+            "cluster start --directory=d --no-warm-up")) {
+      String[] arguments = (command + " --config=" + file).split(" ");
+      String flag = arguments[arguments.length - 2];
+      CommandLine leaf =
+          Main.createCommandLine().parseArgs(arguments).asCommandLineList().getLast();
+
+      assertThat(leaf.getCommandSpec().findOption(flag).<Boolean>getValue()).as(flag).isTrue();
+    }
   }
 
   @Test

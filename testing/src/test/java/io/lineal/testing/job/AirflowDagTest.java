@@ -49,7 +49,9 @@ class AirflowDagTest {
         runProgram(python, renderer, HOME.resolve("deploy/airflow_dag.py").toString())
             .replace("/opt/lineal", "'" + HOME + "'")
             .replace("lineal run", "'" + HOME.resolve("bin/lineal") + "' run")
-            .replace("--coordinator http://lineal:7400", "--warehouse '" + warehouseUri + "'")
+            .replace(
+                "--coordinator https://lineal:7400 --tls-key-store /etc/lineal/client.p12",
+                "--warehouse '" + warehouseUri + "'")
             .replace("s3://example-bucket", "'" + directory + "'");
     // The script must not run with an address that this test does not own.
     assertThat(script).doesNotContain("--coordinator", "s3://", "http");

@@ -268,7 +268,10 @@ class CommandLineTest {
           Serialization.JSON.readValue(
               liveDirectory.resolve("cluster.json").toFile(), ClusterState.class);
       ClusterState.Member staleSupervisor =
-          new ClusterState.Member(live.supervisor().pid(), "", live.workers().getFirst().startId());
+          new ClusterState.Member(
+              live.supervisor().pid(),
+              staleDirectory.toString(),
+              live.workers().getFirst().startId());
       Serialization.JSON.writeValue(
           staleDirectory.resolve("cluster.json").toFile(),
           new ClusterState(staleSupervisor, List.of(), List.of()));

@@ -1,0 +1,98 @@
+package io.lineal.testing.client;
+
+import static io.lineal.testing.process.LinealCommand.HOME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.lineal.testing.process.LinealCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class LauncherTest {
+  private static final String LAUNCHER = HOME.resolve("bin/lineal").toString();
+
+  @TempDir Path directory;
+
+  @Test
+  void startsWithoutHome() {
+    List<String> arguments =
+        List.of(
+            "--unset=HOME",
+            "--unset=XDG_CACHE_HOME",
+            "JAVA_HOME=" + System.getProperty("java.home"),
+            LAUNCHER,
+            "--version");
+
+    assertThat(
+            LinealCommand.DEFAULT.startProgram("env", arguments).waitForExit().getCheckedOutput())
+        .startsWith("Lineal");
+  }
+
+  @Test
+  void firstProcessOfAContainerExitsWith137WhenItsHeapIsExhausted() throws IOException {
+    String unshare = "exec unshare --map-root-user --pid --fork ";
+    assumeTrue(runInShell(Map.of(), unshare + "true").exitCode() == 0, "No user namespaces");
+    Path script = Files.writeString(directory.resolve("large.sql"), " ".repeat(70 << 20));
+
+    LinealCommand.Result result =
+        runInShell(Map.of("LINEAL_JAVA_OPTIONS", "-Xmx64m"), unshare + "\"$0\" run " + script);
+
+    assertThat(result.errorOutput()).contains("OutOfMemoryError");
+    assertThat(result.exitCode()).isEqualTo(137);
+  }
+
+  /** A fake JDK records what the training run gets, because a real one takes a minute. */
+  @Test
+  void trainingOfTheStartUpCacheIgnoresTheConfiguration() throws IOException {
+    Path bin = Files.createDirectories(directory.resolve("bin"));
+    Files.createDirectory(directory.resolve("dist"));
+    Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"25\"");
+    for (String name : List.of("lineal", "tools")) {
+      Files.copy(HOME.resolve("bin").resolve(name), bin.resolve(name));
+    }
+    for (String name : List.of("java", "javac")) {
+      Files.writeString(bin.resolve(name), "#!/bin/sh\necho \"config=$LINEAL_CONFIG.\"; exit 1");
+      Files.setPosixFilePermissions(
+          bin.resolve(name), PosixFilePermissions.fromString("rwx------"));
+    }
+    Map<String, String> environment =
+        Map.of("JAVA_HOME", directory.toString(), "LINEAL_CONFIG", "user", "LINEAL_AOT", "on");
+
+    LinealCommand.Result result =
+        new LinealCommand(environment)
+            .startProgram(bin.resolve("lineal").toString(), List.of("--version"))
+            .waitForExit();
+
+    assertThat(result.errorOutput()).contains("config=.");
+  }
+
+  @Test
+  void deploymentExamplesUseTls() throws IOException {
+    for (String name :
+        List.of("docs/deployment.md", "deploy/kubernetes.yaml", "deploy/airflow_dag.py")) {
+      String text = Files.readString(HOME.resolve(name));
+      List<String> commands =
+          List.of(text.split("(?m)^lineal |- coordinator$|- worker$|lineal run /", -1));
+
+      assertThat(text).as(name).doesNotContain("http://");
+      assertThat(commands.subList(1, commands.size()))
+          .as(name)
+          .isNotEmpty()
+          .allMatch(command -> command.contains("--tls-key-store"));
+    }
+  }
+
+  private static LinealCommand.Result runInShell(Map<String, String> environment, String command) {
+    return new LinealCommand(environment)
+        .startProgram("sh", List.of("-c", command, LAUNCHER))
+        .waitForExit();
+  }
+}
