@@ -22,6 +22,7 @@ final class FaultyStore {
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
   private volatile Predicate<String> blockedUris = _ -> false;
   private volatile Predicate<String> crashUris = _ -> false;
+  private volatile Predicate<String> failingUris = _ -> false;
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -43,6 +44,9 @@ final class FaultyStore {
                 interrupted = Thread.interrupted();
               }
               checkAlive();
+              if (write && failingUris.test(arguments[0].toString())) {
+                throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated write error");
+              }
               try {
                 Object result = method.invoke(delegate, arguments);
                 if (write
@@ -74,6 +78,10 @@ final class FaultyStore {
 
   void crashAfterWriteTo(String uriPart) {
     crashUris = uri -> uri.contains(uriPart);
+  }
+
+  void failWritesTo(String uriPart) {
+    failingUris = uri -> uri.contains(uriPart);
   }
 
   void setUnavailable(boolean value) {

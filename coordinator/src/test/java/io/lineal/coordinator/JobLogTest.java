@@ -38,6 +38,7 @@ class JobLogTest {
       createRequest("INSERT INTO t SELECT 1 AS id").withSubmissionKey("nightly");
 
   private TestCluster cluster;
+  private FaultyStore leaderStore;
   private Coordinator leader;
   private JobService service;
 
@@ -154,6 +155,30 @@ class JobLogTest {
         .containsExactly(List.of(20L, 20L));
   }
 
+  @Test
+  void standbyReplacesALeaderWhoseLogWritesFail() {
+    Coordinator standby = cluster.startCoordinator(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), leader, standby);
+    leaderStore.failWritesTo("/log/");
+    service = cluster.createClient(leader, standby);
+
+    runJob(KEYED_APPEND);
+
+    assertThat(standby.isLeader()).isTrue();
+  }
+
+  @Test
+  void failedSnapshotDoesNotBlockTheLog() {
+    leaderStore.failWritesTo("/snapshots/");
+
+    // Each job takes at least two entries, and a snapshot is due after 500.
+    for (int index = 0; index < 260; index++) {
+      service.cancelJob(service.submitJob(createRequest("SELECT 1")).jobId());
+    }
+
+    assertThat(cluster.listFiles("state/log/entries")).hasSizeGreaterThan(520);
+  }
+
   private long countLoggedIntents() {
     return new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "reader")
         .readUpdate().entries().stream()
@@ -173,7 +198,8 @@ class JobLogTest {
   }
 
   private void startLeader() throws InterruptedException {
-    leader = cluster.startLeader(cluster.createStore());
+    leaderStore = cluster.createStore();
+    leader = cluster.startLeader(leaderStore);
     service = leader.getJobService();
   }
 

@@ -58,7 +58,7 @@ public final class ElectedLeadership implements Leadership {
 
   /** Fails at once if the store is unusable; later failures are retried. */
   public void startElection() {
-    publisher.startPublishing(PeerDirectory.POLL_INTERVAL);
+    publisher.startPublishing(PeerDirectory.POLL_INTERVAL, this::isLogFailing);
     electionExecutor.execute(this::runElectionLoop);
     Threads.repeatTask(expiryExecutor, EXPIRY_INTERVAL, EXPIRY_INTERVAL, this::expireHistory);
   }
@@ -179,6 +179,12 @@ public final class ElectedLeadership implements Leadership {
       LOG.log(Level.ERROR, "The term of epoch " + term.getEpoch() + " failed", cause);
       Thread.sleep(FAILURE_DELAY);
     }
+  }
+
+  /** A store may accept heartbeats and refuse log entries. Silence then lets a standby try. */
+  private boolean isLogFailing() {
+    Leader current = leader;
+    return current != null && current.isLogFailing();
   }
 
   private void expireHistory() {

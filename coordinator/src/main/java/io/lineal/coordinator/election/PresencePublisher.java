@@ -8,6 +8,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
 /** Rewrites this coordinator's presence object until it is closed, then deletes it. */
@@ -26,10 +27,18 @@ public final class PresencePublisher implements AutoCloseable {
     this.presenceFactory = presenceFactory;
   }
 
-  /** Returns once the first heartbeat is durable. */
-  public void startPublishing(Duration interval) {
+  /** Returns once the first heartbeat is durable. Later ones are omitted while {@code isPaused}. */
+  public void startPublishing(Duration interval, BooleanSupplier isPaused) {
     writePresence();
-    Threads.repeatTask(executor, interval, interval, this::writePresence);
+    Threads.repeatTask(
+        executor,
+        interval,
+        interval,
+        () -> {
+          if (!isPaused.getAsBoolean()) {
+            writePresence();
+          }
+        });
   }
 
   @Override

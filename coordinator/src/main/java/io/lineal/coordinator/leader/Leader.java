@@ -112,6 +112,10 @@ public final class Leader implements AutoCloseable {
             && logWriter.getTimeSinceStoreContact().compareTo(ISOLATION_TIMEOUT) > 0);
   }
 
+  public boolean isLogFailing() {
+    return logWriter.isFailing();
+  }
+
   /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
   public @Nullable Throwable awaitEnd(Duration timeout) {
     return Futures.awaitCompletion(endCause, timeout) ? endCause.resultNow() : null;

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
@@ -55,6 +56,7 @@ final class LogWriter {
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
   private final AtomicBoolean snapshotDue = new AtomicBoolean();
   private volatile long lastContactNanos = System.nanoTime();
+  private volatile boolean failing;
   private long durableRecordCount;
   private long nextSnapshotSequence;
   private long nextSnapshotEntryBytes;
@@ -82,6 +84,11 @@ final class LogWriter {
   /** Completes {@code result} once the store has shown that no later leader exists. */
   void checkLeadership(CompletableFuture<Boolean> result) {
     queue.add(new LeadershipCheck(result));
+  }
+
+  /** Returns whether the store has refused the last request. */
+  boolean isFailing() {
+    return failing;
   }
 
   Duration getTimeSinceStoreContact() {
@@ -125,13 +132,14 @@ final class LogWriter {
     }
   }
 
-  private void writeSnapshot(List<LogRecord> records) throws InterruptedException {
+  private void writeSnapshot(List<LogRecord> records) {
     long startNanos = System.nanoTime();
     long size = LogCodec.measureRecords(records);
     // The log copies the content once. Without a snapshot it only stays longer.
     if (size <= MAX_SNAPSHOT_BYTES && Heap.hasAvailableBytes(2 * size)) {
       byte[] content = LogCodec.encodeRecords(records, size);
-      retryDuringOutage(() -> log.writeSnapshot(content));
+      // Not repeated: a store without room for it must still get the entries that end jobs.
+      Threads.runLoggingFailure(() -> log.writeSnapshot(content));
     } else {
       LOG.log(
           Level.WARNING,
@@ -149,8 +157,10 @@ final class LogWriter {
       try {
         operation.run();
         lastContactNanos = System.nanoTime();
+        failing = false;
         return;
       } catch (LinealException e) {
+        failing = true;
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }

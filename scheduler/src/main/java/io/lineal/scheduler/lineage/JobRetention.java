@@ -36,6 +36,7 @@ public final class JobRetention {
 
   private final Map<String, Long> encodedSizes = new HashMap<>();
   private long retainedBytes;
+  private long archivedBytes;
 
   public JobRetention(JobTable jobTable, Outbox outbox, Timers timers, Cleanup cleanup) {
     this.jobTable = jobTable;
@@ -48,7 +49,7 @@ public final class JobRetention {
   public void resumeRetention() {
     for (LogRecord.JobEnded record : jobTable.getEndedJobs()) {
       if (jobTable.isArchived(record.jobId())) {
-        measureJob(record.jobId());
+        archivedBytes += measureJob(record.jobId());
       } else {
         retainJob(record.job());
       }
@@ -75,7 +76,7 @@ public final class JobRetention {
     while (retainedBytes > SchedulerConfig.MAX_ENDED_JOB_BYTES && !writtenJobIds.isEmpty()) {
       String jobId = writtenJobIds.removeFirst();
       outbox.emitRecord(new LogRecord.JobArchived(jobId));
-      measureJob(jobId);
+      archivedBytes += measureJob(jobId);
     }
   }
 
@@ -85,14 +86,16 @@ public final class JobRetention {
     List<String> expiredJobIds = new ArrayList<>();
     for (String jobId : jobTable.getCleanedJobIds()) {
       if (expiredJobIds.size() >= excessCount
-          && retainedBytes <= SchedulerConfig.MAX_ENDED_JOB_BYTES
+          && archivedBytes <= SchedulerConfig.MAX_ENDED_JOB_BYTES
           && timers.getNowMillis() - getJob(jobId).endTimeMillis() < JOB_RETENTION_MILLIS) {
         break;
       }
       if (!cleanup.isCleaning(jobId)
           && (writtenJobIds.remove(jobId) || jobTable.isArchived(jobId))) {
         expiredJobIds.add(jobId);
-        retainedBytes -= Objects.requireNonNull(encodedSizes.remove(jobId));
+        long size = Objects.requireNonNull(encodedSizes.remove(jobId));
+        retainedBytes -= size;
+        archivedBytes -= jobTable.isArchived(jobId) ? size : 0;
       }
     }
     expiredJobIds.forEach(jobId -> outbox.emitRecord(new LogRecord.JobForgotten(jobId)));
@@ -107,9 +110,10 @@ public final class JobRetention {
     outbox.getSharedChannel().issueCommand(new Command.WriteHistory(job));
   }
 
-  private void measureJob(String jobId) {
+  private long measureJob(String jobId) {
     long size = Serialization.measureBinarySize(getJob(jobId));
     retainedBytes += size - Objects.requireNonNullElse(encodedSizes.put(jobId, size), 0L);
+    return size;
   }
 
   private EndedJob getJob(String jobId) {
