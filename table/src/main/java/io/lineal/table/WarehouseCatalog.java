@@ -17,6 +17,7 @@ import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.files.FileLister;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
+import io.lineal.table.files.LinkedFiles;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.IcebergTable;
@@ -27,8 +28,8 @@ import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.RestCatalog;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -299,9 +300,8 @@ public final class WarehouseCatalog implements Catalog {
     }
   }
 
-  /** A file that several elements of a list match is read once. */
   private List<ListedFile> listFiles(String name, TableDefinition definition) {
-    Map<String, ListedFile> filesByUri = new LinkedHashMap<>();
+    List<ListedFile> allFiles = new ArrayList<>();
     for (String uri : definition.getUris()) {
       List<ListedFile> files = new FileLister(store).listFiles(uri);
       if (files.isEmpty() && resolver.isDeclared(name)) {
@@ -310,9 +310,9 @@ public final class WarehouseCatalog implements Catalog {
             "Table %s: no data file or Iceberg table is at %s; names that start with . or _ are skipped"
                 .formatted(name, uri));
       }
-      files.forEach(file -> filesByUri.putIfAbsent(file.object().uri(), file));
+      allFiles.addAll(files);
     }
-    return List.copyOf(filesByUri.values());
+    return LinkedFiles.removeDuplicates(allFiles);
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

@@ -63,7 +63,8 @@ abstract class CommitContract {
   @Test
   void preparedCommitIsInvisible() {
     TableTarget target = warehouse.planWrite(OVERWRITE);
-    warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    String jobId = "20270101-120000000-0123456789";
+    warehouse.prepareCommit(target, jobId, warehouse.stageFile(target, jobId, 1));
 
     assertThat(warehouse.createCatalog().findTable("t", null)).isNull();
   }

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.history;
 
+import io.lineal.core.table.JobLayout;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -10,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** Job ids sort by submit time, and their random part makes them unique across clusters (F29). */
 public final class JobIds {
-  private static final Pattern JOB_ID = Pattern.compile("\\d{8}-\\d{9}-\\p{XDigit}{10}");
+  private static final Pattern JOB_ID = Pattern.compile(JobLayout.GENERATED_JOB_ID);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private JobIds() {}

@@ -12,6 +12,9 @@ public final class JobLayout {
   /** Starts the name of each job directory inside a table. */
   public static final String JOB_DIRECTORY_PREFIX = "lineal-";
 
+  /** The regular expression of the ids that a coordinator generates. */
+  public static final String GENERATED_JOB_ID = "\\d{8}-\\d{9}-\\p{XDigit}{10}";
+
   /** S3 serves 3,500 PUT and 5,500 GET requests per second for each prefix. */
   public static final int CHECKPOINT_PREFIX_COUNT = 16;
 

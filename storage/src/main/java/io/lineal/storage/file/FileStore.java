@@ -126,7 +126,10 @@ public final class FileStore implements Store {
         // A broken link is listed, so that a job fails on it instead of omitting its rows.
         attributes = findAttributes(child, LinkOption.NOFOLLOW_LINKS);
       }
-      if (attributes != null && attributes.isDirectory()) {
+      // So is a directory whose name is not UTF-8, and which therefore has no URI.
+      if (attributes != null
+          && attributes.isDirectory()
+          && child.equals(Path.of(child.toString()))) {
         directoryUris.add(Uris.FILE_PREFIX + child);
       } else if (attributes != null && !attributes.isOther()) {
         objects.add(attributes.createObjectInfo(Uris.FILE_PREFIX + child));

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
@@ -20,7 +21,11 @@ public final class FileLister {
 
   private static final int CONCURRENT_LISTING_COUNT = 16;
   private static final Pattern JOB_DIRECTORY =
-      Pattern.compile("(^|/)(data|metadata)/" + JobLayout.JOB_DIRECTORY_PREFIX + "[^/]+/");
+      Pattern.compile(
+          "(?<parent>/data|/metadata)?/"
+              + JobLayout.JOB_DIRECTORY_PREFIX
+              + JobLayout.GENERATED_JOB_ID
+              + "/");
   private static final List<String> TABLE_LOG_DIRECTORIES =
       List.of("/_delta_log/", "/.hoodie/", "/_spark_metadata/");
 
@@ -34,7 +39,8 @@ public final class FileLister {
   public List<ListedFile> listFiles(String pattern) {
     String literalUri = Globs.unescapeText(pattern);
     Store.ObjectInfo file = store.findObject(literalUri);
-    if (file != null) {
+    // Some tools write an empty object with the name of each S3 directory.
+    if (file != null && (file.size() > 0 || store.listObjects(literalUri).isEmpty())) {
       return List.of(new ListedFile(file, Uris.getFileName(literalUri)));
     }
     List<String> segments = List.of(pattern.split("/", -1));
@@ -63,10 +69,17 @@ public final class FileLister {
     List<Store.ObjectInfo> objects = new ArrayList<>();
     if (isRecursive) {
       objects.addAll(expandSegments(directoryUri, remainder));
-    } else if (remainder.isEmpty()) {
-      listing.objects().stream()
-          .filter(object -> matcher.test(Uris.getFileName(object.uri())))
-          .forEach(objects::add);
+    }
+    for (Store.ObjectInfo object : listing.objects()) {
+      String name = Uris.getFileName(object.uri());
+      if (matcher.test(name)) {
+        if (remainder.isEmpty()) {
+          objects.add(object);
+        } else if (!isHiddenName(name)) {
+          // A directory that cannot be entered is listed as an object.
+          LinkedFiles.resolveLinks(object.uri());
+        }
+      }
     }
     listing.directoryUris().stream()
         // An empty segment of an S3 key would resolve to this directory again.
@@ -88,10 +101,22 @@ public final class FileLister {
           "%s belongs to the log of a Delta, Hudi or Spark streaming table, whose directory also holds files that are not part of it; convert it to Iceberg or name the files with a glob"
               .formatted(file.object().uri()));
     }
+    if (Uris.isDirectoryMarker(path)
+        || Arrays.stream(file.relativePath().split("/", -1)).anyMatch(FileLister::isHiddenName)) {
+      return false;
+    }
     // The files of a job are visible only through a commit (P3).
-    return !(path.contains(JobLayout.JOB_DIRECTORY_PREFIX) && JOB_DIRECTORY.matcher(path).find())
-        && !Uris.isDirectoryMarker(path)
-        && Arrays.stream(file.relativePath().split("/", -1)).noneMatch(FileLister::isHiddenName);
+    Matcher jobDirectory = JOB_DIRECTORY.matcher(path);
+    if (!path.contains(JobLayout.JOB_DIRECTORY_PREFIX) || !jobDirectory.find()) {
+      return true;
+    }
+    if (jobDirectory.group("parent") == null) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "%s is in the data directory of an Iceberg table, which also holds uncommitted and replaced files; read the table instead"
+              .formatted(file.object().uri()));
+    }
+    return false;
   }
 
   /** Follows Spark, which also skips the destination of an unfinished {@code hadoop fs -put}. */

@@ -6,6 +6,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 
@@ -14,6 +15,7 @@ public final class Globs {
   private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\\\\*?\\[\\]{},]");
   private static final Pattern ESCAPED_CHARACTER = Pattern.compile("\\\\(.)");
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+  private static final Pattern JAVA_DIFFERENCE = Pattern.compile("\\\\.|\\[[^\\]]*\\]|\\*+");
 
   private Globs() {}
 
@@ -31,8 +33,20 @@ public final class Globs {
 
   /** Compiles a pattern for one path segment. */
   static Predicate<String> compileSegment(String segment) {
+    // Java's glob takes the ^ of [^a] literally, and its ** matches no line terminator.
+    String glob =
+        JAVA_DIFFERENCE
+            .matcher(segment)
+            .replaceAll(
+                match ->
+                    switch (match.group()) {
+                      case String text when text.startsWith("[^") ->
+                          Matcher.quoteReplacement("[!" + text.substring(2));
+                      case String text when text.startsWith("*") -> "*";
+                      default -> "$0";
+                    });
     try {
-      PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + segment);
+      PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
       return name -> matcher.matches(Path.of(name));
     } catch (PatternSyntaxException e) {
       throw new LinealException(

@@ -29,7 +29,7 @@ class FileListerTest {
             "d/e/f.json",
             "_temporary/g.csv",
             "_k=1/h.csv",
-            "data/lineal-job/1.csv")
+            "data/lineal-20270101-120000000-0123456789/1.csv")
         .forEach(name -> store.putObject("s3://bucket/t/" + name, List.of()));
   }
 

@@ -1,0 +1,75 @@
+package io.lineal.table.files;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Uris;
+import io.lineal.table.files.FileLister.ListedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the files behind the symbolic links of a listing. */
+public final class LinkedFiles {
+  private LinkedFiles() {}
+
+  /** Keeps one entry for each file, however many patterns and links lead to it. */
+  public static List<ListedFile> removeDuplicates(List<ListedFile> files) {
+    Map<String, ListedFile> filesByTarget = new LinkedHashMap<>();
+    for (ListedFile file : files) {
+      filesByTarget.merge(resolveLinks(file.object().uri()), file, LinkedFiles::selectEntry);
+    }
+    return List.copyOf(filesByTarget.values());
+  }
+
+  /** Returns the URI of an entry's target, and refuses an entry whose rows cannot be reached. */
+  static String resolveLinks(String uri) {
+    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+      return uri;
+    }
+    Path path = Uris.convertToPath(uri);
+    try {
+      return Uris.convertToUri(path.toRealPath());
+    } catch (IOException e) {
+      if (Files.isSymbolicLink(path)) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s is a symbolic link whose target is missing; mount the target or remove the link"
+                .formatted(uri),
+            e);
+      }
+      if (uri.indexOf('\uFFFD') >= 0) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The name of %s is not valid UTF-8; rename it".formatted(uri),
+            e);
+      }
+      // It was deleted after the listing, which a read of it reports.
+      return uri;
+    }
+  }
+
+  private static ListedFile selectEntry(ListedFile first, ListedFile second) {
+    List<String> firstPartition = listPartitionNames(first);
+    List<String> secondPartition = listPartitionNames(second);
+    if (first.object().uri().equals(second.object().uri())
+        || firstPartition.containsAll(secondPartition)) {
+      return first;
+    }
+    if (secondPartition.containsAll(firstPartition)) {
+      return second;
+    }
+    throw new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        "%s and %s are one file in two partitions; remove the symbolic link, or replace it by a copy"
+            .formatted(first.object().uri(), second.object().uri()));
+  }
+
+  private static List<String> listPartitionNames(ListedFile file) {
+    String[] names = file.relativePath().split("/", -1);
+    return Arrays.stream(names, 0, names.length - 1).filter(name -> name.contains("=")).toList();
+  }
+}
