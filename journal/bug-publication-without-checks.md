@@ -17,4 +17,4 @@ one of its base and two listings of the versions. A mount that is absent for ove
 standby that never had it would otherwise hold the job for the whole progress timeout.
 
 **Tests.** `DirectoryCommitTest` (`nothingIsWrittenBelowAnEmptyMountPoint`, `intentIsNotPublishedOnARestoredTable`),
-`RestoredStateContract.intentIsNotPublishedWithoutItsFiles`.
+`RestoredStateContract.intentIsNotPublishedWithoutItsFiles`, `StoreTasksTest`.

@@ -66,6 +66,11 @@ public final class MountedStore implements Store {
   }
 
   @Override
+  public boolean putIfVersion(String uri, String expectedVersion, byte[] content) {
+    return runRequest(List.of(uri), () -> delegate.putIfVersion(uri, expectedVersion, content));
+  }
+
+  @Override
   public @Nullable ObjectInfo findObject(String uri) {
     return this.<@Nullable ObjectInfo>runRequest(List.of(uri), () -> delegate.findObject(uri));
   }

@@ -39,6 +39,19 @@ public interface Store extends RangeReader {
   /** Atomically and durably creates an object. Returns false if it exists, maybe from our retry. */
   boolean putIfAbsent(String uri, byte[] content);
 
+  /**
+   * Replaces an object that has {@code expectedVersion}, and otherwise returns false. Only an
+   * object store checks atomically; there a request can arrive long after its sender gave it up.
+   */
+  default boolean putIfVersion(String uri, String expectedVersion, byte[] content) {
+    ObjectInfo object = findObject(uri);
+    if (object == null || !object.version().equals(expectedVersion)) {
+      return false;
+    }
+    putObject(uri, List.of(ByteBuffer.wrap(content)));
+    return true;
+  }
+
   @Nullable ObjectInfo findObject(String uri);
 
   /**

@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 
 /**
  * Gives every failure of a store request an error code. Decoders report an exception without one as
@@ -32,5 +33,11 @@ public final class StoreErrors {
           request.run();
           return uri;
         });
+  }
+
+  /** Returns whether a request failed because its bucket does not exist. */
+  public static boolean isMissingBucket(LinealException failure) {
+    return failure.getCode() == ErrorCode.INVALID_ARGUMENT
+        && failure.getCause() instanceof NoSuchBucketException;
   }
 }

@@ -63,6 +63,11 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean putIfVersion(String uri, String expectedVersion, byte[] content) {
+    return selectStore(uri).putIfVersion(uri, expectedVersion, content);
+  }
+
+  @Override
   public @Nullable ObjectInfo findObject(String uri) {
     return selectStore(uri).findObject(uri);
   }

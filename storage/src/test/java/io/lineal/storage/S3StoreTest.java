@@ -242,6 +242,13 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
+  void missingBucketIsRecognized() {
+    assertThatThrownBy(() -> store.listObjects("s3://no-such-bucket/directory"))
+        .isInstanceOfSatisfying(
+            LinealException.class, e -> assertThat(StoreErrors.isMissingBucket(e)).isTrue());
+  }
+
+  @Test
   void shardedBucketSpreadsPagesAndDeletesObjects() throws IOException {
     List<String> uris =
         IntStream.range(10_000, 12_300).mapToObj(i -> "s3://sharded/directory/" + i).toList();

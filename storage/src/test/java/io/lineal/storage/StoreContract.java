@@ -56,6 +56,17 @@ abstract class StoreContract {
   }
 
   @Test
+  void putIfVersionReplacesOnlyTheExpectedVersion() {
+    String uri = root + "/hint";
+    store.putObject(uri, wrapText("1"));
+    String version = store.findObject(uri).version();
+
+    assertThat(store.putIfVersion(uri, version, new byte[] {2, 2})).isTrue();
+    assertThat(store.putIfVersion(uri, version, new byte[] {3})).isFalse();
+    assertThat(store.readObject(uri)).containsExactly(2, 2);
+  }
+
+  @Test
   void missingObjectIsNotAnError() {
     store.putObject(root + "/directory/file", wrapText("x"));
 

@@ -1,11 +1,11 @@
 package io.lineal.table;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ConsistencyRecord;
@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
@@ -30,9 +32,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobCleaner {
   private final Store store;
+  private final CircuitBreaker breaker;
 
   public JobCleaner(Store store) {
+    this(store, System::nanoTime);
+  }
+
+  JobCleaner(Store store, LongSupplier nanoClock) {
     this.store = store;
+    this.breaker = new CircuitBreaker(nanoClock);
   }
 
   /** Cleans the tables of a job whose intents are all resolved. */
@@ -58,16 +66,24 @@ public final class JobCleaner {
     return runSteps(
         groups.stream()
             .<IntSupplier>map(
-                group -> () -> cleanDirectories(jobId, group, commits, undecidedCommit))
+                group ->
+                    () ->
+                        breaker.runStep(
+                            listLocations(group),
+                            () -> cleanDirectories(jobId, group, commits, undecidedCommit)))
             .toList());
   }
 
   /** Deletes a checkpoint or result directory, and returns the number of deleted objects. */
   public int deleteDirectory(String directoryUri) {
-    List<String> uris = listUris(directoryUri);
-    store.deleteObjects(uris);
-    store.deleteEmptyDirectories(directoryUri);
-    return uris.size();
+    return breaker.runStep(
+        List.of(directoryUri),
+        () -> {
+          List<String> uris = listUris(directoryUri);
+          store.deleteObjects(uris);
+          store.deleteEmptyDirectories(directoryUri);
+          return uris.size();
+        });
   }
 
   /**
@@ -88,6 +104,13 @@ public final class JobCleaner {
       throw failures.getFirst();
     }
     return sum;
+  }
+
+  private static List<String> listLocations(List<TableTarget> targets) {
+    return targets.stream()
+        .flatMap(target -> Stream.of(target.dataLocation(), target.location(), target.catalogUrl()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private int cleanDirectories(
@@ -219,10 +242,9 @@ public final class JobCleaner {
     try {
       return store.listObjects(directoryUri).stream().map(Store.ObjectInfo::uri).toList();
     } catch (LinealException e) {
-      if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+      if (!StoreErrors.isMissingBucket(e)) {
         throw e;
       }
-      // The bucket does not exist or the path is invalid, so it holds nothing.
       return List.of();
     }
   }

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interrupts a commit and its cleanup at each store request in turn (F30, F31, F35). */
 class CommitFaultTest {
@@ -139,6 +140,33 @@ class CommitFaultTest {
 
     assertThat(duplicates).isNotEmpty();
     assertThat(listUris(store)).isEqualTo(cleanedUris);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void versionHintFollowsEveryCommitAndNeverGoesBack(boolean supportsIfMatch) throws Exception {
+    Store store = new MemoryStore();
+    String hintUri = "s3://bucket/t/metadata/version-hint.text";
+    List<Callable<Object>> duplicates = new ArrayList<>();
+    Store recordingStore =
+        createProxy(
+            (_, method, arguments) -> {
+              if (!supportsIfMatch && method.getName().equals("putIfVersion")) {
+                return false;
+              }
+              if (supportsIfMatch && method.getName().startsWith("put")) {
+                duplicates.add(() -> method.invoke(store, arguments));
+              }
+              return method.invoke(store, arguments);
+            });
+    TestWarehouse warehouse = new TestWarehouse(recordingStore, "s3://bucket");
+    List.of("a", "b", "c").forEach(jobId -> warehouse.commitRow(APPEND, jobId, 1));
+
+    assertThat(store.readObject(hintUri)).asString().isEqualTo("3");
+    for (Callable<Object> duplicate : duplicates) {
+      duplicate.call();
+      assertThat(store.readObject(hintUri)).asString().isEqualTo("3");
+    }
   }
 
   @Test

@@ -56,6 +56,16 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  void historyRepairsTheVersionHintOfAKilledRun() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(APPEND, "b", 2);
+    Path hintFile = Files.writeString(directory.resolve("t/metadata/version-hint.text"), "1");
+
+    assertThat(warehouse.openMaintenance().listHistory()).hasSize(2);
+    assertThat(hintFile).hasContent("2");
+  }
+
+  @Test
   void cleanupDeletesNothingWithoutTheRecordAndTheTable() {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);

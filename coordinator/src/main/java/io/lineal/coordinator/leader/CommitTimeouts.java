@@ -18,11 +18,20 @@ public final class CommitTimeouts {
 
   private final Duration renewalTimeout = readRenewalTimeout();
   private final Map<String, Long> firstFailureNanosByJob = new ConcurrentHashMap<>();
+  private final Duration blockedTimeout;
+
+  CommitTimeouts() {
+    this(BLOCKED_TIMEOUT);
+  }
+
+  CommitTimeouts(Duration blockedTimeout) {
+    this.blockedTimeout = blockedTimeout;
+  }
 
   /** Records a failure, and returns whether the job's failures have outlasted its timeout. */
   boolean recordFailure(String jobId, ErrorCode code) {
     long nowNanos = System.nanoTime();
-    Duration timeout = code == ErrorCode.ACCESS_DENIED ? renewalTimeout : BLOCKED_TIMEOUT;
+    Duration timeout = code == ErrorCode.ACCESS_DENIED ? renewalTimeout : blockedTimeout;
     return nowNanos - firstFailureNanosByJob.computeIfAbsent(jobId, _ -> nowNanos)
         >= timeout.toNanos();
   }

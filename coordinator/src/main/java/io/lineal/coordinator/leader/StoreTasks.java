@@ -14,6 +14,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
+import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.TableCommitter;
@@ -29,12 +30,17 @@ final class StoreTasks {
   private final TableCommitter committer;
   private final JobCleaner cleaner;
   private final CoordinatorMetrics metrics;
-  private final CommitTimeouts timeouts = new CommitTimeouts();
+  private final CommitTimeouts timeouts;
 
   StoreTasks(LeaderContext context) {
-    this.committer = new TableCommitter(context.store());
-    this.cleaner = new JobCleaner(context.store());
-    this.metrics = context.metrics();
+    this(context.store(), context.metrics(), new CommitTimeouts());
+  }
+
+  StoreTasks(Store store, CoordinatorMetrics metrics, CommitTimeouts timeouts) {
+    this.committer = new TableCommitter(store);
+    this.cleaner = new JobCleaner(store);
+    this.metrics = metrics;
+    this.timeouts = timeouts;
   }
 
   Event writeMountProbes(Command.WriteMountProbes command) {

@@ -25,6 +25,8 @@ import java.util.regex.Pattern;
 public final class AtomicFiles {
   private static final Pattern TEMPORARY_NAME = Pattern.compile("\\.lineal-\\p{XDigit}{16}\\.tmp");
   private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final DurableDirectories DIRECTORIES =
+      new DurableDirectories(AtomicFiles::syncDirectory);
 
   private AtomicFiles() {}
 
@@ -123,22 +125,10 @@ public final class AtomicFiles {
   }
 
   static void createDirectories(Path directory, Predicate<Path> isPrivate) throws IOException {
-    Path parent = directory.getParent();
-    if (parent == null || Files.isDirectory(directory)) {
-      return;
-    }
-    createDirectories(parent, isPrivate);
-    try {
-      Files.createDirectory(directory, getAttributes(isPrivate.test(directory), "rwx------"));
-    } catch (FileAlreadyExistsException e) {
-      if (Files.isRegularFile(directory)) {
-        throw e;
-      }
-    }
-    syncDirectory(parent);
+    DIRECTORIES.createDirectories(directory, isPrivate);
   }
 
-  private static FileAttribute<?>[] getAttributes(boolean isPrivate, String privatePermissions) {
+  static FileAttribute<?>[] getAttributes(boolean isPrivate, String privatePermissions) {
     return isPrivate
         ? new FileAttribute<?>[] {
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(privatePermissions))

@@ -109,7 +109,12 @@ public final class S3Store implements Store, AutoCloseable {
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    return transfers.putIfAbsent(locateObject(uri), content);
+    return transfers.putConditionally(locateObject(uri), content, null);
+  }
+
+  @Override
+  public boolean putIfVersion(String uri, String expectedVersion, byte[] content) {
+    return transfers.putConditionally(locateObject(uri), content, expectedVersion);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -107,7 +108,7 @@ final class S3Transfers implements AutoCloseable {
         getDetector(
             Operation.WRITE,
             candidates.size() == 1 ? endpoints.selectEndpoint(first) : first.bucket());
-    Function<S3Location, Boolean> upload = prepareUpload(content, false);
+    Function<S3Location, Boolean> upload = prepareUpload(content, null, null);
     List<S3Location> remaining = new ArrayList<>(candidates);
     boolean[] isFirstAttempt = {true};
     return retrier.runRequest(
@@ -133,8 +134,13 @@ final class S3Transfers implements AutoCloseable {
         });
   }
 
-  boolean putIfAbsent(S3Location location, byte[] content) {
-    Function<S3Location, Boolean> upload = prepareUpload(List.of(ByteBuffer.wrap(content)), true);
+  /** A null {@code expectedVersion} requires that the object does not exist. */
+  boolean putConditionally(S3Location location, byte[] content, @Nullable String expectedVersion) {
+    Function<S3Location, Boolean> upload =
+        prepareUpload(
+            List.of(ByteBuffer.wrap(content)),
+            expectedVersion == null ? "*" : null,
+            expectedVersion);
     return retrier.runRequest(Operation.WRITE, location, () -> upload.apply(location));
   }
 
@@ -188,9 +194,9 @@ final class S3Transfers implements AutoCloseable {
     }
   }
 
-  /** The function returns false if {@code onlyIfAbsent} is set and the object exists. */
+  /** The function returns false if the server rejects a condition. */
   private Function<S3Location, Boolean> prepareUpload(
-      List<ByteBuffer> content, boolean onlyIfAbsent) {
+      List<ByteBuffer> content, @Nullable String ifNoneMatch, @Nullable String ifMatch) {
     long size = sumSizes(content);
     String checksum = computeChecksum(content);
     return location -> {
@@ -200,7 +206,8 @@ final class S3Transfers implements AutoCloseable {
                 PutObjectRequest.builder()
                     .bucket(location.bucket())
                     .key(location.key())
-                    .ifNoneMatch(onlyIfAbsent ? "*" : null)
+                    .ifNoneMatch(ifNoneMatch)
+                    .ifMatch(ifMatch)
                     .checksumCRC32C(checksum)
                     .build(),
                 RequestBody.fromContentProvider(
@@ -208,7 +215,10 @@ final class S3Transfers implements AutoCloseable {
         metrics.recordWrittenBytes(size);
         return true;
       } catch (S3Exception e) {
-        if (onlyIfAbsent && e.statusCode() == 412) {
+        // If-Match also gets 404 for a missing object, and 501 from a server that lacks it.
+        if (ifMatch != null
+            ? Set.of(404, 412, 501).contains(e.statusCode())
+            : ifNoneMatch != null && e.statusCode() == 412) {
           return false;
         }
         throw e;

@@ -106,12 +106,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
     if (outcome != CommitOutcome.APPLIED) {
       throw CommitBlockedException.createForUndecidedCommit(location, evidence);
     }
-    try {
-      updateVersionHint();
-    } catch (LinealException e) {
-      // The commit stands, and the job's cleanup repairs the hint.
-      LOGGER.log(System.Logger.Level.WARNING, "Cannot update the version hint of " + location, e);
-    }
+    tryUpdateVersionHint();
     return true;
   }
 
@@ -161,21 +156,41 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   /**
-   * Points {@code version-hint.text}, which other engines trust, at the latest version. A slow
-   * writer can overwrite a newer hint, so each writer checks again after its write.
+   * Points {@code version-hint.text}, which other engines trust, at the latest version. The write
+   * is conditional, so that a delayed one cannot set an older version. A file system cannot check
+   * that atomically, so each writer also checks again after its write.
    */
   public void updateVersionHint() {
     NavigableMap<Long, String> versions = listVersions().urisByVersion();
     if (versions.isEmpty()) {
       return;
     }
+    String rejectedVersion = null;
     while (true) {
+      Store.ObjectInfo hint = store.findObject(getHintUri());
       byte[] content =
           Long.toString(findLastVersion(versions.lastKey())).getBytes(StandardCharsets.UTF_8);
-      if (Arrays.equals(store.readObject(getHintUri()), content)) {
+      if (hint == null) {
+        ConditionalWrites.claimKey(store, getHintUri(), content);
+      } else if (Arrays.equals(store.readObject(getHintUri()), content)) {
         return;
+      } else if (hint.version().equals(rejectedVersion)) {
+        // The server does not implement If-Match, and a stale hint would hide every later commit.
+        store.putObject(getHintUri(), List.of(ByteBuffer.wrap(content)));
+      } else if (!store.putIfVersion(getHintUri(), hint.version(), content)) {
+        rejectedVersion = hint.version();
       }
-      store.putObject(getHintUri(), List.of(ByteBuffer.wrap(content)));
+    }
+  }
+
+  /** Only logs a failure: the commits stand, and their jobs' cleanup repairs the hint. */
+  public void tryUpdateVersionHint() {
+    try {
+      updateVersionHint();
+    } catch (LinealException e) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "Cannot update the version hint of " + location + ": " + e.getMessage());
     }
   }
 

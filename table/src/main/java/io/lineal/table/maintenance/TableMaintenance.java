@@ -5,8 +5,10 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableResolver;
+import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.commit.TableChanges;
+import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
@@ -50,6 +52,14 @@ public final class TableMaintenance {
   /** Returns the snapshots that have not expired, oldest first. */
   public List<SnapshotInfo> listHistory() {
     TableMetadata table = loadTable();
+    // Users check here whether a killed run has committed, and other engines must then agree.
+    if (catalog instanceof DirectoryCatalog directory
+        && table.currentSnapshot() != null
+        && SnapshotInfo.create(table.currentSnapshot(), null)
+            .summary()
+            .containsKey(ConsistencyRecord.JOB_ID_PROPERTY)) {
+      directory.tryUpdateVersionHint();
+    }
     return table.snapshots().stream()
         .sorted(SNAPSHOT_ORDER)
         .map(snapshot -> SnapshotInfo.create(snapshot, table.currentSnapshot()))

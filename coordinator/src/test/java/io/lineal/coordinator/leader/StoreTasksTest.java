@@ -1,0 +1,91 @@
+package io.lineal.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.coordinator.metrics.CoordinatorMetrics;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.TableCommitter;
+import io.lineal.table.WarehouseCatalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A leader loses the warehouse's mount after a commit's preparation. */
+class StoreTasksTest {
+  private static final JobSubmission JOB =
+      new JobSubmission(
+          "job", null, new JobPlan("", List.of(), Settings.DEFAULT, 0, List.of()), "", 0, "");
+
+  private final Store store = Stores.create();
+  private Path warehouse;
+  private StoreTasks tasks;
+  private Command.PrepareCommit preparation;
+  private Command.PublishCommit publication;
+
+  @BeforeEach
+  void prepareCommitAndUnmount(@TempDir Path directory) throws IOException {
+    warehouse = directory.resolve("warehouse");
+    TableCommitter committer = new TableCommitter(store);
+    committer.writeMountProbe("first", planAppend());
+    committer.publishCommit(
+        committer.prepareCommit(
+            new CommitRequest("first", planAppend(), List.of(), List.of(), Map.of())));
+    tasks = createTasks(Duration.ZERO);
+    preparation =
+        new Command.PrepareCommit(JOB, 1, 1, planAppend(), List.of(), Map.of(), List.of());
+    CommitIntent intent = ((Event.CommitPrepared) tasks.prepareCommit(preparation)).intent();
+    publication = new Command.PublishCommit(JOB, 2, intent);
+    Files.move(warehouse, directory.resolve("disk"));
+  }
+
+  @Test
+  void missingTableIsAnOutageUntilTheTimeout() {
+    StoreTasks waitingTasks = createTasks(Duration.ofDays(1));
+
+    assertThat(waitingTasks.publishCommit(publication))
+        .isInstanceOf(Event.CommitOutcomeUnknown.class);
+    assertThat(((Event.PrepareFailed) waitingTasks.prepareCommit(preparation)).code())
+        .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    assertThat(((Event.PrepareFailed) tasks.prepareCommit(preparation)).code())
+        .isEqualTo(ErrorCode.TABLE_NOT_FOUND);
+    assertThat(warehouse).doesNotExist();
+  }
+
+  @Test
+  void onlyTheLeaderThatPreparedAnIntentKnowsThatItWasNeverSent() {
+    assertThat(createTasks(Duration.ZERO).publishCommit(publication))
+        .isInstanceOf(Event.CommitAbandoned.class);
+    assertThat(tasks.publishCommit(publication))
+        .isInstanceOfSatisfying(
+            Event.CommitRefused.class,
+            refusal -> assertThat(refusal.message()).contains("changed nothing", "mount"));
+  }
+
+  private StoreTasks createTasks(Duration blockedTimeout) {
+    return new StoreTasks(store, new CoordinatorMetrics(), new CommitTimeouts(blockedTimeout));
+  }
+
+  private TableTarget planAppend() {
+    return new WarehouseCatalog(store, Map.of(), warehouse.toString(), Settings.DEFAULT)
+        .planWrite(
+            "t", TableTarget.WriteMode.APPEND, List.of(new Field("id", DataType.INT)), null, false);
+  }
+}

@@ -1,0 +1,82 @@
+package io.lineal.table;
+
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.table.TestWarehouse.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cleans a job with tables in two buckets, one of which fails. */
+class JobCleanerTest {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(40).toNanos();
+
+  private final Store store = new MemoryStore();
+  private final List<TableTarget> targets =
+      Stream.of("s3://a", "s3://b").map(this::stageTable).toList();
+  private long nowNanos;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s3://a", "s3://b"})
+  void failingLocationDoesNotHoldUpTheOthers(String failingBucket) {
+    JobCleaner cleaner = createCleaner(failingBucket);
+
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE,
+        "Injected",
+        () -> cleaner.cleanTables("j", targets, List.of()));
+
+    assertThat(store.listObjects(failingBucket)).hasSize(1);
+    assertThat(store.listObjects(failingBucket.equals("s3://a") ? "s3://b" : "s3://a")).isEmpty();
+  }
+
+  @Test
+  void jobsOfAnUnreachableBucketDoNotEachWaitForItsTimeout() {
+    JobCleaner cleaner = createCleaner("s3://a");
+
+    for (String jobId : List.of("j", "k", "l")) {
+      assertFailure(
+          ErrorCode.STORE_UNAVAILABLE, "", () -> cleaner.cleanTables(jobId, targets, List.of()));
+    }
+    assertThat(nowNanos).isEqualTo(TIMEOUT_NANOS);
+
+    nowNanos += TIMEOUT_NANOS;
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE,
+        "Injected",
+        () -> cleaner.cleanTables("j", targets, List.of()));
+  }
+
+  private TableTarget stageTable(String bucket) {
+    TestWarehouse warehouse = new TestWarehouse(store, bucket);
+    TableTarget target = warehouse.planWrite(APPEND);
+    warehouse.stageFile(target, "j", 1);
+    return target;
+  }
+
+  private JobCleaner createCleaner(String failingBucket) {
+    Store failingStore =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  if (arguments[0].toString().startsWith(failingBucket)) {
+                    nowNanos += TIMEOUT_NANOS;
+                    throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Injected timeout");
+                  }
+                  return method.invoke(store, arguments);
+                });
+    return new JobCleaner(failingStore, () -> nowNanos);
+  }
+}
