@@ -8,11 +8,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles a valid pattern to steps if it uses only quantified characters and classes, groups that
- * are at most optional, alternatives, ^ and $. java.util.regex decides what each class contains.
+ * Compiles a valid pattern to steps if it is printable ASCII and uses only quantified characters
+ * and classes, groups that are at most optional, alternatives, ^ and $. java.util.regex decides
+ * what each class contains. The subset must not exceed what RegexTest generates.
  */
 final class RegexCompiler {
-  private static final int MAX_PATTERN_LENGTH = 1000;
+  /** Bounds the recursion depth, and excludes non-ASCII characters and class intersections. */
+  private static final Pattern SUPPORTED_TEXT = Pattern.compile("(?!.*&&)[ -~]{0,1000}");
 
   /** Atoms are ASCII, so they treat all other characters alike, except line terminators. */
   private static final String NON_ASCII_SAMPLE = "é";
@@ -44,7 +46,8 @@ final class RegexCompiler {
   /** Returns null for a pattern outside the subset. */
   static @Nullable RegexStep compilePattern(String pattern) {
     RegexCompiler compiler = new RegexCompiler(pattern);
-    Fragment fragment = pattern.length() > MAX_PATTERN_LENGTH ? null : compiler.readAlternatives();
+    Fragment fragment =
+        SUPPORTED_TEXT.matcher(pattern).matches() ? compiler.readAlternatives() : null;
     return fragment == null || compiler.position < pattern.length()
         ? null
         : fragment.apply(RegexStep.createAccept());
