@@ -4,7 +4,9 @@ import io.lineal.core.column.Page;
 import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.PrunedExpressions;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.functions.RowSelector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -140,10 +142,26 @@ final class PairCursor {
     Page arguments =
         JoinOutput.gatherColumns(
             residualColumns, probePage, probeRows, buildPage, buildRows, pairCount);
-    pairCount = selector.selectRows(arguments, selectedPairs);
-    for (int i = 0; i < pairCount; i++) {
-      probeRows[i] = probeRows[selectedPairs[i]];
-      buildRows[i] = buildRows[selectedPairs[i]];
+    // The columns are views, and a function may copy a long value once per pair.
+    int rowCount = pairCount;
+    PageSource slices =
+        RowSizes.sliceRows(
+            arguments,
+            rowCount,
+            row -> row,
+            rowCount,
+            RowSizes.MAX_PAGE_BYTES,
+            (start, count) -> count == rowCount ? arguments : arguments.copyRange(start, count));
+    pairCount = 0;
+    int start = 0;
+    for (Page slice = slices.nextPage(); slice != null; slice = slices.nextPage()) {
+      int selectedCount = selector.selectRows(slice, selectedPairs);
+      for (int i = 0; i < selectedCount; i++) {
+        probeRows[pairCount + i] = probeRows[start + selectedPairs[i]];
+        buildRows[pairCount + i] = buildRows[start + selectedPairs[i]];
+      }
+      pairCount += selectedCount;
+      start += slice.rowCount();
     }
   }
 }

@@ -25,6 +25,7 @@ class SmallHeapTest {
           SELECT sum(length(s)) FROM (SELECT /*+ REPARTITION(2, s) */ s FROM t)                       | 300000000
           SELECT sum(length(v)) FROM (SELECT max(s) OVER (ORDER BY id) AS v FROM t)                   | 300000000
           SELECT count(DISTINCT concat(s, e)) FROM t LATERAL VIEW explode(sequence(1, 300)) x AS e WHERE id = 1000 | 300
+          SELECT count(*) FROM range(0, 66000, 22) WHERE array_contains((SELECT collect_list(id) FROM range(44000)), id) | 2000
           """)
   void processesLongValues(String query, String expected) {
     assertThat(runQuery(LONG_ROWS + query).getCheckedOutput().lines()).last().isEqualTo(expected);
