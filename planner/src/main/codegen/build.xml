@@ -28,6 +28,16 @@
     <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         match="LOOKAHEAD\(1\)(\s+op = PrefixRowOperator\(\))"
         replace="LOOKAHEAD(PrefixRowOperator(), { !Literals.isNegativeNumber(getToken(1)) })\1"/>
+    <!-- In Spark, a minus sign is never part of a name, as it is in BigQuery after FROM. -->
+    <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        token="> { beforeTableName(); }" value=">"/>
+    <!-- A frame with one bound ends at the current row; SqlWindow would move the bound instead. -->
+    <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        token="{ upperBound = null; }" value="{ upperBound = SqlWindow.createCurrentRow(getPos()); }"/>
+    <!-- In Spark, IN ((query)) is a list of one scalar subquery. -->
+    <replaceregexp file="${work.directory}/templates/Parser.jj" flags="s" encoding="UTF-8"
+        match="(nodeList = ParenthesizedQueryOrCommaList\(ExprContext.ACCEPT_NONCURSOR\).*?item.isA\(SqlKind.QUERY\))"
+        replace="{ final Token first = getToken(2); } \1 &amp;&amp; !ScriptParser.isParenthesized(first, token)"/>
     <!-- In Spark, two slashes do not start a comment. -->
     <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         token='("//"|"--")' value='"--"'/>

@@ -73,11 +73,14 @@ Statement Insert(SqlNodeList withList) :
         <LPAREN> AddPartition(partitionColumns, partitionValues)
         ( <COMMA> AddPartition(partitionColumns, partitionValues) )* <RPAREN>
     ]
-    [
+    (
         LOOKAHEAD(2) columns = ParenthesizedSimpleIdentifierList()
     |
         <BY> Word("NAME") { byName = true; }
-    ]
+    |
+        // An optional group would be entered by the parenthesis of a query.
+        {}
+    )
     query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) {
         return new Statement.Write(table, mode, partitionColumns, partitionValues,
             Syntax.getNames(columns), byName, false, Map.of(), false, addWith(withList, query));

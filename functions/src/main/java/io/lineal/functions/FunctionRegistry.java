@@ -99,9 +99,20 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
   public Signature resolveFunction(String name, List<Expression> arguments) {
     SqlFunction function = getFunction(name);
     SqlFunction.Resolution resolution = function.resolveOverload(arguments);
+    resolution.overload().checkBinding(resolution.binding());
+    return createSignature(function, resolution);
+  }
+
+  @Override
+  public Signature resolveInternalCall(String name, List<Expression> arguments) {
+    SqlFunction function = getFunction(name);
+    return createSignature(function, function.resolveOverload(arguments));
+  }
+
+  private static Signature createSignature(
+      SqlFunction function, SqlFunction.Resolution resolution) {
     Overload overload = resolution.overload();
     Binding binding = resolution.binding();
-    overload.checkBinding(binding);
     List<DataType> stateTypes =
         overload.isAggregate()
             ? overload.getAggregateFactory().createAccumulator(binding, false).getStateTypes()

@@ -67,6 +67,12 @@ public interface Functions {
    */
   Signature resolveFunction(String name, List<Expression> arguments);
 
+  /**
+   * Like {@link #resolveFunction}, for a call that the planner adds and whose result does not
+   * depend on how maps compare or hash. It therefore accepts maps.
+   */
+  Signature resolveInternalCall(String name, List<Expression> arguments);
+
   /** Returns the least common type, or null if there is none. */
   @Nullable DataType findCommonType(DataType left, DataType right);
 

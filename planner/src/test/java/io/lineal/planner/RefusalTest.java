@@ -60,6 +60,9 @@ class RefusalTest {
           SELECT sum(b) s FROM t GROUP BY s                 | SQL_INVALID     | 24 | not allowed here
           SELECT a FROM t WHERE rank() OVER (ORDER BY a) = 1| SQL_INVALID     | 23 | not allowed in WHERE
           SELECT row_number() FROM t                        | SQL_INVALID     | 8  | needs an OVER clause
+          SELECT sum(a) OVER (ORDER BY a ROWS 1 FOLLOWING) FROM t | SQL_INVALID | 20 | from FOLLOWING to CURRENT_ROW
+          SELECT sum(a) OVER w FROM t WINDOW w AS (ORDER BY a RANGE 1 FOLLOWING) | SQL_INVALID | 41 | from FOLLOWING
+          SELECT sum(a) OVER (ORDER BY a ROWS UNBOUNDED FOLLOWING) FROM t | SQL_INVALID | 20 | from UNBOUNDED_FOLLOWING
           SELECT rank() OVER () FROM t                      | SQL_INVALID     | 8  | needs ORDER BY
           SELECT DISTINCT a FROM t ORDER BY b               | SQL_INVALID     | 35 | SELECT DISTINCT
           SELECT a FROM t ORDER BY 2                        | SQL_INVALID     | 26 | outside the select list

@@ -69,7 +69,7 @@ public final class BatchResources implements AutoCloseable {
         argumentTypes.stream()
             .<Expression>map(type -> new Expression.ColumnReference(0, type))
             .toList();
-    return functions.resolveFunction(aggregateName, arguments).stateTypes();
+    return functions.resolveInternalCall(aggregateName, arguments).stateTypes();
   }
 
   /** The batch's reservations are guaranteed equal parts of a quarter of the budget. */

@@ -187,7 +187,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     for (SqlNode argument : call.arguments()) {
       if (!(argument instanceof SqlIdentifier star && star.isStar())) {
         arguments.add(argumentAnalyzer.analyzeExpression(argument));
-      } else if (!countsRows || star.names.size() > 1) {
+      } else if (!countsRows || star.names.size() > 1 || call.arguments().size() > 1) {
         argumentAnalyzer
             .expandStar(star, List.of())
             .forEach(value -> arguments.add(value.expression()));

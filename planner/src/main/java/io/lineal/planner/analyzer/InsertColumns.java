@@ -63,13 +63,18 @@ final class InsertColumns {
           Objects.requireNonNullElse(sources.remove(name), Expressions.createNull(type));
       if (table != null
           && statement.partitionValues().keySet().stream().anyMatch(name::equalsIgnoreCase)) {
-        // As in Spark, a partition's constant converts by CAST, so that '2027-01-08' can be a DATE.
-        source = context.factory().createCast(source, type);
+        source = castPartitionValue(source, type, context);
       }
       if (statement.byName() && !hasSameFieldNames(source.type(), type)) {
         throw SqlErrors.createInvalid(
             node,
             "BY NAME does not match nested fields: column '%s' has type %s, but the query gives %s; list the fields in the table's order"
+                .formatted(name, type, source.type()));
+      }
+      if (named && hasMisplacedField(source.type(), type)) {
+        throw SqlErrors.createInvalid(
+            node,
+            "Column '%s' has type %s, but the query gives %s, whose fields Spark matches by name or by position, depending on the table's format; list the fields in the table's order"
                 .formatted(name, type, source.type()));
       }
       assignments.add(new Assignment(context.registry().createColumn(name, source), source));
@@ -80,6 +85,30 @@ final class InsertColumns {
     }
     Project project = new Project(query.plan(), assignments);
     return Relation.create(project, names, project.getColumns());
+  }
+
+  /** Spark casts the text of a partition's constant, so 2024 is a year, not a number of seconds. */
+  static Expression castPartitionValue(Expression constant, DataType type, QueryContext context) {
+    boolean isNumber = constant.type().isNumeric() && !constant.type().equals(type);
+    return context
+        .factory()
+        .createCast(
+            isNumber ? context.factory().createCast(constant, DataType.STRING) : constant, type);
+  }
+
+  /**
+   * Returns whether a field of {@code source} has the name of another position of {@code target}.
+   */
+  private static boolean hasMisplacedField(DataType source, DataType target) {
+    List<String> names = Lists.map(target.children(), Field::name);
+    return IntStream.range(0, Math.min(source.children().size(), names.size()))
+        .anyMatch(
+            i -> {
+              Field given = source.children().get(i);
+              return (!given.name().equalsIgnoreCase(names.get(i))
+                      && names.stream().anyMatch(given.name()::equalsIgnoreCase))
+                  || hasMisplacedField(given.type(), target.children().get(i).type());
+            });
   }
 
   /** Spark's Parquet tables have their partition columns last, in the order of PARTITIONED BY. */

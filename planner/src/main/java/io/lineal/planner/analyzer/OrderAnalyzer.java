@@ -65,7 +65,9 @@ final class OrderAnalyzer {
   void applyClauses() {
     PlanBuilder builder = analyzer.builder();
     List<SqlNode> nodes = Lists.concat(clauses.distributeBy(), Lists.map(sortItems, SortItem::key));
-    if (!nodes.isEmpty()) {
+    if (nodes.isEmpty()) {
+      builder.restoreInputOrder();
+    } else {
       List<ColumnReference> columns =
           builder.computeColumns(Lists.concat(sortKeys, distributionKeys), nodes.getFirst());
       if (!distributionKeys.isEmpty()) {

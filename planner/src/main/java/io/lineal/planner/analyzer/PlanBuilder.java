@@ -33,6 +33,11 @@ final class PlanBuilder {
   private final Map<ColumnReference, Expression> sharedValues = new HashMap<>();
   private LogicalNode plan;
   private List<Ordering> inputOrder;
+  private final boolean isOrderGlobal;
+
+  /** Whether a window or the join of a subquery has shuffled the rows. */
+  private boolean isReordered;
+
   private Map<Expression, ColumnReference> groupKeys = Map.of();
   private String groupingClause = "";
   private @Nullable TimeWindow timeWindow;
@@ -41,6 +46,7 @@ final class PlanBuilder {
     this.plan = plan;
     this.context = context;
     inputOrder = Plans.findTaskOrderings(plan);
+    isOrderGlobal = !Plans.findOrderings(plan).isEmpty();
   }
 
   /**
@@ -49,6 +55,13 @@ final class PlanBuilder {
    */
   List<Ordering> getInputOrder() {
     return inputOrder;
+  }
+
+  /** Sorts the rows by {@link #getInputOrder} again. The optimizer removes an unobserved sort. */
+  void restoreInputOrder() {
+    if (isReordered && !inputOrder.isEmpty() && !(plan instanceof LogicalNode.Repartition)) {
+      plan = new LogicalNode.Sort(plan, inputOrder, isOrderGlobal);
+    }
   }
 
   LogicalNode getPlan() {
@@ -297,6 +310,7 @@ final class PlanBuilder {
             value.function().apply(operand -> Objects.requireNonNull(operandColumns.get(operand))));
       }
     }
+    isReordered = true;
     plan = WindowOperators.addWindows(plan, Lists.map(calls, call -> call.breakTies(inputOrder)));
   }
 
@@ -335,6 +349,7 @@ final class PlanBuilder {
     prepareExpressions(
         Lists.filter(Expressions.getColumns(conditions), column -> !innerColumns.contains(column)),
         subquery.node());
+    isReordered = true;
     Decorrelator decorrelator = new Decorrelator(plan, context.registry(), subquery.node());
     plan =
         subquery.mark()

@@ -101,11 +101,14 @@ final class QueryAnalyzer {
       rows.add(
           Lists.map(values, value -> ExpressionAnalyzer.analyzeConstant(context, value, "VALUES")));
     }
-    List<DataType> types = findCommonTypes(rows, call, context);
+    List<DataType> types = new ArrayList<>(findCommonTypes(rows, call, context));
     List<String> names = new ArrayList<>();
     List<ColumnReference> columns = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       int index = i;
+      if (isFloatColumn(Lists.map(rows, row -> row.get(index).type()))) {
+        types.set(i, DataType.FLOAT);
+      }
       rows.forEach(
           row -> row.set(index, context.factory().createCast(row.get(index), types.get(index))));
       names.add("col" + (i + 1));
@@ -115,6 +118,15 @@ final class QueryAnalyzer {
               .createColumn(names.get(i), types.get(i), Lists.map(rows, row -> row.get(index))));
     }
     return Relation.create(new Values(rows, columns), names, columns);
+  }
+
+  /** In Spark's VALUES, unlike its UNION, integers beside a FLOAT become FLOAT. */
+  private static boolean isFloatColumn(List<DataType> types) {
+    return types.contains(DataType.FLOAT)
+        && types.stream()
+            .allMatch(
+                type ->
+                    type.isIntegral() || type.equals(DataType.FLOAT) || type.equals(DataType.NULL));
   }
 
   private static boolean isRowConstructor(SqlNode node) {

@@ -92,7 +92,9 @@ final class SortedInput {
         results.apply(createCall("collect_list", List.of(entry), call.filter(), isPresent));
     Expression values =
         factory.createCall(
-            "get_field", factory.createCall("sort_array", entries), Expressions.createInt(1));
+            "get_field",
+            factory.createInternalCall("sort_array", List.of(entries)),
+            Expressions.createInt(1));
     return name.equals("collect_list")
         ? values
         : joinValues(

@@ -404,7 +404,9 @@ final class WriteAnalyzer {
 
   private Expression.Literal evaluatePartitionValue(Field column, SqlNode node) {
     Expression constant = ExpressionAnalyzer.analyzeConstant(context, node, "PARTITION");
-    if (context.factory().simplifyExpression(context.factory().createCast(constant, column.type()))
+    if (context
+            .factory()
+            .simplifyExpression(InsertColumns.castPartitionValue(constant, column.type(), context))
         instanceof Expression.Literal value) {
       return value;
     }

@@ -65,6 +65,13 @@ public final class ExpressionFactory {
     return foldConstants(call);
   }
 
+  /** Creates a deterministic call that {@link Functions#resolveInternalCall} permits. */
+  public Expression createInternalCall(String function, List<Expression> arguments) {
+    Functions.Signature signature = functions.resolveInternalCall(function, arguments);
+    return new Call(
+        signature.name(), castArguments(arguments, signature), signature.resultType(), null);
+  }
+
   /** Returns {@code expression}, or throws SQL_INVALID if its function rejects a string literal. */
   public Expression checkLiterals(Expression expression) {
     if (expression instanceof Call call
@@ -164,7 +171,7 @@ public final class ExpressionFactory {
       List<ColumnReference> arguments,
       @Nullable ColumnReference filter,
       SourcePosition position) {
-    Functions.Signature signature = functions.resolveFunction(function, List.copyOf(arguments));
+    Functions.Signature signature = functions.resolveInternalCall(function, List.copyOf(arguments));
     ColumnReference column = registry.createColumn("", signature.resultType(), arguments);
     return new Aggregation(column, signature, arguments, filter, false, position);
   }

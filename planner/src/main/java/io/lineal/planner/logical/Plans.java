@@ -103,7 +103,8 @@ public final class Plans {
   private static List<Ordering> findOrderings(LogicalNode plan, boolean withinTasks) {
     return switch (plan) {
       case Sort sort when sort.global() || withinTasks -> sort.orderings();
-      case Filter _, Limit _ -> findOrderings(plan.getInputs().getFirst(), withinTasks);
+      case Filter _, Limit _, BroadcastHint _ ->
+          findOrderings(plan.getInputs().getFirst(), withinTasks);
       case Project project -> {
         List<Ordering> orderings = findOrderings(project.input(), withinTasks);
         Map<Expression, ColumnReference> outputs =

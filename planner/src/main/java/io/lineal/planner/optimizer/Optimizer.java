@@ -10,6 +10,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
@@ -17,6 +18,7 @@ import io.lineal.planner.logical.Subtotals;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Rewrites logical plans. No rule copies, merges, folds or moves a volatile call (F37 to F40). */
@@ -37,10 +39,7 @@ public final class Optimizer {
     List<QueryOutput> result = SharedPlanInliner.inlinePlans(outputs, registry);
     result = Lists.map(result, output -> output.withPlan(simplifyPlan(output.plan(), true)));
     for (SharedPlan shared : listSharedPlans(result)) {
-      Expression filter = SharedFilters.deriveFilter(shared, Lists.map(result, QueryOutput::plan));
-      shared.setPlan(
-          simplifyPlan(
-              Plans.addFilter(shared.getPlan(), Expressions.splitConjuncts(filter)), false));
+      result = simplifySharedPlan(shared, result);
     }
     result = ColumnPruner.pruneOutputs(result);
 
@@ -55,6 +54,28 @@ public final class Optimizer {
     result =
         rewritePlans(result, plan -> sharing.shareAggregates(plan, node -> !node.keys().isEmpty()));
     return ColumnPruner.pruneOutputs(result);
+  }
+
+  /**
+   * Applies the filters of the readers, which must be simplified, to {@code shared} or its copies.
+   */
+  private List<QueryOutput> simplifySharedPlan(SharedPlan shared, List<QueryOutput> outputs) {
+    Map<SharedRead, SharedRead> replacements =
+        new SharedPlanSplitter(registry).splitReads(shared, outputs);
+    UnaryOperator<LogicalNode> replaceRead =
+        node -> node instanceof SharedRead read ? replacements.getOrDefault(read, read) : node;
+    List<QueryOutput> result =
+        replacements.isEmpty()
+            ? outputs
+            : rewritePlans(outputs, plan -> Plans.rewriteBottomUp(plan, replaceRead));
+    for (SharedPlan copy :
+        Lists.removeDuplicates(
+            Lists.append(Lists.map(replacements.values(), SharedRead::source), shared))) {
+      Expression filter = SharedFilters.deriveFilter(copy, Lists.map(result, QueryOutput::plan));
+      copy.setPlan(
+          simplifyPlan(Plans.addFilter(copy.getPlan(), Expressions.splitConjuncts(filter)), false));
+    }
+    return result;
   }
 
   /** Applies {@code rule} to each shared plan, producers first, and then to each output. */

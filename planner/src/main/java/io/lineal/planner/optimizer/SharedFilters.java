@@ -8,8 +8,11 @@ import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SharedPlan;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Derives a filter for a shared plan from its readers, so that it stores no row that all reject.
@@ -24,26 +27,35 @@ final class SharedFilters {
    * roots}.
    */
   static Expression deriveFilter(SharedPlan shared, List<LogicalNode> roots) {
+    List<Expression> disjuncts = Lists.removeDuplicates(findFilters(shared, roots).values());
+    return disjuncts.contains(Expressions.TRUE) || disjuncts.size() > MAX_DISJUNCT_COUNT
+        ? Expressions.TRUE
+        : Expressions.combineDisjuncts(disjuncts);
+  }
+
+  /** Returns the filter directly above each read, over the columns of {@code shared}, or TRUE. */
+  static Map<SharedRead, Expression> findFilters(SharedPlan shared, List<LogicalNode> roots) {
     List<LogicalNode> plans =
         Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan));
-    List<Expression> disjuncts = new ArrayList<>();
-    int readCount = 0;
+    Map<SharedRead, Expression> filters = new LinkedHashMap<>();
+    // Two equal reads can have different filters.
+    Set<SharedRead> seenReads = new HashSet<>();
     for (LogicalNode node : Lists.flatMap(plans, Plans::listNodes)) {
       if (node instanceof SharedRead read && read.source().equals(shared)) {
-        readCount++;
+        if (!seenReads.add(read) || !filters.containsKey(read)) {
+          filters.put(read, Expressions.TRUE);
+        }
       } else if (node instanceof Filter filter
           && filter.input() instanceof SharedRead read
           && read.source().equals(shared)
           && !Plans.hasVolatileCall(filter)) {
-        disjuncts.add(
+        filters.putIfAbsent(
+            read,
             Expressions.substituteColumns(
                 Expressions.combineConjuncts(filter.conjuncts()),
                 Lists.zipToMap(read.columns(), read.sourceColumns())));
       }
     }
-    List<Expression> distinct = Lists.removeDuplicates(disjuncts);
-    return disjuncts.size() < readCount || distinct.size() > MAX_DISJUNCT_COUNT
-        ? Expressions.TRUE
-        : Expressions.combineDisjuncts(distinct);
+    return filters;
   }
 }

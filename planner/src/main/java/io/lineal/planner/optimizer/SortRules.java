@@ -3,6 +3,7 @@ package io.lineal.planner.optimizer;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Limit;
@@ -10,6 +11,7 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import java.util.List;
 
@@ -31,7 +33,7 @@ record SortRules(ColumnRegistry registry) {
           rewritePlan(sort.input(), ordered);
       case Limit limit -> pushLimit(limit, rewritePlan(limit.input(), true));
       // A volatile call such as monotonically_increasing_id() observes the order too.
-      case Project _, Filter _, Explode _ ->
+      case Project _, Filter _, Explode _, BroadcastHint _ ->
           plan.mapInputs(input -> rewritePlan(input, ordered || Plans.hasVolatileCall(plan)));
       default -> plan.mapInputs(input -> rewritePlan(input, false));
     };
@@ -41,8 +43,13 @@ record SortRules(ColumnRegistry registry) {
     if (limit.limit() == 0) {
       return new Values(List.of(), input.getColumns());
     }
-    if (input instanceof Project project) {
-      return new Project(pushLimit(limit, project.input()), project.assignments());
+    if (input instanceof Project || input instanceof BroadcastHint) {
+      return input.mapInputs(rows -> pushLimit(limit, rows));
+    }
+    // A filter that stays above a sort keeps its order, but the gathering of its tasks does not.
+    List<Ordering> orderings = Plans.findOrderings(input);
+    if (input instanceof Filter && !orderings.isEmpty()) {
+      return pushLimit(limit, new Sort(input, orderings, true));
     }
     long rowCount = limit.offset() + limit.limit();
     if (input instanceof Sort sort && sort.global() && rowCount <= MAX_TOP_N_LIMIT) {

@@ -160,6 +160,21 @@ public final class ScriptParser {
     };
   }
 
+  /**
+   * Returns whether one pair of parentheses encloses the tokens from {@code first} to before {@code
+   * end}.
+   */
+  static boolean isParenthesized(Token first, Token end) {
+    int depth = 0;
+    Token token = first;
+    do {
+      depth += token.kind == SparkGrammarConstants.LPAREN ? 1 : 0;
+      depth -= token.kind == SparkGrammarConstants.RPAREN ? 1 : 0;
+      token = token.next;
+    } while (depth > 0);
+    return first.kind == SparkGrammarConstants.LPAREN && token.equals(end);
+  }
+
   static boolean isWord(Token token, String word) {
     return token.kind == SparkGrammarConstants.IDENTIFIER && token.image.equalsIgnoreCase(word);
   }

@@ -114,7 +114,7 @@ record OutputPlanner(StageContext context) {
       return keys;
     }
     ExpressionFactory factory = context.factory();
-    Expression hash = factory.createCall("xxhash64", List.copyOf(columns), null);
+    Expression hash = factory.createInternalCall("xxhash64", List.copyOf(columns));
     Expression bucket = factory.createCall("pmod", hash, Expressions.createBigint(bucketCount));
     return Lists.append(keys, context.registry().assignColumn(bucket, assignments));
   }

@@ -102,7 +102,7 @@ record SortPlanner(StageContext context) {
             input.columns(),
             column -> !keys.contains(column) && column.type().getLayout() == Layout.LONG);
     List<Expression> hashed = Lists.concat(keys, others.subList(0, Math.min(others.size(), 2)));
-    Expression hash = context.factory().createCall("xxhash64", hashed, null);
+    Expression hash = context.factory().createInternalCall("xxhash64", hashed);
     ColumnReference hashColumn = context.registry().createColumn("", hash);
     Project project =
         new Project(

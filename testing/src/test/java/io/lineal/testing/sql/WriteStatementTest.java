@@ -62,6 +62,43 @@ class WriteStatementTest {
   }
 
   @Test
+  void insertsAQueryThatStartsWithAParenthesis() {
+    runJob(
+        """
+        CREATE TABLE numbers (n INT);
+        INSERT OVERWRITE TABLE numbers (SELECT 1);
+        INSERT INTO numbers (SELECT 2) UNION ALL (SELECT 3);
+        INSERT INTO numbers (WITH w AS (SELECT 4) TABLE w);
+        INSERT INTO numbers ((VALUES (5)));
+        INSERT INTO numbers (VALUES (6));
+        INSERT INTO numbers (n) (SELECT 7)""");
+
+    assertThat(readRows("TABLE numbers")).containsExactly("1", "2", "3", "4", "5", "6", "7");
+  }
+
+  @Test
+  void castsTheTextOfAPartitionConstant() {
+    runJob("CREATE TABLE years (id INT) PARTITIONED BY (ts TIMESTAMP)");
+    runJob("INSERT INTO years PARTITION (ts = '2024') VALUES (1)");
+    runJob("INSERT OVERWRITE years PARTITION (ts = 2024) VALUES (2)");
+
+    assertThat(readRows("SELECT id, year(ts) FROM years")).containsExactly("2|2024");
+  }
+
+  @Test
+  void refusesReorderedFieldsAfterAColumnList() {
+    runJob("CREATE TABLE carts (items ARRAY<STRUCT<price: INT, quantity: INT>>)");
+    runJob("INSERT INTO carts (items) SELECT array(struct(100, 2))");
+
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    "INSERT INTO carts (items) SELECT array(struct(2 AS quantity, 100 AS price))"))
+        .hasMessageContaining("list the fields in the table's order");
+    assertThat(readRows("SELECT items[0].price FROM carts")).containsExactly("100");
+  }
+
+  @Test
   void appendsByPositionByListAndByName() {
     runJob("CREATE TABLE people AS SELECT 1L AS id, 'a' AS name");
     runJob("INSERT INTO people VALUES (2, 'b')");

@@ -1,0 +1,125 @@
+package io.lineal.planner.optimizer;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.PlanCopy;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A shared plan computes every reader's columns for every reader's rows. If such a column can fail
+ * on rows that its own readers reject, the other readers get a copy of the plan.
+ */
+record SharedPlanSplitter(ColumnRegistry registry) {
+  /** Returns the replacements of those reads of {@code shared} that need a copy. */
+  Map<SharedRead, SharedRead> splitReads(SharedPlan shared, List<QueryOutput> outputs) {
+    Map<SharedRead, Expression> filters =
+        SharedFilters.findFilters(shared, Lists.map(outputs, QueryOutput::plan));
+    if (Set.copyOf(filters.values()).size() < 2
+        || !Plans.listNodes(shared.getPlan()).stream().allMatch(Plans::isRepeatable)) {
+      return Map.of();
+    }
+    Set<ColumnReference> fallibleColumns = findFallibleColumns(shared.getPlan());
+    Set<ColumnReference> usedColumns = findUsedColumns(shared, outputs);
+    Map<Set<ColumnReference>, List<SharedRead>> readsByColumns = new LinkedHashMap<>();
+    Map<ColumnReference, Set<Expression>> filtersByColumn = new HashMap<>();
+    filters.forEach(
+        (read, filter) -> {
+          List<ColumnReference> columns =
+              Lists.filter(
+                  Lists.select(
+                      read.sourceColumns(),
+                      Lists.findIndexes(read.columns(), usedColumns::contains)),
+                  fallibleColumns::contains);
+          readsByColumns.computeIfAbsent(Set.copyOf(columns), _ -> new ArrayList<>()).add(read);
+          columns.forEach(
+              column -> filtersByColumn.computeIfAbsent(column, _ -> new HashSet<>()).add(filter));
+        });
+    if (filtersByColumn.values().stream()
+        .allMatch(own -> own.contains(Expressions.TRUE) || own.containsAll(filters.values()))) {
+      return Map.of();
+    }
+    Map<SharedRead, SharedRead> replacements = new LinkedHashMap<>();
+    for (List<SharedRead> reads : readsByColumns.values().stream().skip(1).toList()) {
+      PlanCopy copy = PlanCopy.create(shared.getPlan(), registry);
+      SharedPlan source = new SharedPlan(shared.getName(), copy.plan());
+      reads.forEach(
+          read ->
+              replacements.put(
+                  read,
+                  new SharedRead(source, copy.mapColumns(read.sourceColumns()), read.columns())));
+    }
+    return replacements;
+  }
+
+  /** Returns the columns of the reads of {@code shared} that remain after pruning. */
+  private static Set<ColumnReference> findUsedColumns(
+      SharedPlan shared, List<QueryOutput> outputs) {
+    List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
+    Map<SharedPlan, LogicalNode> originals =
+        Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
+    List<LogicalNode> pruned = Lists.map(ColumnPruner.pruneOutputs(outputs), QueryOutput::plan);
+    Set<SharedRead> reads = SharedFilters.findFilters(shared, pruned).keySet();
+    originals.forEach(SharedPlan::setPlan);
+    return Set.copyOf(Lists.flatMap(reads, SharedRead::columns));
+  }
+
+  /** Returns the columns whose computation can fail, also in the shared plans that are read. */
+  private static Set<ColumnReference> findFallibleColumns(LogicalNode plan) {
+    Set<ColumnReference> columns = new HashSet<>();
+    List<LogicalNode> readersFirst = new ArrayList<>(List.of(plan));
+    Plans.listSharedPlans(List.of(plan)).forEach(shared -> readersFirst.add(shared.getPlan()));
+    for (LogicalNode node : Lists.flatMap(readersFirst, Plans::listNodes).reversed()) {
+      List<ColumnReference> defined = node.getDefinedColumns();
+      List<List<? extends Expression>> sources = listSources(node);
+      columns.addAll(
+          Lists.select(
+              defined,
+              Lists.findIndexes(
+                  sources,
+                  values ->
+                      values.stream()
+                          .anyMatch(
+                              value ->
+                                  Fallibility.canFail(value)
+                                      || Expressions.usesAny(value, columns)))));
+    }
+    return columns;
+  }
+
+  /** Returns, for each column that {@code node} defines, the values that it is computed from. */
+  private static List<List<? extends Expression>> listSources(LogicalNode node) {
+    return switch (node) {
+      case Project project ->
+          Lists.map(
+              Lists.filter(project.assignments(), item -> !item.isIdentity()),
+              item -> List.of(item.expression()));
+      case Aggregate aggregate -> Lists.map(aggregate.aggregations(), Aggregation::getInputColumns);
+      case SharedRead read -> Lists.map(read.sourceColumns(), List::of);
+      case Union union ->
+          Lists.map(
+              Lists.findIndexes(union.columns(), _ -> true),
+              i -> Lists.map(union.inputColumns(), sources -> sources.get(i)));
+      default -> Collections.nCopies(node.getDefinedColumns().size(), node.getExpressions());
+    };
+  }
+}
