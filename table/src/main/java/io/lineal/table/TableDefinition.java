@@ -1,5 +1,7 @@
 package io.lineal.table;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collection;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
@@ -23,6 +25,7 @@ import java.util.regex.Pattern;
 public record TableDefinition(String path, Map<String, String> options) {
   private static final Pattern OPTIONS_START =
       Pattern.compile("\\?(?:[A-Za-z_]+|format\\.[^/=]+)=");
+  private static final Pattern DATA_DIRECTORY = Pattern.compile("(?i)((?:^\\?|&)data_directory=)([^&]*)");
   private static final Pattern CATALOG_URL = Pattern.compile("(?i)https?://.*");
 
   public static TableDefinition parseDefinition(String text) {
@@ -49,23 +52,71 @@ public record TableDefinition(String path, Map<String, String> options) {
   /** Resolves relative paths against this process's working directory; a client calls it. */
   public static String normalizeDefinition(String text) {
     TableDefinition definition = parseDefinition(text);
-    return isCatalogUrl(definition.path)
-        ? text
-        : String.join(",", definition.getUris()) + text.substring(findOptionsIndex(text));
+    String path =
+        isCatalogUrl(definition.path) ? definition.path : String.join(",", definition.getUris());
+    return path
+        + DATA_DIRECTORY
+            .matcher(text.substring(findOptionsIndex(text)))
+            .replaceFirst(
+                option ->
+                    Matcher.quoteReplacement(
+                        option.group(1)
+                            + Uris.normalizeUri(decodePercentEscapes(option.group(2)))
+                                .replace("%", "%25")
+                                .replace("&", "%26")));
   }
 
-  /** Returns the URI of a warehouse directory, or a REST catalog's URL unchanged. */
+  /** Like {@link #normalizeDefinition}, for a directory or a REST catalog's URL. */
   public static String normalizeWarehouse(String warehouse) {
-    return isCatalogUrl(warehouse) ? warehouse : Uris.normalizeUri(warehouse);
+    return isCatalogUrl(warehouse) ? normalizeDefinition(warehouse) : Uris.normalizeUri(warehouse);
+  }
+
+  /** Refuses relative paths, for which a coordinator would use its own working directory. */
+  public static void checkAbsolute(Collection<String> definitions, @Nullable String warehouse) {
+    List<String> locations = new ArrayList<>();
+    List<String> texts = new ArrayList<>(definitions);
+    if (warehouse != null) {
+      (isCatalogUrl(warehouse) ? texts : locations).add(warehouse);
+    }
+    for (String text : texts) {
+      TableDefinition definition = parseDefinition(text);
+      locations.addAll(isCatalogUrl(text) ? List.of() : definition.splitPath());
+      locations.add(definition.options.getOrDefault("data_directory", ""));
+    }
+    for (String location : locations) {
+      if (isRelative(location)) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The location '%s' of a submitted job is relative; use an absolute path or a URI"
+                .formatted(location));
+      }
+    }
+  }
+
+  /** Returns the value of the option {@code snapshot}. */
+  public @Nullable Long findSnapshotId() {
+    String option = options.get("snapshot");
+    try {
+      return option == null ? null : Long.valueOf(option);
+    } catch (NumberFormatException e) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table option snapshot=%s is not a snapshot id".formatted(option),
+          e);
+    }
   }
 
   public static boolean isCatalogUrl(String path) {
     return CATALOG_URL.matcher(path).matches();
   }
 
-  /** Splits the path at commas outside braces. A backslash makes the next character literal. */
   public List<String> getUris() {
-    List<String> uris = new ArrayList<>();
+    return splitPath().stream().map(TableDefinition::normalizePattern).toList();
+  }
+
+  /** Splits the path at commas outside braces. A backslash makes the next character literal. */
+  private List<String> splitPath() {
+    List<String> patterns = new ArrayList<>();
     int startIndex = 0;
     int braceDepth = 0;
     for (int i = 0; i < path.length(); i++) {
@@ -75,21 +126,24 @@ public record TableDefinition(String path, Map<String, String> options) {
       } else if (character == '{' || character == '}') {
         braceDepth += character == '{' ? 1 : -1;
       } else if (character == ',' && braceDepth <= 0) {
-        uris.add(normalizePattern(path.substring(startIndex, i).strip()));
+        patterns.add(path.substring(startIndex, i).strip());
         startIndex = i + 1;
       }
     }
-    uris.add(normalizePattern(path.substring(startIndex).strip()));
-    return uris;
+    patterns.add(path.substring(startIndex).strip());
+    return patterns;
   }
 
   /** The working directory is literal text, whatever characters it has. */
   private static String normalizePattern(String pattern) {
-    boolean isRelative = !pattern.isEmpty() && !pattern.matches("([a-zA-Z][a-zA-Z0-9+.-]+:)?/.*");
     return Uris.normalizeUri(
-        isRelative
+        isRelative(pattern)
             ? Globs.escapeText(Path.of("").toAbsolutePath().toString()) + "/" + pattern
             : pattern);
+  }
+
+  private static boolean isRelative(String path) {
+    return !path.isEmpty() && !path.matches("(?s)([a-zA-Z][a-zA-Z0-9+.-]+:)?/.*");
   }
 
   private static int findOptionsIndex(String text) {

@@ -1,5 +1,11 @@
 package io.lineal.table;
 
+import io.lineal.table.iceberg.RestNames;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.TreeSet;
+import java.util.Set;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -26,6 +32,11 @@ public final class TableResolver {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, TableDefinition> warehouseTables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, RestCatalog> restCatalogs = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** The directories of the names resolved so far and of their namespaces, existing or not. */
+  private final Set<String> resolvedUris = new TreeSet<>();
+
   private final @Nullable String warehouseUri;
 
   /** {@code definitions} maps NAME to PATH[?options]. */
@@ -55,11 +66,8 @@ public final class TableResolver {
     if (TableDefinition.isCatalogUrl(warehouseUri)) {
       return getCatalog(name).loadMetadata() != null;
     }
-    String uri = warehouseUri;
-    for (String part : name.split("\\.", -1)) {
-      uri = findEntry(uri, part);
-    }
-    return hasContent(findEntry(warehouseUri, name)) || hasContent(uri);
+    return hasContent(findEntry(warehouseUri, List.of(name)))
+        || hasContent(findEntry(warehouseUri, List.of(name.split("\\.", -1))));
   }
 
   /** Returns null if the name has neither a definition nor a valid directory in a warehouse. */
@@ -71,7 +79,7 @@ public final class TableResolver {
     return warehouseTables.computeIfAbsent(name, _ -> defineWarehouseTable(warehouse, name));
   }
 
-  TableDefinition getDefinition(String name) {
+  public TableDefinition getDefinition(String name) {
     TableDefinition definition = findDefinition(name);
     if (definition != null) {
       return definition;
@@ -88,16 +96,24 @@ public final class TableResolver {
   /** Returns null for a glob or a list, which cannot be an Iceberg table. */
   @Nullable MetadataCatalog findCatalog(String name, TableDefinition definition) {
     if (TableDefinition.isCatalogUrl(definition.path())) {
-      return RestCatalog.connectToTable(
-          store,
-          definition.path(),
-          definition.options().getOrDefault("table", name),
-          definition.options().get("warehouse"));
+      return restCatalogs.computeIfAbsent(name, _ -> connectToTable(name, definition));
     }
     List<String> uris = definition.getUris();
     return uris.size() > 1 || Globs.hasWildcard(uris.getFirst())
         ? null
         : new DirectoryCatalog(store, Globs.unescapeText(uris.getFirst()));
+  }
+
+  /** The option {@code table} of a definition is exact, so that it can select any table. */
+  private RestCatalog connectToTable(String name, TableDefinition definition) {
+    Function<String, RestCatalog> connect =
+        identifier ->
+            RestCatalog.connectToTable(
+                store, definition.path(), identifier, definition.options().get("warehouse"));
+    String identifier = definition.options().getOrDefault("table", name);
+    return isDeclared(name) && definition.options().containsKey("table")
+        ? connect.apply(identifier)
+        : new RestNames(connect).findTable(identifier);
   }
 
   /** Returns the catalog of a table that is written or maintained. */
@@ -115,7 +131,10 @@ public final class TableResolver {
 
   private TableDefinition defineWarehouseTable(String warehouse, String name) {
     if (!TableDefinition.isCatalogUrl(warehouse)) {
-      return new TableDefinition(Globs.escapeText(findTableDirectory(warehouse, name)), Map.of());
+      String uri = findTableDirectory(warehouse, name);
+      resolvedUris.addAll(listNamespaceUris(warehouse, uri));
+      resolvedUris.add(uri);
+      return new TableDefinition(Globs.escapeText(uri), Map.of());
     }
     TableDefinition catalog = TableDefinition.parseDefinition(warehouse);
     Map<String, String> options = new TreeMap<>(catalog.options());
@@ -130,24 +149,23 @@ public final class TableResolver {
    */
   private String findTableDirectory(String warehouse, String name) {
     List<String> parts = List.of(name.split("\\.", -1));
-    String wholeNameUri = findEntry(warehouse, name);
+    String wholeNameUri = findEntry(warehouse, List.of(name));
     if (parts.size() == 1 || parts.contains("")) {
       return wholeNameUri;
     }
-    List<String> uris = new ArrayList<>(List.of(warehouse));
-    parts.forEach(part -> uris.add(findEntry(uris.getLast(), part)));
+    String uri = findEntry(warehouse, parts);
     // Otherwise t.data would be the data directory of table t.
     String enclosingTableUri =
-        uris.subList(1, parts.size()).stream()
+        listNamespaceUris(warehouse, uri).stream()
             .filter(this::isIcebergTable)
             .findFirst()
             .orElse(null);
     if (hasContent(wholeNameUri)) {
-      if (enclosingTableUri == null && hasContent(uris.getLast())) {
+      if (enclosingTableUri == null && hasContent(uri)) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
             "Table name %s matches %s; choose one with --table"
-                .formatted(name, List.of(wholeNameUri, uris.getLast())));
+                .formatted(name, List.of(wholeNameUri, uri)));
       }
       return wholeNameUri;
     }
@@ -157,10 +175,18 @@ public final class TableResolver {
           "Table name %s is invalid: %s is a table, not a namespace"
               .formatted(name, enclosingTableUri));
     }
-    return uris.getLast();
+    return uri;
   }
 
-  private boolean isIcebergTable(String uri) {
+  /** Returns the directories between {@code warehouse} and {@code uri}. */
+  private static List<String> listNamespaceUris(String warehouse, String uri) {
+    return IntStream.range(Uris.resolveUri(warehouse, "").length(), uri.length())
+        .filter(index -> uri.charAt(index) == '/')
+        .mapToObj(index -> uri.substring(0, index))
+        .toList();
+  }
+
+  boolean isIcebergTable(String uri) {
     return store.listDirectory(Uris.resolveUri(uri, "metadata")).objects().stream()
         .anyMatch(object -> object.uri().endsWith(".metadata.json"));
   }
@@ -173,21 +199,39 @@ public final class TableResolver {
     return !listing.objects().isEmpty() || !listing.directoryUris().isEmpty();
   }
 
-  /** Returns the URI of {@code name} in a directory, in the letter case of an existing entry. */
-  private String findEntry(String directoryUri, String name) {
-    String exactUri = Uris.resolveUri(directoryUri, name);
-    List<String> uris =
-        store.listDirectory(directoryUri).directoryUris().stream()
-            .filter(uri -> Uris.getFileName(uri).equalsIgnoreCase(name))
-            .toList();
-    if (uris.isEmpty() || uris.contains(exactUri)) {
-      return exactUri;
+  /**
+   * Returns the URI of a path below {@code rootUri}. Its longest prefix that exists, or that this
+   * job has resolved, in any letter case decides the spelling.
+   */
+  private String findEntry(String rootUri, List<String> parts) {
+    List<String> uris = List.of(rootUri);
+    int partCount = 0;
+    for (String part : parts) {
+      List<String> children = uris.stream().flatMap(uri -> findChildren(uri, part)).toList();
+      if (children.isEmpty()) {
+        break;
+      }
+      uris = children;
+      partCount++;
     }
-    if (uris.size() > 1) {
+    String exactUri = appendParts(rootUri, parts.subList(0, partCount));
+    if (uris.size() > 1 && !uris.contains(exactUri)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "Table name %s matches %s; choose one with --table".formatted(name, uris));
+          "Table name %s matches %s; choose one with --table".formatted(String.join(".", parts), uris));
     }
-    return uris.getFirst();
+    return appendParts(
+        uris.size() > 1 ? exactUri : uris.getFirst(), parts.subList(partCount, parts.size()));
+  }
+
+  private Stream<String> findChildren(String directoryUri, String name) {
+    return Stream.concat(store.listDirectory(directoryUri).directoryUris().stream(), resolvedUris.stream())
+        .filter(uri -> Uris.getFileName(uri).equalsIgnoreCase(name))
+        .filter(uri -> uri.equals(Uris.resolveUri(directoryUri, Uris.getFileName(uri))))
+        .distinct();
+  }
+
+  private static String appendParts(String uri, List<String> parts) {
+    return parts.stream().reduce(uri, Uris::resolveUri);
   }
 }

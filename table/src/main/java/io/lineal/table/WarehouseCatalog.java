@@ -1,5 +1,7 @@
 package io.lineal.table;
 
+import io.lineal.table.iceberg.TableLocations;
+import java.util.HashSet;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -63,9 +65,12 @@ public final class WarehouseCatalog implements Catalog {
   /** By the name in lower case. */
   private final Map<String, PinnedTable> writtenTables = new HashMap<>();
 
+  private final Set<String> createdUris = new HashSet<>();
+
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
       Store store, Map<String, String> definitions, @Nullable String warehouse, Settings settings) {
+    TableDefinition.checkAbsolute(definitions.values(), warehouse);
     this.store = store;
     this.resolver = new TableResolver(store, definitions, warehouse);
     this.settings = settings;
@@ -140,8 +145,7 @@ public final class WarehouseCatalog implements Catalog {
 
   @Override
   public Set<String> getExcludedColumns(String name) {
-    String option = resolver.getDefinition(name).options().get("exclude_columns");
-    return option == null ? Set.of() : Set.copyOf(List.of(option.split(",", -1)));
+    return ExcludedColumns.parseNames(resolver.getDefinition(name));
   }
 
   @Override
@@ -217,6 +221,11 @@ public final class WarehouseCatalog implements Catalog {
     TableMetadata base = table.plannedMetadata == null ? pinned : table.plannedMetadata;
     WritePlanner planner = new WritePlanner(name, base);
     Schema schema = planner.planSchema(mode, querySchema);
+    ExcludedColumns.findFieldIds(
+        name, resolver.getDefinition(name), schema, pinned == null ? schema : pinned.schema());
+    if (!(catalog instanceof RestCatalog) && table.writtenName == null) {
+      checkNotNested(name, location, pinned == null);
+    }
     String defaultDataLocation = location + "/data";
     String dataLocation =
         options.getOrDefault(
@@ -247,6 +256,27 @@ public final class WarehouseCatalog implements Catalog {
     return target;
   }
 
+  /** A table inside another could not be found by its name, or would be among the other's files. */
+  private void checkNotNested(String name, String location, boolean isNew) {
+    String uri = TableLocations.resolveLinks(location);
+    // A new table refuses any other entry in its directory.
+    String otherUri = (isNew && resolver.isIcebergTable(uri + "/metadata")) ? uri + "/metadata" : null;
+    for (String candidate : createdUris) {
+      if (uri.startsWith(candidate + "/") || (isNew && candidate.startsWith(uri + "/"))) {
+        otherUri = candidate;
+      }
+    }
+    if (otherUri != null) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table %s at %s and the table at %s would be nested; a name cannot be both a table and a namespace"
+              .formatted(name, uri, otherUri));
+    }
+    if (isNew) {
+      createdUris.add(uri);
+    }
+  }
+
   private @Nullable Table openTable(
       String name,
       TableDefinition definition,
@@ -254,14 +284,19 @@ public final class WarehouseCatalog implements Catalog {
       @Nullable TableVersion version) {
     TableMetadata metadata = catalog == null ? null : pinnedTables.pinTable(catalog).metadata;
     if (metadata != null) {
-      Map<String, String> options = checkIcebergOptions(name, definition);
+      checkIcebergOptions(name, definition);
+      Long snapshotId = definition.findSnapshotId();
+      PinnedSnapshot snapshot =
+          PinnedSnapshot.resolveVersion(
+              name,
+              metadata,
+              (version != null || snapshotId == null) ? version : new TableVersion.SnapshotId(snapshotId));
       return new IcebergTable(
           store,
           name,
           metadata,
-          PinnedSnapshot.resolveVersion(
-              name, metadata, version != null ? version : parseSnapshotId(options.get("snapshot"))),
-          getExcludedColumns(name));
+          snapshot,
+          ExcludedColumns.findFieldIds(name, definition, snapshot.schema(), metadata.schema()));
     }
     List<ListedFile> files =
         catalog instanceof RestCatalog ? List.of() : listFiles(name, definition);
@@ -329,16 +364,5 @@ public final class WarehouseCatalog implements Catalog {
               }
             });
     return definition.options();
-  }
-
-  private static @Nullable TableVersion parseSnapshotId(@Nullable String option) {
-    try {
-      return option == null ? null : new TableVersion.SnapshotId(Long.parseLong(option));
-    } catch (NumberFormatException e) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Table option snapshot=%s is not a snapshot id".formatted(option),
-          e);
-    }
   }
 }

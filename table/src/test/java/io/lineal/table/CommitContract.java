@@ -206,6 +206,15 @@ abstract class CommitContract {
   }
 
   @Test
+  void nameInAnotherLetterCaseIsTheSameTable() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, SCHEMA, null, false);
+    warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
+
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void secondCreateFails() {
     TableTarget target = warehouse.planWrite(CREATE);
     CommitIntent intent = warehouse.prepareCommit(target, "b");

@@ -7,6 +7,10 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.DataFiles;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.storage.Store;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -72,6 +76,29 @@ class MissingFieldTest {
         optional(5, "added", Types.StructType.of(required(6, "z", INT))));
 
     assertThat(readRows()).containsExactly(Arrays.asList(List.of(Arrays.asList(7L, null)), null));
+  }
+
+  @Test
+  void nestedFieldWhoseValueIsOnlyInThePartitionIsRefused() {
+    setColumns(createPoints(X), optional(4, "s", Types.StructType.of(optional(5, "c", INT))));
+    Schema schema = new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata().schema();
+    warehouse.changeMetadata(
+        builder -> builder.setDefaultPartitionSpec(PartitionSpec.builderFor(schema).identity("s.c").build()));
+    assertThat(readRows()).containsExactly(Arrays.asList(List.of(List.of(7L)), null));
+    Store.ObjectInfo file = warehouse.store.listObjects("s3://bucket/t/data").getFirst();
+    warehouse.commitForeignSnapshot(
+        table ->
+            table
+                .newAppend()
+                .appendFile(
+                    DataFiles.builder(table.spec())
+                        .withPath(file.uri())
+                        .withFileSizeInBytes(file.size())
+                        .withRecordCount(1)
+                        .withPartitionPath("s.c=5")
+                        .build()));
+
+    assertFailure(ErrorCode.TABLE_UNSUPPORTED, "only in the file's partition", this::readRows);
   }
 
   @Test

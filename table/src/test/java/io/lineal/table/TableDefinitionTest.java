@@ -3,6 +3,7 @@ package io.lineal.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.storage.Uris;
 import io.lineal.core.error.LinealException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,17 @@ class TableDefinitionTest {
     String normalized = TableDefinition.normalizeDefinition("a/,./b/*.csv?header=true");
 
     assertThat(normalized).matches("file:///.*/a,file:///.*/b/\\*\\.csv\\?header=true");
+    assertThat(TableDefinition.normalizeDefinition(normalized)).isEqualTo(normalized);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t?Data_Directory=a%26b%25$1&snapshot=1", "https://host?table=a.b&data_directory=a%26b%25$1"})
+  void clientResolvesTheDataDirectory(String text) {
+    String normalized = TableDefinition.normalizeDefinition(text);
+
+    assertThat(TableDefinition.parseDefinition(normalized).options())
+        .hasSize(2)
+        .containsEntry("data_directory", Uris.normalizeUri("a&b%$1"));
     assertThat(TableDefinition.normalizeDefinition(normalized)).isEqualTo(normalized);
   }
 

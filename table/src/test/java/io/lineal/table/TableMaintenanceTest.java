@@ -7,6 +7,7 @@ import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.DataFile;
@@ -323,5 +324,51 @@ class TableMaintenanceTest {
         .singleElement()
         .asString()
         .contains("deletes.parquet");
+  }
+
+  @Test
+  void optionSnapshotSelectsWhatIsVerifiedAndPreventsExpiry() {
+    long snapshotId = warehouse.commitRow(CREATE, "a", 1).snapshotId();
+    warehouse.commitRow(OVERWRITE, "b", 2);
+    TableMaintenance pinned =
+        new TableMaintenance(
+            warehouse.store, "t", Map.of("t", directory.resolve("t") + "?snapshot=" + snapshotId), null);
+
+    assertThat(pinned.verifySnapshot(null).snapshot().snapshotId()).isEqualTo(snapshotId);
+    assertFailure(ErrorCode.INVALID_ARGUMENT, "read-only", () -> pinned.expireSnapshots(FUTURE, 1));
+  }
+
+  @Test
+  void appendIsPreparedAgainIfItsBaseExpires() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    TestWarehouse slow = expireBeforeReading("/lineal-a/snap-");
+
+    assertFailure(ErrorCode.STORE_UNAVAILABLE, "expired", () -> slow.commitFiles(target, "b", file));
+    slow.commitFiles(target, "b", file);
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void expirySucceedsBesideAnotherExpiry() {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(OVERWRITE, "b", 2);
+
+    expireBeforeReading("/lineal-b/snap-").openMaintenance().expireSnapshots(FUTURE, 1);
+
+    assertThat(warehouse.readIds()).containsExactly(2L, 3L);
+  }
+
+  /** Appends the id 3 and expires all earlier snapshots at the first request for such a URI. */
+  private TestWarehouse expireBeforeReading(String uriPart) {
+    AtomicBoolean hasExpired = new AtomicBoolean();
+    return warehouse.interceptRequests(
+        argument -> {
+          if (argument.contains(uriPart) && !hasExpired.getAndSet(true)) {
+            warehouse.commitRow(APPEND, "c", 3);
+            maintenance.expireSnapshots(FUTURE, 1);
+          }
+        });
   }
 }

@@ -29,6 +29,9 @@ public record InputFile(
    */
   public static final Field ROW_KEY_COLUMN = new Field("<row key>", DataType.BIGINT);
 
+  /** Precedes the dotted path of a nested field in a key of {@code partitionValues}. */
+  public static final String NESTED_PARTITION_PREFIX = "<nested>";
+
   /** Creates a file without deletes. */
   public InputFile(
       String uri,

@@ -35,6 +35,11 @@ final class Namespace {
     Dependency(String key, boolean isView) {
       this(key, isView, null);
     }
+
+    /** Returns the key without the letter case that {@link #getPinKey} keeps. */
+    String getLowerCaseKey() {
+      return key.toLowerCase(Locale.ROOT);
+    }
   }
 
   /** A view's definition, and what its first analysis fixes for the later ones. */
@@ -98,6 +103,7 @@ final class Namespace {
   private final Map<String, View> views = new HashMap<>();
   private final Map<String, ResolvedView> resolvedViews = new HashMap<>();
   private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
+  private final Set<String> writtenKeys = new HashSet<>();
   private final Map<String, SharedRelation> writtenTables = new HashMap<>();
   private final Map<String, Optional<Catalog.Table>> pinnedTables = new HashMap<>();
 
@@ -115,6 +121,12 @@ final class Namespace {
 
   static String getKey(SqlIdentifier name) {
     return String.join(".", name.names).toLowerCase(Locale.ROOT);
+  }
+
+  /** Unlike that of a table, the name of a branch or tag in a suffix is case-sensitive. */
+  private static String getPinKey(SqlIdentifier name) {
+    String text = String.join(".", name.names);
+    return text.matches("(?s).+\\.(branch|tag)_[^.]+") ? text : getKey(name);
   }
 
   void defineView(Statement.CreateView statement, QueryContext context) {
@@ -167,6 +179,7 @@ final class Namespace {
 
   /** If {@code content} is null, the catalog refuses later reads. */
   void setTableContent(SqlIdentifier name, @Nullable Relation content) {
+    writtenKeys.add(getKey(name));
     if (content == null) {
       writtenTables.remove(getKey(name));
     } else {
@@ -177,17 +190,17 @@ final class Namespace {
   }
 
   private void invalidateViews(Dependency changed) {
-    resolvedViews.values().removeIf(view -> view.dependencies().contains(changed));
+    resolvedViews.values().removeIf(view -> view.dependencies().stream().anyMatch(item -> changed.equals(new Dependency(item.getLowerCaseKey(), item.isView(), item.version()))));
   }
 
   private void addDependencies(Set<Dependency> added) {
     dependenciesOfOpenViews.values().forEach(dependencies -> dependencies.addAll(added));
-    added.stream().filter(item -> !item.isView()).forEach(item -> readKeys.add(item.key()));
+    added.stream().filter(item -> !item.isView()).forEach(item -> readKeys.add(item.getLowerCaseKey()));
   }
 
   /** A table that was pinned earlier may since have been written under another name. */
   private void checkRead(Dependency read) {
-    boolean readsWrite = read.version() == null && writtenTables.containsKey(read.key());
+    boolean readsWrite = read.version() == null && writtenTables.containsKey(read.getLowerCaseKey());
     if (!read.isView() && !readsWrite && !checkedReads.contains(read)) {
       pinTable(Objects.requireNonNull(namesByKey.get(read.key())), read.version());
     }
@@ -209,7 +222,8 @@ final class Namespace {
     if (reader != null) {
       reader.tableKeys.add(key);
     }
-    addDependencies(Set.of(new Dependency(key, false)));
+    namesByKey.putIfAbsent(getPinKey(name), name);
+    addDependencies(Set.of(new Dependency(getPinKey(name), false)));
     Relation table = findTable(name, context.registry());
     if (table == null) {
       throw createTableNotFoundError(name);
@@ -224,7 +238,7 @@ final class Namespace {
       return written.createRead(registry);
     }
     Optional<Catalog.Table> stored = findStoredTable(name);
-    checkRead(new Dependency(getKey(name), false));
+    checkRead(new Dependency(getPinKey(name), false));
     return stored.map(table -> createScan(name, table, registry)).orElse(null);
   }
 
@@ -233,17 +247,33 @@ final class Namespace {
     return findStoredTable(name).orElseThrow(() -> createTableNotFoundError(name));
   }
 
+  /** Like {@link #findTable}, for a statement that creates the table if it is missing. */
+  @Nullable Relation findTarget(SqlIdentifier name, ColumnRegistry registry) {
+    boolean isMissing = !writtenKeys.contains(getKey(name)) && !isStored(name);
+    return isMissing ? null : findTable(name, registry);
+  }
+
   boolean isStored(SqlIdentifier name) {
-    return findStoredTable(name).isPresent();
+    try {
+      return findStoredTable(name).isPresent();
+    } catch (LinealException e) {
+      // The catalog throws for a table whose defined path has nothing.
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      namesByKey.putIfAbsent(getPinKey(name), name);
+      pinnedTables.put(getPinKey(name), Optional.empty());
+      return false;
+    }
   }
 
   private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
     return pinnedTables.computeIfAbsent(
-        getKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
+        getPinKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
   }
 
   Relation readSnapshot(SqlIdentifier name, TableVersion version, ColumnRegistry registry) {
-    addDependencies(Set.of(new Dependency(getKey(name), false, version)));
+    addDependencies(Set.of(new Dependency(getPinKey(name), false, version)));
     Catalog.Table table = pinTable(name, version);
     if (table == null) {
       throw createTableNotFoundError(name);
@@ -258,8 +288,8 @@ final class Namespace {
             () ->
                 Optional.<Catalog.Table>ofNullable(
                     catalog.findTable(String.join(".", name.names), version)));
-    namesByKey.putIfAbsent(getKey(name), name);
-    checkedReads.add(new Dependency(getKey(name), false, version));
+    namesByKey.putIfAbsent(getPinKey(name), name);
+    checkedReads.add(new Dependency(getPinKey(name), false, version));
     return table.orElse(null);
   }
 

@@ -83,7 +83,7 @@ final class WriteAnalyzer {
     checkNotView(name);
     Relation query = QueryAnalyzer.analyzeQuery(statement.query(), context);
     Relation content =
-        needsContent(statement) ? context.namespace().findTable(name, context.registry()) : null;
+        needsContent(statement) ? context.namespace().findTarget(name, context.registry()) : null;
     if (content != null && statement.ifNotExists() && statement.mode() == WriteMode.CREATE) {
       // The query does not run.
       context.namespace().takeReadKeys();

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.iceberg.TableLocations;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns written files into manifest entries. */
 final class DataFileConverter {
   private final String tableName;
+  private final String tableLocation;
   private final List<Types.NestedField> columns;
   private final PartitionSpec spec;
   private final DataFiles.Builder builder;
@@ -30,6 +32,7 @@ final class DataFileConverter {
 
   DataFileConverter(String tableName, TableMetadata table) {
     this.tableName = tableName;
+    this.tableLocation = table.location();
     this.columns = table.schema().columns();
     this.spec = table.spec();
     this.builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
@@ -44,7 +47,7 @@ final class DataFileConverter {
       builder.withPartition(partition);
     }
     return builder
-        .withPath(file.uri())
+        .withPath(TableLocations.applyScheme(file.uri(), tableLocation))
         .withFileSizeInBytes(file.size())
         .withMetrics(convertMetrics(file))
         .build();

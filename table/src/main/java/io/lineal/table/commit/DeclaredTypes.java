@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import org.apache.iceberg.Snapshot;
 import io.lineal.core.table.ColumnDeclaration;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
@@ -23,8 +24,9 @@ public final class DeclaredTypes {
   /** Ignores the property of a column whose type another engine has changed. */
   public static Map<String, ColumnDeclaration> readDeclarations(TableMetadata table) {
     Map<String, ColumnDeclaration> declarations = new TreeMap<>();
+    Map<String, String> properties = areObsolete(table) ? Map.of() : getProperties(table);
     for (Types.NestedField column : table.schema().columns()) {
-      String text = table.property(PROPERTY_PREFIX + column.fieldId(), "");
+      String text = properties.getOrDefault(PROPERTY_PREFIX + column.fieldId(), "");
       Matcher varchar = VARCHAR.matcher(text);
       DataType narrowType =
           column.type() instanceof Types.IntegerType ? NARROW_TYPES.get(text) : null;
@@ -37,6 +39,25 @@ public final class DeclaredTypes {
           new ColumnDeclaration(column.doc(), narrowType, maxLength, column.isRequired()));
     }
     return declarations;
+  }
+
+  /**
+   * Returns whether another engine has replaced the table since Lineal's last commit. That keeps
+   * the properties and field ids, but starts a new ancestry.
+   */
+  static boolean areObsolete(TableMetadata table) {
+    if (getProperties(table).isEmpty()) {
+      return false;
+    }
+    Snapshot snapshot = table.currentSnapshot();
+    while (snapshot != null
+        && (snapshot.summary() == null || !snapshot.summary().containsKey(ConsistencyRecord.JOB_ID_PROPERTY))) {
+      if (snapshot.parentId() == null) {
+        return true;
+      }
+      snapshot = table.snapshot(snapshot.parentId());
+    }
+    return table.currentSnapshot() == null;
   }
 
   static Map<String, String> createProperties(TableTarget target) {

@@ -1,5 +1,9 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.error.LinealException;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.Uris;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -66,7 +70,17 @@ public final class SnapshotWriter {
     checkFilesExist();
     long snapshotId = chooseSnapshotId(catalog, base);
     TableMetadata table = TableChanges.applyDefinition(base, target);
-    Snapshot snapshot = applyUpdate(table, snapshotId);
+    Snapshot snapshot;
+    try {
+      snapshot = IcebergErrors.translateErrors(catalog.getAddress(), () -> applyUpdate(table, snapshotId));
+    } catch (ObjectChangedException e) {
+      throw isExpired(catalog, table.currentSnapshot())
+          ? new LinealException(
+              ErrorCode.STORE_UNAVAILABLE,
+              "The snapshot that the commit to table %s was to follow has expired".formatted(target.name()),
+              e)
+          : e;
+    }
 
     ConsistencyRecord record =
         ConsistencyRecord.create(request, snapshotId, listOwnMetadataUris(table, snapshot));
@@ -88,6 +102,12 @@ public final class SnapshotWriter {
             false),
         proposal.key(),
         proposal.content());
+  }
+
+  /** If so, the commit has only lost a race, and a transient error has it prepared again. */
+  private static boolean isExpired(MetadataCatalog catalog, @Nullable Snapshot parent) {
+    TableMetadata current = catalog.loadMetadata();
+    return parent != null && current != null && current.snapshot(parent.snapshotId()) == null;
   }
 
   /** Returns whether the job has put its files elsewhere in the table than in {@code data}. */
@@ -229,8 +249,8 @@ public final class SnapshotWriter {
     Stream<String> manifestUris =
         new Manifests(store, table).listManifests(snapshot).stream().map(ManifestFile::path);
     return Stream.concat(
-            Stream.of(snapshot.manifestListLocation()),
-            manifestUris.filter(uri -> uri.startsWith(metadataDirectory + "/")))
+            Stream.of(Uris.normalizeUri(snapshot.manifestListLocation())),
+            manifestUris.map(Uris::normalizeUri).filter(uri -> uri.startsWith(metadataDirectory + "/")))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.iceberg.TableLocations;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.StoreFileIO;
@@ -59,7 +60,7 @@ public final class StagingOperations implements TableOperations {
 
   @Override
   public String metadataFileLocation(String fileName) {
-    return Uris.resolveUri(outputDirectory, fileName);
+    return TableLocations.applyScheme(Uris.resolveUri(outputDirectory, fileName), metadata.location());
   }
 
   @Override

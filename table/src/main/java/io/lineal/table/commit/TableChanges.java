@@ -35,7 +35,9 @@ public final class TableChanges {
    */
   public static TableMetadata applyDefinition(@Nullable TableMetadata base, TableTarget target) {
     if (base != null && target.mode() != TableTarget.WriteMode.REPLACE) {
-      return base;
+      return DeclaredTypes.areObsolete(base)
+          ? startChange(base).removeProperties(DeclaredTypes.getProperties(base).keySet()).build()
+          : base;
     }
     Schema schema = IcebergSchemas.createSchema(target);
     TableMetadata.Builder builder =

@@ -1,5 +1,8 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.core.type.DataType;
+import io.lineal.core.table.InputFile;
+import org.apache.iceberg.Schema;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;
@@ -23,6 +26,7 @@ final class FilePruner {
   private final List<Field> schema;
   private final List<Types.NestedField> columns;
   private final Map<Integer, PartitionSpec> specsById;
+  private final Map<Integer, String> nestedPathsById = new HashMap<>();
 
   /**
    * Imported files have metrics that were copied from footers of any writer. With a name mapping,
@@ -35,6 +39,8 @@ final class FilePruner {
     this.schema = schema;
     this.columns = columns;
     this.specsById = table.specsById();
+    IcebergSchemas.getFieldIds(new Schema(columns)).forEach((path, id) -> nestedPathsById.put(id, path));
+    columns.forEach(column -> nestedPathsById.remove(column.fieldId()));
   }
 
   boolean mayMatchManifest(@Nullable Expression predicate, ManifestFile manifest) {
@@ -65,6 +71,16 @@ final class FilePruner {
       Expression.Literal value = findPartitionValue(file, column);
       if (value != null) {
         values.put(schema.get(column).name(), value);
+      }
+    }
+    List<PartitionField> fields = Objects.requireNonNull(specsById.get(file.specId())).fields();
+    for (int i = 0; i < fields.size(); i++) {
+      String path = nestedPathsById.get(fields.get(i).sourceId());
+      Object value = path == null ? null : file.partition().get(i, Object.class);
+      if (value != null && fields.get(i).transform().isIdentity()) {
+        values.put(
+            InputFile.NESTED_PARTITION_PREFIX + path,
+            new Expression.Literal(value.toString(), DataType.STRING));
       }
     }
     return Map.copyOf(values);

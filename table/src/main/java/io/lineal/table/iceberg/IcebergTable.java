@@ -62,14 +62,14 @@ public final class IcebergTable implements Catalog.Table {
   /**
    * Pins a snapshot.
    *
-   * @param excludedColumns top-level columns that the table does not show
+   * @param excludedIds the field ids of top-level columns that the table does not show
    */
   public IcebergTable(
       Store store,
       String name,
       TableMetadata metadata,
       PinnedSnapshot pinned,
-      Set<String> excludedColumns) {
+      Set<Integer> excludedIds) {
     this.store = store;
     this.name = name;
     this.metadata = metadata;
@@ -78,7 +78,7 @@ public final class IcebergTable implements Catalog.Table {
     this.visibleSchema =
         new Schema(
             fullSchema.columns().stream()
-                .filter(column -> !excludedColumns.contains(column.name()))
+                .filter(column -> !excludedIds.contains(column.fieldId()))
                 .toList());
     this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);

@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.storage.Uris;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
@@ -101,7 +102,7 @@ public final class StoreFileIO implements FileIO {
 
     @Override
     public PositionOutputStream create() {
-      return new UploadStream(location);
+      return new UploadStream(Uris.normalizeUri(location));
     }
 
     @Override

@@ -25,6 +25,13 @@ public final class TableLocations {
     }
   }
 
+  /** Gives an S3 URI the scheme of the table's location; Hadoop's clients know only {@code s3a}. */
+  public static String applyScheme(String uri, String tableLocation) {
+    return uri.startsWith(Uris.S3_PREFIX) && tableLocation.matches("s3[an]://.*")
+        ? tableLocation.substring(0, "s3a://".length()) + uri.substring(Uris.S3_PREFIX.length())
+        : uri;
+  }
+
   static boolean isSupported(String location) {
     return location.matches("(?i)(file:(//localhost|//)?|s3[an]?://[^/]+)?(/|/[^/].*)?")
         && !location.isEmpty();

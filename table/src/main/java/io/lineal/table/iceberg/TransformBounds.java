@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import java.util.concurrent.TimeUnit;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
@@ -74,7 +75,9 @@ record TransformBounds(Transform<?, ?> transform, DataType type) {
         type.kind() == TypeKind.DATE
             ? Math.toIntExact(start.toLocalDate().toEpochDay())
             : Dates.toMicros(start.toInstant(ZoneOffset.UTC));
-    return IcebergValues.createLiteral(type, isMaximum ? ticks - 1 : ticks);
+    // Before 1970, Iceberg's Java library puts the time 0.999999 s into a unit in the previous one.
+    long overlap = (type.kind() != TypeKind.DATE && ticks < 0) ? TimeUnit.SECONDS.toMicros(1) : 0;
+    return IcebergValues.createLiteral(type, isMaximum ? ticks + overlap - 1 : ticks);
   }
 
   private @Nullable Literal findTruncatedBound(Object value, int width, boolean isMaximum) {

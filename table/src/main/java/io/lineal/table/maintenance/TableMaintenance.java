@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -40,13 +41,16 @@ public final class TableMaintenance {
   private final Store store;
   private final String name;
   private final MetadataCatalog catalog;
+  private final @Nullable Long definedSnapshotId;
 
   /** {@code definitions} maps NAME to PATH[?options]. */
   public TableMaintenance(
       Store store, String name, Map<String, String> definitions, @Nullable String warehouse) {
     this.store = store;
     this.name = name;
-    this.catalog = new TableResolver(store, definitions, warehouse).getCatalog(name);
+    TableResolver resolver = new TableResolver(store, definitions, warehouse);
+    this.catalog = resolver.getCatalog(name);
+    this.definedSnapshotId = resolver.getDefinition(name).findSnapshotId();
   }
 
   /** Returns the snapshots that have not expired, oldest first. */
@@ -66,13 +70,14 @@ public final class TableMaintenance {
         .toList();
   }
 
-  /** Verifies a snapshot; null selects the current one. */
+  /** Verifies a snapshot; null selects the one that queries of the table read. */
   public Verification verifySnapshot(@Nullable Long snapshotId) {
     TableMetadata table = loadTable();
+    Long selectedId = snapshotId != null ? snapshotId : definedSnapshotId;
     Snapshot snapshot =
-        snapshotId == null
+        selectedId == null
             ? table.currentSnapshot()
-            : IcebergTable.getSnapshot(name, table, snapshotId);
+            : IcebergTable.getSnapshot(name, table, selectedId);
     if (snapshot == null) {
       throw new LinealException(
           ErrorCode.TABLE_NOT_FOUND, "Table %s has no snapshot to verify".formatted(name));
@@ -93,10 +98,27 @@ public final class TableMaintenance {
           ErrorCode.INVALID_ARGUMENT,
           "Expiry must retain at least 1 snapshot, not " + retainedCount);
     }
+    if (definedSnapshotId != null) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table %s has the option snapshot, so it is read-only; omit the option to expire its snapshots"
+              .formatted(name));
+    }
     List<Long> snapshotIds = commitExpiry(cutoff, retainedCount);
     TableMetadata table = loadTable();
-    checkOwnsFiles(table);
-    return new Expiry(snapshotIds, ExpiredFiles.deleteFiles(store, table));
+    while (true) {
+      checkOwnsFiles(table);
+      try {
+        return new Expiry(snapshotIds, ExpiredFiles.deleteFiles(store, table));
+      } catch (ObjectChangedException e) {
+        // A concurrent expiry may have removed a snapshot that this one retained.
+        TableMetadata current = loadTable();
+        if (table.snapshots().stream().allMatch(old -> current.snapshot(old.snapshotId()) != null)) {
+          throw e;
+        }
+        table = current;
+      }
+    }
   }
 
   /** Reads no manifest, so that an attempt is short enough to win against frequent commits. */

@@ -110,6 +110,36 @@ class TableAliasTest {
   }
 
   @Test
+  void excludedColumnsIgnoreLetterCaseAndMustExist() {
+    warehouse.runJob("CREATE OR REPLACE TABLE t AS SELECT 1 id, 2 phone, 3 Email");
+
+    runScript("CREATE OR REPLACE TABLE report AS TABLE u", "?exclude_columns=PHONE, email");
+
+    assertThat(warehouse.readRows("TABLE report")).containsExactly("1");
+    for (String sql : List.of("TABLE u", "INSERT OVERWRITE u SELECT 1, 2, 3; TABLE u")) {
+      assertThatThrownBy(() -> runScript(sql, "?exclude_columns=mail"))
+          .hasMessageContaining("exclude_columns names 'mail'");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO n SELECT 1 id, 'a' day",
+        "INSERT INTO n SELECT * FROM VALUES (1, 'a'), (2, 'a') v(id, day); DELETE FROM n WHERE id = 2",
+        "CREATE TABLE IF NOT EXISTS n (id INT, day STRING); INSERT INTO n SELECT 1, 'a'",
+        "INSERT OVERWRITE n PARTITION (day = 'a') SELECT 1 id"
+      })
+  void createsATableAtItsDefinedPath(String sql, @TempDir Path tableDirectory) {
+    warehouse.runJob(
+        sql + "; COMMIT; CREATE OR REPLACE TABLE report AS TABLE n",
+        Map.of("n", tableDirectory.resolve("n").toString()));
+
+    assertThat(warehouse.readRows("TABLE report")).containsExactly("1|a");
+    assertThat(tableDirectory.resolve("n/metadata/v1.metadata.json")).exists();
+  }
+
+  @Test
   void readsTheOtherNameBeforeAWrite() {
     runScript("INSERT INTO t SELECT id + 2 FROM u; DELETE FROM t WHERE id = 3", "");
 

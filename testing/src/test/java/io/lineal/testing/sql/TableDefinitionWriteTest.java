@@ -3,6 +3,7 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.client.JobStatus;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
@@ -302,5 +303,20 @@ class TableDefinitionWriteTest {
     assertThat(directory.resolve("warehouse/old")).doesNotExist();
     warehouse.runJob("CREATE TABLE t AS SELECT 3 x", Map.of("t", warehouse.getUri() + "/old/name"));
     assertFailure("TABLE old.name", "choose one with --table");
+  }
+
+  @Test
+  void declaredTypeEndsWhenAnotherEngineReplacesTheTable() {
+    warehouse.runJob("CREATE TABLE replaced (a TINYINT)");
+    MetadataCatalog catalog = warehouse.openCatalog("replaced");
+    TableMetadata base = catalog.loadMetadata();
+    TableMetadata replacement =
+        base.buildReplacement(base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of());
+    assertThat(catalog.applyProposal(catalog.proposeChange(base, replacement))).isTrue();
+
+    warehouse.runJob("INSERT INTO replaced SELECT 300");
+    warehouse.runJob("INSERT INTO replaced SELECT 400");
+
+    assertThat(warehouse.readRows("TABLE replaced")).containsExactly("300", "400");
   }
 }

@@ -34,6 +34,7 @@ class TableVersionTest {
     TableMetadata updated =
         TableMetadata.buildFrom(base)
             .setRef("v1", SnapshotRef.tagBuilder(first.snapshotId()).build())
+            .setRef("V1", SnapshotRef.tagBuilder(base.currentSnapshot().snapshotId()).build())
             .setRef("audit", SnapshotRef.branchBuilder(first.snapshotId()).build())
             .build();
     assertThat(catalog.applyProposal(catalog.proposeChange(base, updated))).isTrue();
@@ -52,6 +53,7 @@ class TableVersionTest {
           """
           SELECT * FROM t VERSION AS OF 'v1' ==> 1
           SELECT * FROM t.tag_v1 ==> 1
+          SELECT a.id, b.id FROM t.tag_v1 a, t.tag_V1 b ==> 1|2
           SELECT x.* FROM t FOR SYSTEM_VERSION AS OF 'audit' x ==> 1|null
           SELECT * FROM t.branch_audit ==> 1|null
           SELECT * FROM t VERSION AS OF 'main' ==> 2|b
@@ -75,7 +77,7 @@ class TableVersionTest {
       quoteCharacter = '"',
       textBlock =
           """
-          SELECT * FROM t VERSION AS OF 'v2' ==> no branch or tag 'v2'; it has [audit, main, v1]
+          SELECT * FROM t VERSION AS OF 'v2' ==> no branch or tag 'v2'; it has [V1, audit, main, v1]
           SELECT * FROM t TIMESTAMP AS OF '2001-01-01' ==> no snapshot at or before 2001-01-01
           SELECT * FROM t.files VERSION AS OF 'v1' ==> cannot be read with AS OF
           SELECT * FROM t.entries ==> a metadata table that is not supported

@@ -1,5 +1,7 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.table.InputFile;
+import java.util.Set;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -23,6 +25,7 @@ final class FieldBinder {
   private final ParquetFile file;
   private final TableScan scan;
   private final Map<String, Integer> fieldIds;
+  private final Set<String> partitionKeys;
   private final CalendarRebase rebase;
   private final boolean truncatesNanoseconds;
   private final Decompressor decompressor;
@@ -33,6 +36,7 @@ final class FieldBinder {
   FieldBinder(
       ParquetFile file,
       TableScan scan,
+      Set<String> partitionKeys,
       CalendarRebase rebase,
       boolean truncatesNanoseconds,
       Decompressor decompressor,
@@ -40,6 +44,7 @@ final class FieldBinder {
     this.memoryCheck = memoryCheck;
     this.file = file;
     this.scan = scan;
+    this.partitionKeys = partitionKeys;
     this.rebase = rebase;
     this.truncatesNanoseconds = truncatesNanoseconds;
     // A file that was added to an Iceberg table from outside has no ids.
@@ -128,6 +133,13 @@ final class FieldBinder {
           ErrorCode.CORRUPT_INPUT,
           "Column '%s' of table %s is NOT NULL, but %s does not have it. Read the file's snapshot with VERSION AS OF, or make the column optional"
               .formatted(path, scan.tableName(), file.getUri()));
+    }
+    String prefix = InputFile.NESTED_PARTITION_PREFIX + path + ".";
+    if (stored == null && partitionKeys.stream().anyMatch(key -> (key + ".").startsWith(prefix))) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "%s does not have '%s', so a nested field of table %s has its value only in the file's partition; rewrite the file with the engine that added it"
+              .formatted(file.getUri(), path, scan.tableName()));
     }
     return stored;
   }

@@ -73,6 +73,7 @@ public final class ParquetReader implements FileReader {
         new FieldBinder(
             file,
             request.scan(),
+            request.partitionValues().keySet(),
             rebase,
             options.getFlag("truncate_nanoseconds", isIceberg),
             decompressor,
