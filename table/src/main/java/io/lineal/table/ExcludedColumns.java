@@ -27,7 +27,8 @@ final class ExcludedColumns {
    * Returns the ids of the columns, which may be renamed or missing in one of the {@code schemas}.
    * A name that none has is refused, because the column that it was meant to hide would be visible.
    */
-  static Set<Integer> findFieldIds(String tableName, TableDefinition definition, Schema... schemas) {
+  static Set<Integer> findFieldIds(
+      String tableName, TableDefinition definition, Schema... schemas) {
     Set<Integer> ids = new HashSet<>();
     for (String name : parseNames(definition)) {
       Set<Integer> matches = new HashSet<>();

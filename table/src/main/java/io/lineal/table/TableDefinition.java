@@ -1,7 +1,5 @@
 package io.lineal.table;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collection;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
@@ -10,12 +8,14 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of {@code --table NAME=PATH[?option=value&...]}.
@@ -25,7 +25,8 @@ import java.util.regex.Pattern;
 public record TableDefinition(String path, Map<String, String> options) {
   private static final Pattern OPTIONS_START =
       Pattern.compile("\\?(?:[A-Za-z_]+|format\\.[^/=]+)=");
-  private static final Pattern DATA_DIRECTORY = Pattern.compile("(?i)((?:^\\?|&)data_directory=)([^&]*)");
+  private static final Pattern DATA_DIRECTORY =
+      Pattern.compile("(?i)((?:^\\?|&)data_directory=)([^&]*)");
   private static final Pattern CATALOG_URL = Pattern.compile("(?i)https?://.*");
 
   public static TableDefinition parseDefinition(String text) {

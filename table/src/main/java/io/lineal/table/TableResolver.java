@@ -1,11 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.table.iceberg.RestNames;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.TreeSet;
-import java.util.Set;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -14,12 +8,17 @@ import io.lineal.table.files.Globs;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
-import java.util.ArrayList;
+import io.lineal.table.iceberg.RestNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps table names, in any letter case, to definitions and catalogs. */
@@ -32,7 +31,8 @@ public final class TableResolver {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, TableDefinition> warehouseTables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private final Map<String, RestCatalog> restCatalogs = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, RestCatalog> restCatalogs =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   /** The directories of the names resolved so far and of their namespaces, existing or not. */
   private final Set<String> resolvedUris = new TreeSet<>();
@@ -218,14 +218,16 @@ public final class TableResolver {
     if (uris.size() > 1 && !uris.contains(exactUri)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "Table name %s matches %s; choose one with --table".formatted(String.join(".", parts), uris));
+          "Table name %s matches %s; choose one with --table"
+              .formatted(String.join(".", parts), uris));
     }
     return appendParts(
         uris.size() > 1 ? exactUri : uris.getFirst(), parts.subList(partCount, parts.size()));
   }
 
   private Stream<String> findChildren(String directoryUri, String name) {
-    return Stream.concat(store.listDirectory(directoryUri).directoryUris().stream(), resolvedUris.stream())
+    return Stream.concat(
+            store.listDirectory(directoryUri).directoryUris().stream(), resolvedUris.stream())
         .filter(uri -> Uris.getFileName(uri).equalsIgnoreCase(name))
         .filter(uri -> uri.equals(Uris.resolveUri(directoryUri, Uris.getFileName(uri))))
         .distinct();

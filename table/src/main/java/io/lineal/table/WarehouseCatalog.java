@@ -1,7 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.table.iceberg.TableLocations;
-import java.util.HashSet;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -28,10 +26,12 @@ import io.lineal.table.iceberg.MetadataTable;
 import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.table.iceberg.TableLocations;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -260,7 +260,8 @@ public final class WarehouseCatalog implements Catalog {
   private void checkNotNested(String name, String location, boolean isNew) {
     String uri = TableLocations.resolveLinks(location);
     // A new table refuses any other entry in its directory.
-    String otherUri = (isNew && resolver.isIcebergTable(uri + "/metadata")) ? uri + "/metadata" : null;
+    String otherUri =
+        (isNew && resolver.isIcebergTable(uri + "/metadata")) ? uri + "/metadata" : null;
     for (String candidate : createdUris) {
       if (uri.startsWith(candidate + "/") || (isNew && candidate.startsWith(uri + "/"))) {
         otherUri = candidate;
@@ -290,7 +291,9 @@ public final class WarehouseCatalog implements Catalog {
           PinnedSnapshot.resolveVersion(
               name,
               metadata,
-              (version != null || snapshotId == null) ? version : new TableVersion.SnapshotId(snapshotId));
+              (version != null || snapshotId == null)
+                  ? version
+                  : new TableVersion.SnapshotId(snapshotId));
       return new IcebergTable(
           store,
           name,

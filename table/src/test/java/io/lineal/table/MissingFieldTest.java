@@ -7,16 +7,16 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.DataFiles;
-import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.storage.Store;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import io.lineal.table.iceberg.DirectoryCatalog;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Types;
@@ -83,7 +83,9 @@ class MissingFieldTest {
     setColumns(createPoints(X), optional(4, "s", Types.StructType.of(optional(5, "c", INT))));
     Schema schema = new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata().schema();
     warehouse.changeMetadata(
-        builder -> builder.setDefaultPartitionSpec(PartitionSpec.builderFor(schema).identity("s.c").build()));
+        builder ->
+            builder.setDefaultPartitionSpec(
+                PartitionSpec.builderFor(schema).identity("s.c").build()));
     assertThat(readRows()).containsExactly(Arrays.asList(List.of(List.of(7L)), null));
     Store.ObjectInfo file = warehouse.store.listObjects("s3://bucket/t/data").getFirst();
     warehouse.commitForeignSnapshot(

@@ -3,8 +3,8 @@ package io.lineal.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.storage.Uris;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.Uris;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +31,11 @@ class TableDefinitionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"t?Data_Directory=a%26b%25$1&snapshot=1", "https://host?table=a.b&data_directory=a%26b%25$1"})
+  @ValueSource(
+      strings = {
+        "t?Data_Directory=a%26b%25$1&snapshot=1",
+        "https://host?table=a.b&data_directory=a%26b%25$1"
+      })
   void clientResolvesTheDataDirectory(String text) {
     String normalized = TableDefinition.normalizeDefinition(text);
 

@@ -98,7 +98,9 @@ class TableLocationTest {
     assertFailure(
         ErrorCode.INVALID_ARGUMENT,
         "is relative",
-        () -> new WarehouseCatalog(warehouse.store, Map.of("t", definition), warehouseLocation, Settings.DEFAULT));
+        () ->
+            new WarehouseCatalog(
+                warehouse.store, Map.of("t", definition), warehouseLocation, Settings.DEFAULT));
   }
 
   @Test
@@ -106,7 +108,8 @@ class TableLocationTest {
     warehouse.commitFiles(warehouse.planWrite(CREATE), "empty");
     warehouse.changeMetadata(builder -> builder.setLocation("s3a://bucket/t"));
     TableCommit commit = warehouse.commitRow(APPEND, "a", 1);
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
+    new JobCleaner(warehouse.store)
+        .cleanTables("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
 
     TableMetadata table = new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata();
     Manifests manifests = new Manifests(warehouse.store, table);

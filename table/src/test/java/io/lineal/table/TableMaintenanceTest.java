@@ -7,7 +7,6 @@ import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.DataFile;
@@ -17,6 +16,7 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.Verification;
@@ -28,10 +28,13 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -332,7 +335,10 @@ class TableMaintenanceTest {
     warehouse.commitRow(OVERWRITE, "b", 2);
     TableMaintenance pinned =
         new TableMaintenance(
-            warehouse.store, "t", Map.of("t", directory.resolve("t") + "?snapshot=" + snapshotId), null);
+            warehouse.store,
+            "t",
+            Map.of("t", directory.resolve("t") + "?snapshot=" + snapshotId),
+            null);
 
     assertThat(pinned.verifySnapshot(null).snapshot().snapshotId()).isEqualTo(snapshotId);
     assertFailure(ErrorCode.INVALID_ARGUMENT, "read-only", () -> pinned.expireSnapshots(FUTURE, 1));
@@ -345,7 +351,8 @@ class TableMaintenanceTest {
     DataFile file = warehouse.stageFile(target, "b", 2);
     TestWarehouse slow = expireBeforeReading("/lineal-a/snap-");
 
-    assertFailure(ErrorCode.STORE_UNAVAILABLE, "expired", () -> slow.commitFiles(target, "b", file));
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE, "expired", () -> slow.commitFiles(target, "b", file));
     slow.commitFiles(target, "b", file);
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
   }
@@ -370,5 +377,25 @@ class TableMaintenanceTest {
             maintenance.expireSnapshots(FUTURE, 1);
           }
         });
+  }
+
+  /** A known bug: no Iceberg metadata names a consistency record, and its name is not hidden. */
+  @Test
+  void verificationAfterOrphanRemovalIsExpectedToFail() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableMetadata table =
+        new TableResolver(warehouse.store, Map.of(), warehouse.location)
+            .getCatalog("t")
+            .loadMetadata();
+    Set<String> reachableUris =
+        new Manifests(warehouse.store, table).collectReachableUris(table.snapshots());
+    warehouse.store.deleteObjects(
+        warehouse.store.listObjects(table.location() + "/metadata/lineal-a").stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(uri -> !reachableUris.contains(uri) && !uri.contains("/_"))
+            .toList());
+
+    assertThat(warehouse.readIds()).containsExactly(1L);
+    assertThat(maintenance.verifySnapshot(null).problems()).as("empty once fixed").isNotEmpty();
   }
 }

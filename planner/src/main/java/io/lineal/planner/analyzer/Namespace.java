@@ -190,17 +190,29 @@ final class Namespace {
   }
 
   private void invalidateViews(Dependency changed) {
-    resolvedViews.values().removeIf(view -> view.dependencies().stream().anyMatch(item -> changed.equals(new Dependency(item.getLowerCaseKey(), item.isView(), item.version()))));
+    resolvedViews
+        .values()
+        .removeIf(
+            view ->
+                view.dependencies().stream()
+                    .anyMatch(
+                        item ->
+                            changed.equals(
+                                new Dependency(
+                                    item.getLowerCaseKey(), item.isView(), item.version()))));
   }
 
   private void addDependencies(Set<Dependency> added) {
     dependenciesOfOpenViews.values().forEach(dependencies -> dependencies.addAll(added));
-    added.stream().filter(item -> !item.isView()).forEach(item -> readKeys.add(item.getLowerCaseKey()));
+    added.stream()
+        .filter(item -> !item.isView())
+        .forEach(item -> readKeys.add(item.getLowerCaseKey()));
   }
 
   /** A table that was pinned earlier may since have been written under another name. */
   private void checkRead(Dependency read) {
-    boolean readsWrite = read.version() == null && writtenTables.containsKey(read.getLowerCaseKey());
+    boolean readsWrite =
+        read.version() == null && writtenTables.containsKey(read.getLowerCaseKey());
     if (!read.isView() && !readsWrite && !checkedReads.contains(read)) {
       pinTable(Objects.requireNonNull(namesByKey.get(read.key())), read.version());
     }

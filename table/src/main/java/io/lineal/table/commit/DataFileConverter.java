@@ -1,11 +1,11 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.TableLocations;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.table.iceberg.IcebergValues;
+import io.lineal.table.iceberg.TableLocations;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import org.apache.iceberg.Snapshot;
 import io.lineal.core.table.ColumnDeclaration;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 
@@ -51,7 +51,8 @@ public final class DeclaredTypes {
     }
     Snapshot snapshot = table.currentSnapshot();
     while (snapshot != null
-        && (snapshot.summary() == null || !snapshot.summary().containsKey(ConsistencyRecord.JOB_ID_PROPERTY))) {
+        && (snapshot.summary() == null
+            || !snapshot.summary().containsKey(ConsistencyRecord.JOB_ID_PROPERTY))) {
       if (snapshot.parentId() == null) {
         return true;
       }

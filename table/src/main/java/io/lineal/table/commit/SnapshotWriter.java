@@ -1,9 +1,7 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.error.LinealException;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.storage.Uris;
-import io.lineal.storage.ObjectChangedException;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -12,9 +10,11 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
+import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
@@ -72,12 +72,14 @@ public final class SnapshotWriter {
     TableMetadata table = TableChanges.applyDefinition(base, target);
     Snapshot snapshot;
     try {
-      snapshot = IcebergErrors.translateErrors(catalog.getAddress(), () -> applyUpdate(table, snapshotId));
+      snapshot =
+          IcebergErrors.translateErrors(catalog.getAddress(), () -> applyUpdate(table, snapshotId));
     } catch (ObjectChangedException e) {
       throw isExpired(catalog, table.currentSnapshot())
           ? new LinealException(
               ErrorCode.STORE_UNAVAILABLE,
-              "The snapshot that the commit to table %s was to follow has expired".formatted(target.name()),
+              "The snapshot that the commit to table %s was to follow has expired"
+                  .formatted(target.name()),
               e)
           : e;
     }
@@ -250,7 +252,9 @@ public final class SnapshotWriter {
         new Manifests(store, table).listManifests(snapshot).stream().map(ManifestFile::path);
     return Stream.concat(
             Stream.of(Uris.normalizeUri(snapshot.manifestListLocation())),
-            manifestUris.map(Uris::normalizeUri).filter(uri -> uri.startsWith(metadataDirectory + "/")))
+            manifestUris
+                .map(Uris::normalizeUri)
+                .filter(uri -> uri.startsWith(metadataDirectory + "/")))
         .toList();
   }
 

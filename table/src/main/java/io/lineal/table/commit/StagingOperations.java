@@ -1,9 +1,9 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.TableLocations;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.StoreFileIO;
+import io.lineal.table.iceberg.TableLocations;
 import java.util.Map;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
@@ -60,7 +60,8 @@ public final class StagingOperations implements TableOperations {
 
   @Override
   public String metadataFileLocation(String fileName) {
-    return TableLocations.applyScheme(Uris.resolveUri(outputDirectory, fileName), metadata.location());
+    return TableLocations.applyScheme(
+        Uris.resolveUri(outputDirectory, fileName), metadata.location());
   }
 
   @Override

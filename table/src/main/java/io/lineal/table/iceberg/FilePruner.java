@@ -1,9 +1,8 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.core.type.DataType;
-import io.lineal.core.table.InputFile;
-import org.apache.iceberg.Schema;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.pruning.ColumnBounds;
@@ -16,6 +15,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
@@ -39,7 +39,8 @@ final class FilePruner {
     this.schema = schema;
     this.columns = columns;
     this.specsById = table.specsById();
-    IcebergSchemas.getFieldIds(new Schema(columns)).forEach((path, id) -> nestedPathsById.put(id, path));
+    IcebergSchemas.getFieldIds(new Schema(columns))
+        .forEach((path, id) -> nestedPathsById.put(id, path));
     columns.forEach(column -> nestedPathsById.remove(column.fieldId()));
   }
 

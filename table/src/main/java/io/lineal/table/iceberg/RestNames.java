@@ -32,7 +32,9 @@ public final class RestNames {
     List<String> parts = List.of(identifier.split("\\.", -1));
     String tableName = parts.getLast();
     String url = exact.getAddress();
-    String rootUrl = url.substring(0, url.lastIndexOf(NAMESPACES, url.lastIndexOf(TABLES + "/") - NAMESPACES.length()));
+    String rootUrl =
+        url.substring(
+            0, url.lastIndexOf(NAMESPACES, url.lastIndexOf(TABLES + "/") - NAMESPACES.length()));
     List<String> namespaces = List.of("");
     for (String part : parts.subList(0, parts.size() - 1)) {
       namespaces =
@@ -44,7 +46,9 @@ public final class RestNames {
     List<String> identifiers = new ArrayList<>();
     // A token may be permitted to list tables but not namespaces.
     for (String namespace : namespaces.isEmpty() ? List.of(givenNamespace) : namespaces) {
-      listEntries(rootUrl + NAMESPACES + encodeNamespace(rootUrl, namespace) + TABLES, "identifiers").stream()
+      listEntries(
+              rootUrl + NAMESPACES + encodeNamespace(rootUrl, namespace) + TABLES, "identifiers")
+          .stream()
           .map(entry -> entry.path("name").asText())
           .filter(tableName::equalsIgnoreCase)
           .forEach(name -> identifiers.add(namespace + "." + name));
@@ -96,7 +100,10 @@ public final class RestNames {
         return entries;
       }
       pageUrl =
-          url + (url.contains("?") ? "&" : "?") + "pageToken=" + URLEncoder.encode(token, StandardCharsets.UTF_8);
+          url
+              + (url.contains("?") ? "&" : "?")
+              + "pageToken="
+              + URLEncoder.encode(token, StandardCharsets.UTF_8);
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.storage.Uris;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
+import io.lineal.storage.Uris;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.lineal.table.iceberg;
 
-import java.util.concurrent.TimeUnit;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
@@ -13,6 +12,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.UnicodeUtil;

@@ -1,8 +1,8 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableResolver;
@@ -113,7 +113,8 @@ public final class TableMaintenance {
       } catch (ObjectChangedException e) {
         // A concurrent expiry may have removed a snapshot that this one retained.
         TableMetadata current = loadTable();
-        if (table.snapshots().stream().allMatch(old -> current.snapshot(old.snapshotId()) != null)) {
+        if (table.snapshots().stream()
+            .allMatch(old -> current.snapshot(old.snapshotId()) != null)) {
           throw e;
         }
         table = current;

@@ -3,8 +3,8 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.client.JobStatus;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -311,7 +311,8 @@ class TableDefinitionWriteTest {
     MetadataCatalog catalog = warehouse.openCatalog("replaced");
     TableMetadata base = catalog.loadMetadata();
     TableMetadata replacement =
-        base.buildReplacement(base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of());
+        base.buildReplacement(
+            base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of());
     assertThat(catalog.applyProposal(catalog.proposeChange(base, replacement))).isTrue();
 
     warehouse.runJob("INSERT INTO replaced SELECT 300");

@@ -1,10 +1,9 @@
 package io.lineal.format.parquet.read;
 
-import io.lineal.core.table.InputFile;
-import java.util.Set;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -14,6 +13,7 @@ import io.lineal.format.schema.FieldNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
