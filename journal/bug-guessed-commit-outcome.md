@@ -25,5 +25,5 @@ snapshot now names a parent that does not exist. An extra requirement on a tag w
 instead of `ACCESS_DENIED`: it cannot be told from `commits-K12`. A commit that creates its table cannot be revoked.
 `EndedJob` has one more field in log version 3.
 
-**Tests.** `RestCommitTest`, `RestoredStateContract` (`applied*`, `revokedIntentCannotApply`),
+**Tests.** `RandomGatewayTest`, `RestCommitTest`, `RestoredStateContract` (`applied*`, `revokedIntentCannotApply`),
 `JobLifecycleTest.anUndecidedCommitEndsTheJobAfterItsTimeout`, `CatalogTokenTest`.

@@ -104,6 +104,17 @@ class ForeignEngineTest {
   }
 
   @Test
+  void nextLeaderRemovesAVersionThatHidesATableThatWasCreatedAgain() throws IOException {
+    CommitIntent intent = prepareAppend(9);
+    deleteVersions(1);
+    warehouse.commitRow(CREATE, "b", 2);
+    warehouse.store.putIfAbsent(intent.key(), intent.content());
+
+    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isFalse();
+    assertThat(warehouse.readIds()).containsExactly(2L);
+  }
+
+  @Test
   void directoryOfAnotherCatalogIsReadOnlyByMetadataFile() throws IOException {
     Path metadata = directory.resolve("t/metadata");
     Path foreign = metadata.resolve("00003-5f2c7a10-0000-4000-8000-000000000000.metadata.json");

@@ -100,6 +100,13 @@ public final class DirectoryCatalog implements MetadataCatalog {
       evidence = Evidence.NONE;
       outcome = createVersion(proposal);
     }
+    if (outcome == CommitOutcome.UNDECIDED
+        && proposal.key().equals(findCurrentUri())
+        && Arrays.equals(store.readObject(proposal.key()), proposal.content())) {
+      // The table was dropped and created again, and this version would hide the new one.
+      store.deleteObjects(List.of(proposal.key()));
+      return false;
+    }
     if (outcome == CommitOutcome.IMPOSSIBLE) {
       return false;
     }
@@ -125,7 +132,9 @@ public final class DirectoryCatalog implements MetadataCatalog {
     Map.Entry<Long, String> earlier = versions.lowerEntry(version);
     if (earlier == null) {
       // Without its mount, a table is an empty directory in which any version can be created.
-      if (content == null ? version > 1 : hasKey && !hasManifestList(proposed)) {
+      if (content == null
+          ? version > 1
+          : (hasKey || version > 1) && !hasManifestList(readMetadata(proposal.key()))) {
         throw CommitBlockedException.createForMissingTable(location);
       }
     } else {
@@ -213,19 +222,12 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   private CommitOutcome createVersion(Proposal proposal) {
-    boolean hasKey = ConditionalWrites.claimKey(store, proposal.key(), proposal.content());
-    CommitOutcome outcome;
+    ConditionalWrites.claimKey(store, proposal.key(), proposal.content());
     try {
-      outcome = findOutcome(proposal);
+      return findOutcome(proposal);
     } catch (CommitBlockedException e) {
       throw new CommitBlockedException(e, Evidence.NONE);
     }
-    if (hasKey && outcome == CommitOutcome.UNDECIDED && proposal.key().equals(findCurrentUri())) {
-      // The table was dropped and created again, and this version would hide the new one.
-      store.deleteObjects(List.of(proposal.key()));
-      return CommitOutcome.IMPOSSIBLE;
-    }
-    return outcome;
   }
 
   /** The object of the proposed version cannot tell: another engine may have deleted it (F33). */

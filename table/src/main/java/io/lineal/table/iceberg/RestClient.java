@@ -5,6 +5,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to a REST catalog. It never repeats a POST, so callers see each outcome (F31). */
@@ -117,8 +119,10 @@ final class RestClient {
   private static final Set<Integer> RETRIED_STATUSES = Set.of(429, 502, 503, 504);
   private static final long FIRST_DELAY_MILLIS = 100;
   private static final long MAX_DELAY_MILLIS = 2000;
-  private static final HttpClient CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+  private static final LazyClient CLIENT =
+      new LazyClient(
+          HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT)
+              ::build);
 
   private RestClient() {}
 
@@ -158,7 +162,7 @@ final class RestClient {
     }
     // A request's own timeout ends when the headers arrive, so it would not cover a stalled body.
     Future<HttpResponse<String>> pending =
-        CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        CLIENT.getClient().sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
       HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return new Response(
@@ -211,6 +215,30 @@ final class RestClient {
   static final class UnusableTokenException extends LinealException {
     UnusableTokenException(String message) {
       super(ErrorCode.ACCESS_DENIED, message);
+    }
+  }
+
+  /**
+   * Creating a client needs file descriptors, and a failed static initializer is never repeated.
+   */
+  static final class LazyClient {
+    private final Supplier<HttpClient> factory;
+    private @Nullable HttpClient client;
+
+    LazyClient(Supplier<HttpClient> factory) {
+      this.factory = factory;
+    }
+
+    synchronized HttpClient getClient() {
+      if (client == null) {
+        try {
+          client = factory.get();
+        } catch (UncheckedIOException e) {
+          throw new LinealException(
+              ErrorCode.STORE_UNAVAILABLE, "Cannot create the catalog's HTTP client: " + e, e);
+        }
+      }
+      return client;
     }
   }
 }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class RestClientTest {
@@ -41,6 +45,27 @@ class RestClientTest {
           .hasMessageContaining("TimeoutException");
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void failedCreationOfTheClientIsRepeated() {
+    AtomicBoolean hasDescriptors = new AtomicBoolean();
+    RestClient.LazyClient lazyClient =
+        new RestClient.LazyClient(
+            () -> {
+              if (!hasDescriptors.getAndSet(true)) {
+                throw new UncheckedIOException(new IOException("Too many open files"));
+              }
+              return HttpClient.newHttpClient();
+            });
+
+    assertThatThrownBy(lazyClient::getClient)
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
+    try (HttpClient client = lazyClient.getClient()) {
+      assertThat(lazyClient.getClient()).isSameAs(client);
     }
   }
 }
