@@ -56,7 +56,8 @@ public final class Coordinator implements AutoCloseable {
             config.standalone() ? store : MountedStore.guardDirectory(store, config.stateUri()),
             new StateLayout(config.stateUri()),
             SchedulerConfig.DEFAULT,
-            new CoordinatorMetrics());
+            new CoordinatorMetrics(),
+            false);
     try {
       controlServer =
           new ControlServer(config.controlAddress(), config.workerSecurity(), config.standalone());

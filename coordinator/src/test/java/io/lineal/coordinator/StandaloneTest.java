@@ -15,12 +15,16 @@ import io.lineal.coordinator.leader.Leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
+import io.lineal.table.maintenance.SnapshotInfo;
+import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +66,42 @@ class StandaloneTest {
       }
     }
     assertThat(commitOutcomes).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void appendThatIsMissingAfterACrashAtAnyWriteStaysMissing() {
+    boolean crashed = true;
+    for (int writeCount = 1; crashed; writeCount++) {
+      try (TestCluster cluster = new TestCluster(directory.resolve("crash-" + writeCount))) {
+        runAppend(cluster, cluster.createStore());
+        FaultyStore store = cluster.createStore();
+        store.crashAfterWrites(writeCount);
+        runAppend(cluster, store);
+        crashed = store.hasCrashed();
+        List<SnapshotInfo> history = listHistory(cluster);
+
+        cluster.startStandalone(cluster.createStore()).close();
+
+        assertThat(listHistory(cluster)).as("after %d writes", writeCount).isEqualTo(history);
+        assertThat(cluster.listFiles("warehouse/_lineal")).isEmpty();
+        assertThat(cluster.listFiles("warehouse/t/data")).hasSameSizeAs(history);
+      }
+    }
+  }
+
+  private static void runAppend(TestCluster cluster, FaultyStore store) {
+    try (Coordinator coordinator = cluster.startStandalone(store);
+        Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
+      runJob(coordinator.getJobService(), "INSERT INTO t SELECT 1 a");
+    } catch (RuntimeException e) {
+      assertThat(store.hasCrashed()).as("Failure without a crash: " + e).isTrue();
+    }
+  }
+
+  private static List<SnapshotInfo> listHistory(TestCluster cluster) {
+    return new TableMaintenance(
+            cluster.createStore().asStore(), "t", Map.of(), cluster.getUri("warehouse"))
+        .listHistory();
   }
 
   @Test

@@ -1,13 +1,17 @@
 package io.lineal.cli.command;
 
+import io.lineal.cli.launch.KilledRuns;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.Stores;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,10 +24,22 @@ import picocli.CommandLine.Option;
 
 @Command(name = "table", description = "Inspects and maintains Iceberg tables.")
 public final class TableCommand {
-  @Command(name = "history", description = "Lists a table's snapshots, oldest first.")
-  void listHistory(@Mixin TableOptions options) throws IOException {
+  @Command(
+      name = "history",
+      description =
+          "Resolves the commits of killed standalone runs, and lists a table's snapshots, oldest first.")
+  void listHistory(
+      @Mixin TableOptions options,
+      @Option(
+              names = "--scratch-directory",
+              paramLabel = "DIR",
+              description =
+                  "That of the killed run, which has its log there with a REST catalog or without --warehouse.")
+          @Nullable Path scratchRoot)
+      throws IOException {
+    List<String> openRunUris = KilledRuns.resolveRuns(options.findWarehouseUri(), scratchRoot);
     try (Stores store = Stores.create()) {
-      List<SnapshotInfo> snapshots = options.openTable(store).listHistory();
+      List<SnapshotInfo> snapshots = listSnapshots(options.openTable(store), openRunUris);
       List<List<String>> rows =
           new ArrayList<>(
               List.of(
@@ -68,6 +84,23 @@ public final class TableCommand {
           expiry,
           "Expired %s snapshots and deleted %s files.%n"
               .formatted(expiry.snapshotIds().size(), expiry.fileCount()));
+    }
+  }
+
+  /** The recovery of a killed run publishes a commit only if that creates its table. */
+  private static List<SnapshotInfo> listSnapshots(
+      TableMaintenance table, List<String> openRunUris) {
+    try {
+      return table.listHistory();
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND || openRunUris.isEmpty()) {
+        throw e;
+      }
+      throw new LinealException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "%s, but the standalone runs %s may still create it. Repeat the command when they have ended, or 5 minutes after one was killed on another machine"
+              .formatted(e.getMessage(), openRunUris),
+          e);
     }
   }
 

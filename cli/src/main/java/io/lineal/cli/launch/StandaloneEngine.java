@@ -133,7 +133,7 @@ public final class StandaloneEngine implements Engine {
     return Engine.super.runJob(request, listener);
   }
 
-  private static boolean hasDurableState(@Nullable String warehouse) {
+  static boolean hasDurableState(@Nullable String warehouse) {
     return warehouse != null && !TableDefinition.isCatalogUrl(warehouse);
   }
 

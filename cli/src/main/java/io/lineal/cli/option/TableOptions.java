@@ -3,6 +3,7 @@ package io.lineal.cli.option;
 import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.output.TerminalText;
 import io.lineal.storage.Store;
+import io.lineal.table.TableDefinition;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,6 +41,10 @@ public final class TableOptions {
   public TableMaintenance openTable(Store store) {
     return new TableMaintenance(
         store, name, Assignments.mergeValues(command, "--table", tables), warehouse);
+  }
+
+  public @Nullable String findWarehouseUri() {
+    return warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse);
   }
 
   /** Prints {@code report} as JSON, or else {@code text}. */

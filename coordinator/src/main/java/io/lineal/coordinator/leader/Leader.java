@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class Leader implements AutoCloseable {
   private final LogWriter logWriter;
   private final WorkerConnections connections;
   private final StoreTasks storeTasks;
+  private final Function<Command.PublishCommit, Event> commitResolver;
   private final CpuMeter cpuMeter = new CpuMeter();
   private final JobAdmission admission = new JobAdmission(this::readLogUsage);
   private final PendingCalls calls = new PendingCalls();
@@ -76,6 +78,8 @@ public final class Leader implements AutoCloseable {
     this.logWriter = new LogWriter(log, context.metrics(), events::postEvent);
     this.connections = new WorkerConnections(events::postEvent);
     this.storeTasks = new StoreTasks(context);
+    this.commitResolver =
+        context.isAbandonedRun() ? storeTasks::revokeCommit : storeTasks::publishCommit;
   }
 
   /** Starts the term, and announces it to the workers of {@code controlServer}. */
@@ -270,7 +274,7 @@ public final class Leader implements AutoCloseable {
       case Command.PrepareCommit prepare ->
           executeTask(commitExecutor, () -> events.postEvent(storeTasks.prepareCommit(prepare)));
       case Command.PublishCommit publish ->
-          executeTask(publishExecutor, () -> events.postEvent(storeTasks.publishCommit(publish)));
+          executeTask(publishExecutor, () -> events.postEvent(commitResolver.apply(publish)));
       case Command.CleanJob clean ->
           executeTask(
               clean.urgent() ? cleanupExecutor : repeatedCleanupExecutor,

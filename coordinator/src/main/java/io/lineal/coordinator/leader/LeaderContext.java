@@ -5,18 +5,25 @@ import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.storage.Store;
 
-/** What the terms of one coordinator share. */
+/**
+ * What the terms of one coordinator share.
+ *
+ * @param isAbandonedRun whether the log is that of a killed run, whose user may have seen the table
+ *     without the job's commit and submitted the job again
+ */
 public record LeaderContext(
     String coordinatorId,
     Store store,
     StateLayout layout,
     SchedulerConfig schedulerConfig,
-    CoordinatorMetrics metrics) {
-  public LeaderContext withLayout(StateLayout otherLayout) {
-    return new LeaderContext(coordinatorId, store, otherLayout, schedulerConfig, metrics);
+    CoordinatorMetrics metrics,
+    boolean isAbandonedRun) {
+  public LeaderContext createForAbandonedRun(StateLayout runLayout) {
+    return new LeaderContext(coordinatorId, store, runLayout, schedulerConfig, metrics, true);
   }
 
   public LeaderContext withStore(Store otherStore) {
-    return new LeaderContext(coordinatorId, otherStore, layout, schedulerConfig, metrics);
+    return new LeaderContext(
+        coordinatorId, otherStore, layout, schedulerConfig, metrics, isAbandonedRun);
   }
 }

@@ -23,6 +23,7 @@ import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.CommitRefusedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Makes one attempt at a commit or cleanup command, and returns the event that answers it. */
@@ -98,9 +99,20 @@ final class StoreTasks {
   }
 
   Event publishCommit(Command.PublishCommit command) {
+    return resolveCommit(command, committer::publishCommit);
+  }
+
+  /** Decides a commit without sending it. One that creates its table can only be published. */
+  Event revokeCommit(Command.PublishCommit command) {
+    return command.intent().commit().createsTable()
+        ? publishCommit(command)
+        : resolveCommit(command, committer::revokeCommit);
+  }
+
+  private Event resolveCommit(Command.PublishCommit command, Predicate<CommitIntent> resolver) {
     String jobId = command.job().jobId();
     try {
-      boolean committed = committer.publishCommit(command.intent());
+      boolean committed = resolver.test(command.intent());
       timeouts.removeJob(jobId);
       return new Event.CommitResolved(jobId, command.requestId(), committed);
     } catch (CommitBlockedException e) {

@@ -32,17 +32,12 @@ final class AbandonedRuns {
 
   /** A run that cannot be cleaned stays for the next attempt, and does not stop this one. */
   void cleanRuns() {
-    for (String uri : context.store().listDirectory(ownRun.getParentUri()).directoryUris()) {
-      if (!uri.equals(ownRun.uri())) {
-        Threads.runLoggingFailure(
-            () -> cleanRunIfAbandoned(new RunDirectory(context.store(), uri)));
-      }
-    }
+    ownRun.listSiblings().forEach(run -> Threads.runLoggingFailure(() -> cleanRunIfAbandoned(run)));
   }
 
   private void cleanRunIfAbandoned(RunDirectory run) {
     Path lockPath = RunLock.getLockPath(run.uri());
-    if (!Files.isReadable(lockPath.getParent())) {
+    if (!run.isReadable()) {
       // The run is private to another user, whose next run cleans it.
       return;
     }
@@ -74,7 +69,7 @@ final class AbandonedRuns {
   private boolean discardJobs(RunDirectory run) {
     LOG.log(Level.INFO, "Cleaning the abandoned run " + run.uri());
     try (Leader leader =
-        new Standby(context.withLayout(new StateLayout(run.uri()))).forceTakeover()) {
+        new Standby(context.createForAbandonedRun(new StateLayout(run.uri()))).forceTakeover()) {
       if (run.findHeartbeat() == null) {
         // Another process has begun to delete the log that was just replayed.
         return false;

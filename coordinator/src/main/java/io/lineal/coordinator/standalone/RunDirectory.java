@@ -61,7 +61,19 @@ record RunDirectory(Store store, String uri) {
     store.deleteEmptyDirectories(uri);
   }
 
-  String getParentUri() {
+  List<RunDirectory> listSiblings() {
+    return store.listDirectory(getParentUri()).directoryUris().stream()
+        .filter(otherUri -> !otherUri.equals(uri))
+        .map(otherUri -> new RunDirectory(store, otherUri))
+        .toList();
+  }
+
+  /** Returns false for a local run of another user. */
+  boolean isReadable() {
+    return Files.isReadable(RunLock.getLockPath(uri).getParent());
+  }
+
+  private String getParentUri() {
     return uri.substring(0, uri.lastIndexOf('/'));
   }
 

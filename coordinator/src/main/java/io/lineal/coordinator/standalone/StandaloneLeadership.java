@@ -44,6 +44,15 @@ public final class StandaloneLeadership implements Leadership {
     Threads.repeatTask(executor, HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, run::writeHeartbeat);
   }
 
+  /** Lists the live and the killed runs that would share a warehouse with {@code runUri}. */
+  public static List<String> listRuns(Store store, String runUri) {
+    return new RunDirectory(store, runUri)
+        .listSiblings().stream()
+            .filter(run -> !run.isReadable() || (run.findHeartbeat() != null && !run.isCopy()))
+            .map(RunDirectory::uri)
+            .toList();
+  }
+
   @Override
   public Leader getLeader() {
     return Futures.awaitResult(term);

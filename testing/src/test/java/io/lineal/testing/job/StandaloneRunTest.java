@@ -3,11 +3,15 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.launch.ScratchDirectory;
+import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What commands without a cluster leave behind, and what they find of earlier ones. */
@@ -30,6 +34,51 @@ class StandaloneRunTest {
     assertThat(result.errorOutput()).contains("--submission-key needs --coordinator");
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(scratch).isEmptyDirectory();
+  }
+
+  /** No version can be taken from a commit that creates its table, so its recovery publishes it. */
+  @Test
+  @Timeout(300)
+  void historyResolvesAKilledRunThatCreatesItsTable() throws Exception {
+    Path script = Files.writeString(directory.resolve("job.sql"), "INSERT INTO t SELECT 1 AS id");
+    try (RestCatalogServer catalog =
+        new RestCatalogServer("file://" + directory.resolve("tables"))) {
+      String warehouse =
+          "--warehouse=" + catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
+      String scratch = "--scratch-directory=" + directory.resolve("scratch");
+      CountDownLatch commitRequest = new CountDownLatch(1);
+      catalog.setGate(
+          request -> {
+            if (!request.method().equals("POST") || !request.path().endsWith("/tables/t")) {
+              return 0;
+            }
+            commitRequest.countDown();
+            return 503;
+          });
+      LinealCommand.Execution run =
+          LINEAL.startCommand(List.of("run", script.toString(), warehouse, scratch));
+      commitRequest.await();
+      run.process().toHandle().destroyForcibly();
+      assertThat(run.waitForExit().exitCode()).isEqualTo(137);
+      catalog.setGate(_ -> 0);
+
+      assertThat(LINEAL.runCommand("table", "history", "t", warehouse, scratch).getCheckedOutput())
+          .containsOnlyOnce("append");
+      assertThat(directory.resolve("scratch")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void historyDoesNotDenyATableThatAnUnresolvedRunMayCreate() throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("_lineal/runs/remote")).resolve("heartbeat"),
+        "1");
+
+    LinealCommand.Result result =
+        LINEAL.runCommand("table", "history", "t", "--warehouse=" + directory);
+
+    assertThat(result.errorOutput()).contains("runs/remote] may still create it");
+    assertThat(result.exitCode()).isEqualTo(4);
   }
 
   /** The first process of every container has the same id. */

@@ -1,0 +1,23 @@
+# A killed standalone run commits after the check has shown no commit
+
+Scripts `operator-4-killed-run-commits-after-history-shows-none` and `tables-3-killed-run-commits-after-table-history`, from
+models that tested the operator's tools and tables.
+
+After exit code 137 the manual says to look at `table history`. That showed no commit, so the job was run again. The new run first
+published the dead run's logged intent, and then appended the same rows.
+
+## Fix
+
+- The recovery of a killed run no longer sends its intent. It finds the commit in the table, or makes it impossible. So what any reader
+  saw after the kill stays true, whichever engine or machine it used.
+- `table history` first runs that recovery, which also defeats a request that is still in a gateway.
+- A commit that creates its table cannot be revoked, so it is still published. `table history` does that before it answers. If the table is missing and
+  a run is left that it cannot resolve, such as one on another machine, it exits with 4.
+
+Resolving in `table history` alone was rejected: with S3 on another machine, or a REST catalog and another scratch directory, it cannot reach the run.
+Leaving a creating commit undecided was rejected too, because its files would stay for good.
+
+Cost: a job that was killed between its intent and its commit must be run again, where the next run used to complete it. `table history` writes to the
+warehouse while a run's directory is there.
+
+Tests: `StandaloneTest.appendThatIsMissingAfterACrashAtAnyWriteStaysMissing`, and the `history` cases of `StandaloneRunTest`.
