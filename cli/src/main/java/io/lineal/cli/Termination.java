@@ -16,7 +16,9 @@ public final class Termination {
   /** For a command that has started no job, but may be blocked, as on its standard input. */
   private static final Duration IDLE_EXIT_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration ACTION_EXIT_TIMEOUT = Duration.ofMinutes(3);
+  /** The property lets a test avoid a wait of minutes. */
+  private static final Duration ACTION_EXIT_TIMEOUT =
+      Duration.ofSeconds(Long.getLong("lineal.exit_timeout_seconds", 180));
 
   private static final CompletableFuture<Integer> EXIT_CODE = new CompletableFuture<>();
   private static final List<Runnable> ACTIONS = new ArrayList<>();

@@ -66,7 +66,10 @@ public final class ElectedLeadership implements Leadership {
   @Override
   public Leader getLeader() {
     Leader current = findLeader();
-    if (current == null) {
+    if (current != null) {
+      current.awaitRecentConfirmation();
+    }
+    if (current == null || current.isSuperseded()) {
       throw new LinealException(
           ErrorCode.NOT_LEADER, "This coordinator is a standby, or cannot reach the store");
     }

@@ -44,6 +44,9 @@ public final class Leader implements AutoCloseable {
 
   private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Less than the silence after which a standby replaces a paused leader. */
+  private static final Duration MAX_CONFIRMATION_AGE = Duration.ofSeconds(1);
+
   private final long epoch;
   private final Scheduler scheduler;
   private final JobHistory history;
@@ -108,12 +111,26 @@ public final class Leader implements AutoCloseable {
 
   /**
    * Returns whether clients should look for another leader. One that cannot reach the store cannot
-   * learn that it was fenced, but its workers leave it for its successor.
+   * learn that it was fenced, so it steps aside before a standby replaces it for that reason.
    */
   public boolean isSuperseded() {
     return endCause.isDone()
-        || (!connections.hasConnections()
-            && logWriter.getTimeSinceStoreContact().compareTo(ISOLATION_TIMEOUT) > 0);
+        || logWriter.getTimeSinceStoreContact().compareTo(ISOLATION_TIMEOUT) > 0;
+  }
+
+  /**
+   * Gives the log writer time to find a successor's fence, if it has not looked for one lately, as
+   * after a pause. Returns at once while the store is responsive.
+   */
+  public void awaitRecentConfirmation() {
+    long startNanos = System.nanoTime();
+    long limitNanos = MAX_CONFIRMATION_AGE.toNanos();
+    while (startNanos - logWriter.getConfirmationNanos() > limitNanos
+        && System.nanoTime() - startNanos < limitNanos) {
+      if (awaitEnd(Duration.ofMillis(10)) != null) {
+        return;
+      }
+    }
   }
 
   public boolean isLogFailing() {

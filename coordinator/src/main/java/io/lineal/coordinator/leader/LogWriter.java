@@ -56,6 +56,7 @@ final class LogWriter {
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
   private final AtomicBoolean snapshotDue = new AtomicBoolean();
   private volatile long lastContactNanos = System.nanoTime();
+  private volatile long confirmationNanos = lastContactNanos;
   private volatile boolean failing;
   private long durableRecordCount;
   private long nextSnapshotSequence;
@@ -89,6 +90,11 @@ final class LogWriter {
   /** Returns whether the store has refused the last request. */
   boolean isFailing() {
     return failing;
+  }
+
+  /** Returns the start of the last successful operation, because a pause can precede its end. */
+  long getConfirmationNanos() {
+    return confirmationNanos;
   }
 
   Duration getTimeSinceStoreContact() {
@@ -155,7 +161,9 @@ final class LogWriter {
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
       try {
+        long attemptNanos = System.nanoTime();
         operation.run();
+        confirmationNanos = attemptNanos;
         lastContactNanos = System.nanoTime();
         failing = false;
         return;

@@ -75,10 +75,6 @@ final class WorkerConnections implements ControlServer.Handler {
     }
   }
 
-  boolean hasConnections() {
-    return !channels.isEmpty();
-  }
-
   void closeConnection(long connectionId) {
     MessageChannel channel = channels.get(connectionId);
     if (channel != null) {
