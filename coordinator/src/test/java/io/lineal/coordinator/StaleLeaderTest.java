@@ -49,7 +49,8 @@ class StaleLeaderTest {
       JobService service = cluster.startLeader(store).getJobService();
       String jobId = service.submitJob(createRequest("SELECT 1")).jobId();
       store.blockWritesTo("/log/");
-      var _ = CompletableFuture.runAsync(() -> service.cancelJob(jobId), Thread::startVirtualThread);
+      var _ =
+          CompletableFuture.runAsync(() -> service.cancelJob(jobId), Thread::startVirtualThread);
       store.awaitBlockedWrite();
       FencedLog successor =
           new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "other");

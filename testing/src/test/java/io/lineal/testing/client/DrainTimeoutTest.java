@@ -1,13 +1,13 @@
 package io.lineal.testing.client;
 
-import io.lineal.client.JobRequest;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,7 +25,8 @@ class DrainTimeoutTest {
                 "LINEAL_WORKER_SECRET", "0123456789abcdef-test",
                 "LINEAL_JAVA_OPTIONS", "-Xmx512m -Dlineal.exit_timeout_seconds=8"));
     try (ProcessCluster cluster =
-        new ProcessCluster(lineal, directory.resolve("cluster"), "--workers=1", "--worker-cores=1")) {
+        new ProcessCluster(
+            lineal, directory.resolve("cluster"), "--workers=1", "--worker-cores=1")) {
       long coordinatorPid = cluster.getStatus().coordinators().getFirst().pid();
       String addressOption =
           Stream.of(ProcessHandle.of(coordinatorPid).orElseThrow().info().arguments().orElseThrow())
@@ -44,9 +45,14 @@ class DrainTimeoutTest {
       try {
         JobService service = cluster.createClient();
         // A worker without a job has nothing to drain.
-        service.submitJob(new JobRequest("SELECT sum(hash(id)) FROM range(10000000000000)", Map.of(), null).withSettings(Map.of("scan.tasks", "100")));
+        service.submitJob(
+            new JobRequest("SELECT sum(hash(id)) FROM range(10000000000000)", Map.of(), null)
+                .withSettings(Map.of("scan.tasks", "100")));
         while (worker.process().isAlive()
-            && service.getClusterStatus().workers().stream().filter(status -> status.runningBatchCount() > 0).count() < 2) {
+            && service.getClusterStatus().workers().stream()
+                    .filter(status -> status.runningBatchCount() > 0)
+                    .count()
+                < 2) {
           Thread.sleep(20);
         }
         Thread.sleep(1000);
@@ -56,7 +62,8 @@ class DrainTimeoutTest {
         worker.process().toHandle().destroy();
 
         assertThat(worker.waitForExit().exitCode()).isZero();
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(9));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isGreaterThan(Duration.ofSeconds(9));
       } finally {
         worker.process().destroyForcibly();
       }

@@ -80,11 +80,11 @@ class OptionValuesTest {
             directory.resolve("conf"), "analyze = true\nforeground = true\nno-warm-up = true\n");
     for (String command :
         List.of(
-            "explain job.sql --analyze",
-            "cluster start --directory=d --foreground",
-            "cluster start --directory=d --no-warm-up")) {
-      String[] arguments = (command + " --config=" + file).split(" ");
-      String flag = arguments[arguments.length - 2];
+            "explain job.sql CONFIG --analyze",
+            "cluster start --directory=d CONFIG --foreground",
+            "cluster start --directory=d CONFIG --no-warm-up")) {
+      String[] arguments = command.replace("CONFIG", "--config=" + file).split(" ");
+      String flag = arguments[arguments.length - 1];
       CommandLine leaf =
           Main.createCommandLine().parseArgs(arguments).asCommandLineList().getLast();
 
