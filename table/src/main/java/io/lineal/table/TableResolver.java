@@ -58,6 +58,37 @@ public final class TableResolver {
     return definitions.containsKey(name);
   }
 
+  /** Returns the warehouse that resolves {@code name}, or null if the name has a definition. */
+  @Nullable String findWarehouse(String name) {
+    return isDeclared(name) ? null : warehouseUri;
+  }
+
+  /**
+   * Returns the address of a warehouse table that has the name of the new table at {@code address}
+   * in another letter case, or that of one of its namespaces.
+   */
+  public @Nullable String findClashingTable(String name, String address) {
+    String warehouse = Objects.requireNonNull(warehouseUri);
+    if (TableDefinition.isCatalogUrl(warehouse)) {
+      MetadataCatalog catalog = getCatalog(name);
+      return catalog.getAddress().equals(address) || catalog.loadMetadata() == null
+          ? null
+          : catalog.getAddress();
+    }
+    List<String> uris = List.of(warehouse);
+    for (String uri :
+        Stream.concat(listNamespaceUris(warehouse, address).stream(), Stream.of(address))
+            .toList()) {
+      uris = uris.stream().flatMap(parent -> findChildren(parent, Uris.getFileName(uri))).toList();
+      for (String other : uris) {
+        if (!other.equals(address) && isIcebergTable(other)) {
+          return other;
+        }
+      }
+    }
+    return null;
+  }
+
   /** Returns whether a table has this very name, whose last part is then no {@link TableSuffix}. */
   boolean hasTable(String name) {
     if (isDeclared(name) || warehouseUri == null || !SAFE_NAME.matcher(name).matches()) {

@@ -249,7 +249,8 @@ public final class WarehouseCatalog implements Catalog {
             catalog instanceof RestCatalog ? catalog.getAddress() : null,
             List.of(),
             base == null || mode.definesTable() ? Map.of() : DeclaredTypes.readDeclarations(base),
-            table.describeBase());
+            table.describeBase(),
+            pinned == null ? resolver.findWarehouse(name) : null);
     table.plannedMetadata = TableChanges.applyDefinition(base, target);
     table.writtenName = firstName;
     writtenTables.put(name.toLowerCase(Locale.ROOT), table);

@@ -215,6 +215,17 @@ abstract class CommitContract {
   }
 
   @Test
+  void newTableConflictsWithOneThatIsCreatedInAnotherLetterCase() {
+    TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, SCHEMA, null, false);
+    TableTarget other = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    warehouse.commitFiles(other, "b", warehouse.stageFile(other, "b", 2));
+
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT, "has its name", () -> warehouse.commitFiles(target, "a", file));
+  }
+
+  @Test
   void secondCreateFails() {
     TableTarget target = warehouse.planWrite(CREATE);
     CommitIntent intent = warehouse.prepareCommit(target, "b");

@@ -306,6 +306,7 @@ class DeleteFilesTest {
             null,
             List.of(),
             Map.of(),
+            null,
             null);
     return TableRows.writeFiles(store, target, directoryUri, rows).getFirst();
   }

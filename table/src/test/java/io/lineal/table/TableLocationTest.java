@@ -79,6 +79,15 @@ class TableLocationTest {
   }
 
   @Test
+  void newTableConflictsWithATableThatIsCreatedAsItsNamespace() {
+    TableTarget target = planAppend(warehouse.createCatalog(), "shop.daily");
+    warehouse.commitFiles(planAppend(warehouse.createCatalog(), "Shop"), "a");
+
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT, "s3://bucket/Shop", () -> warehouse.commitFiles(target, "b"));
+  }
+
+  @Test
   void newTableCannotHaveATableAsItsMetadataDirectory() {
     warehouse.commitFiles(planAppend(warehouse.createCatalog(), "shop.metadata"), "job");
 

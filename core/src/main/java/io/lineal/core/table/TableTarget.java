@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     them; a null element matches every value of its column
  * @param declarations by column name; a column without an entry has none
  * @param base null if the table did not exist at submit, or if an earlier release made the plan
+ * @param warehouse in which the name of a new table was resolved; otherwise null
  */
 public record TableTarget(
     String name,
@@ -35,7 +36,8 @@ public record TableTarget(
     @Nullable String catalogUrl,
     List<List<Expression.@Nullable Literal>> clearedPartitions,
     Map<String, ColumnDeclaration> declarations,
-    @Nullable TableBase base) {
+    @Nullable TableBase base,
+    @Nullable String warehouse) {
   public enum WriteMode {
     CREATE,
     APPEND,
@@ -88,6 +90,7 @@ public record TableTarget(
         null,
         List.of(),
         Map.of(),
+        null,
         null);
   }
 
@@ -105,7 +108,8 @@ public record TableTarget(
         catalogUrl,
         clearedPartitions,
         declarations,
-        newBase);
+        newBase,
+        warehouse);
   }
 
   public TableTarget withMode(WriteMode newMode, boolean newReadByJob) {
@@ -122,7 +126,8 @@ public record TableTarget(
         catalogUrl,
         clearedPartitions,
         declarations,
-        base);
+        base,
+        warehouse);
   }
 
   public TableTarget withClearedPartitions(List<List<Expression.@Nullable Literal>> partitions) {
@@ -139,7 +144,8 @@ public record TableTarget(
         catalogUrl,
         partitions,
         declarations,
-        base);
+        base,
+        warehouse);
   }
 
   public TableTarget withDeclarations(Map<String, ColumnDeclaration> newDeclarations) {
@@ -156,7 +162,8 @@ public record TableTarget(
         catalogUrl,
         clearedPartitions,
         newDeclarations,
-        base);
+        base,
+        warehouse);
   }
 
   public boolean existedAtSubmit() {

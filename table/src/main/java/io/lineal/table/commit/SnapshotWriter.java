@@ -16,6 +16,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
+import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergValues;
@@ -63,9 +64,8 @@ public final class SnapshotWriter {
   /** Returns the intent to commit after {@code base}, the current metadata of {@code catalog}. */
   public CommitIntent writeSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
     ConflictChecker.checkConflicts(base, request);
-    if (base == null && catalog instanceof DirectoryCatalog && !hasOwnDataDirectory()) {
-      // Files may have appeared since planning, and the new table would hide them.
-      catalog.resolveWriteLocation(null);
+    if (base == null) {
+      checkNewTable(catalog);
     }
     checkFilesExist();
     long snapshotId = chooseSnapshotId(catalog, base);
@@ -104,6 +104,22 @@ public final class SnapshotWriter {
             false),
         proposal.key(),
         proposal.content());
+  }
+
+  /** Repeats the checks of the table's name and directory that planning made. */
+  private void checkNewTable(MetadataCatalog catalog) {
+    String other =
+        target.warehouse() == null
+            ? null
+            : new TableResolver(store, Map.of(), target.warehouse())
+                .findClashingTable(target.name(), catalog.getAddress());
+    if (other != null) {
+      throw ConflictChecker.createConflictException(
+          target, "the table %s has its name, or that of its namespace".formatted(other));
+    }
+    if (catalog instanceof DirectoryCatalog && !hasOwnDataDirectory()) {
+      catalog.resolveWriteLocation(null);
+    }
   }
 
   /** If so, the commit has only lost a race, and a transient error has it prepared again. */
