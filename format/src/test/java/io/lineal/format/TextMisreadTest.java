@@ -322,6 +322,7 @@ class TextMisreadTest {
   private TableScan planUnsampledFile(String rows, Map<String, String> options) {
     Map<String, String> allOptions = new HashMap<>(options);
     allOptions.put("sample_files", "1");
+    allOptions.put("skip_empty_rows", "true");
     return selectColumns(
         planScan(
             allOptions,

@@ -16,10 +16,12 @@ final class CsvPreview {
   private final CsvTokenizer tokenizer;
   private final byte[] bytes;
   private final List<Row> rows = new ArrayList<>();
-  private final boolean hasTitle;
+  private final List<Row> titleRows;
 
   /** The tokenizer's result for the record after {@code rows}; negative if it did not parse. */
   private int lastResult;
+
+  private final int unparsedByteCount;
 
   /** Parses the window of {@code input} from its position. */
   CsvPreview(TextInput input, CsvDialect dialect, int maxRowCount, boolean skipsTitle) {
@@ -44,9 +46,10 @@ final class CsvPreview {
       }
       start = lastResult;
     }
+    unparsedByteCount = input.getLimit() - start;
     int titleRowCount = skipsTitle ? countTitleRows() : 0;
+    titleRows = List.copyOf(rows.subList(0, titleRowCount));
     rows.subList(0, titleRowCount).clear();
-    hasTitle = titleRowCount > 0;
   }
 
   CsvDialect getDialect() {
@@ -62,11 +65,38 @@ final class CsvPreview {
   }
 
   boolean hasTitle() {
-    return hasTitle;
+    return !titleRows.isEmpty();
+  }
+
+  /**
+   * Returns whether the title can be rows of a narrower table: a line other than a comment has a
+   * typed value or a name of the header, or has several values and is not the first.
+   */
+  boolean mayTitleBeData() {
+    List<String> names = decodeCells(rows.getFirst());
+    for (Row row : titleRows) {
+      boolean isRow =
+          (countUsedFields(row) > 1 && !row.equals(titleRows.getFirst()))
+              || decodeCells(row).stream()
+                  .filter(cell -> !cell.isEmpty())
+                  .anyMatch(
+                      cell ->
+                          HeaderRule.isTyped(cell)
+                              || names.stream().anyMatch(cell::equalsIgnoreCase));
+      if (isRow && !decodeCell(row, 0).startsWith("#")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   int getLastResult() {
     return lastResult;
+  }
+
+  /** Returns the size of the record that extends past the window; 0 if there is none. */
+  int getIncompleteByteCount() {
+    return lastResult == CsvTokenizer.INCOMPLETE ? unparsedByteCount : 0;
   }
 
   int getColumnCount() {

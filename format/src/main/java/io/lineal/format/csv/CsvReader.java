@@ -3,8 +3,6 @@ package io.lineal.format.csv;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.FileReader;
@@ -13,7 +11,6 @@ import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextReader;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,15 +39,17 @@ public final class CsvReader {
     records = new CsvRecords(input, layout, options);
     checker = new RowChecker(input, layout, records, options);
     fields = request.columns().stream().map(request.scan().schema()::get).toList();
-    names = matchNames(input, layout, options, request.scan().schema());
+    names = ColumnMatcher.matchNames(input, layout, options, request.scan().schema());
     List<Field> fileFields = names.stream().map(name -> new Field(name, DataType.STRING)).toList();
     columns = new CsvColumn[fields.size()];
     for (int i = 0; i < columns.length; i++) {
       int index = FieldNames.findField(fileFields, fields.get(i).name());
       columns[i] = index < 0 ? null : new CsvColumn(fields.get(i), index, options);
     }
+    boolean requiresAllValues = request.requiresAllValues();
     unknownFields =
-        IntStream.range(0, request.requiresAllValues() ? names.size() : 0)
+        IntStream.range(0, names.size())
+            .filter(i -> requiresAllValues || names.get(i).equals(ColumnMatcher.NO_COLUMN))
             .filter(i -> FieldNames.findField(request.scan().schema(), names.get(i)) < 0)
             .toArray();
   }
@@ -64,53 +63,6 @@ public final class CsvReader {
       input.close();
       throw e;
     }
-  }
-
-  /**
-   * Returns the table's name for each field of the file. Declared columns match a header by name;
-   * or by position, if there are as many and no name contradicts that.
-   */
-  static List<String> matchNames(
-      TextInput input, CsvLayout layout, ReadOptions options, List<Field> schema) {
-    List<String> names = layout.names();
-    List<Field> declared = options.findSchema();
-    if (names.isEmpty()) {
-      return names;
-    }
-    if (declared == null) {
-      if (names.stream().allMatch(name -> FieldNames.findField(schema, name) < 0)) {
-        throw input.createError(
-            input.getPosition(),
-            "the header %s shares no name with the table's other files. Give every file the same header, or set the option header=false"
-                .formatted(names));
-      }
-      return names;
-    }
-    List<Integer> positions =
-        names.stream()
-            .map(name -> layout.hasHeader() ? FieldNames.findField(declared, name) : -1)
-            .toList();
-    if (IntStream.range(0, declared.size())
-        .allMatch(column -> Collections.frequency(positions, column) == 1)) {
-      return names;
-    }
-    boolean hasTrailingDelimiter =
-        names.size() == declared.size() + 1 && layout.endsWithEmptyField();
-    if ((names.size() == declared.size() || hasTrailingDelimiter)
-        && IntStream.range(0, names.size())
-            .allMatch(i -> positions.get(i) < 0 || positions.get(i) == i)) {
-      return IntStream.range(0, names.size())
-          .mapToObj(i -> i < declared.size() ? declared.get(i).name() : "")
-          .toList();
-    }
-    throw new LinealException(
-        ErrorCode.CORRUPT_INPUT,
-        "%s has the %d columns %s, which match the option schema %s neither by name nor by position"
-            .formatted(
-                input.getFile().getUri(),
-                names.size(),
-                names,
-                declared.stream().map(Field::name).toList()));
   }
 
   /** Returns the number of fields in a row without a header; {@code schema} may add partitions. */
@@ -147,8 +99,10 @@ public final class CsvReader {
       if (ranges.getStart(index) < ranges.getEnd(index)) {
         throw input.createError(
             ranges.getStart(index),
-            "column '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or set sample_files=all"
-                .formatted(names.get(field)));
+            names.get(field).equals(ColumnMatcher.NO_COLUMN)
+                ? "the row has more values than the option schema has columns"
+                : "column '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or set sample_files=all"
+                    .formatted(names.get(field)));
       }
     }
   }

@@ -7,6 +7,7 @@ import io.lineal.format.text.RecordSource;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a CSV file as field ranges, a group at a time. */
@@ -142,12 +143,15 @@ final class CsvRecords implements RecordSource {
       } else if (next < 0) {
         throw createQuoteError(input, tokenizer, next);
       }
-      if (isSkipped(bytes, first)) {
-        if (skipsEmptyRows == null && columnCount == 1) {
-          throw input.createError(
-              position,
-              "a blank line in a file of one column can be a NULL or no row. Set the option skip_empty_rows=false to read it as a row, or skip_empty_rows=true to skip it");
-        }
+      if (skipsEmptyRows == null && mayBeNullRow(bytes, first)) {
+        throw input.createError(
+            position,
+            "%s can be a row of NULLs or padding. Set the option skip_empty_rows=false to read it as a row, or skip_empty_rows=true to skip it"
+                .formatted(
+                    columnCount == 1
+                        ? "a blank line in a file of one column"
+                        : "a line of bare delimiters"));
+      } else if (isSkipped(bytes, first)) {
         tokenizer.truncateFields(first);
       } else if (hasColumnCount(bytes, first)) {
         tokenizer.truncateFields(first + columnCount);
@@ -170,10 +174,17 @@ final class CsvRecords implements RecordSource {
             || tokenizer.getFieldCount() - firstField < columnCount);
   }
 
-  /** Accepts further fields if they are empty, as after a delimiter at the end of each line. */
+  private boolean mayBeNullRow(byte[] bytes, int firstField) {
+    return columnCount > 0
+        && tokenizer.areBlank(bytes, firstField)
+        && tokenizer.getFieldCount() - firstField >= columnCount;
+  }
+
+  /** An extra field shifts the values before it, even if it is empty. */
   private boolean hasColumnCount(byte[] bytes, int firstField) {
-    return tokenizer.getFieldCount() - firstField >= columnCount
-        && tokenizer.areBlank(bytes, firstField + columnCount);
+    return tokenizer.getFieldCount() - firstField == layout.getFieldCount()
+        ? tokenizer.areBlank(bytes, firstField + columnCount)
+        : mayBeNullRow(bytes, firstField);
   }
 
   /**
@@ -186,16 +197,16 @@ final class CsvRecords implements RecordSource {
       if (kind == CsvTokenizer.UNQUOTED || tokenizer.getStart(field) == tokenizer.getEnd(field)) {
         continue;
       }
-      List<String> lines =
+      String delimiter = Pattern.quote(Character.toString(layout.dialect().delimiter()));
+      List<List<String>> lines =
           new String(bytes, rowStart, rowEnd - rowStart, StandardCharsets.ISO_8859_1)
               .lines()
-              .filter(line -> !line.isEmpty())
+              .map(line -> List.of(line.split(delimiter, -1)))
+              .filter(cells -> !cells.stream().allMatch(String::isBlank))
               .toList();
-      byte delimiter = layout.dialect().delimiter();
-      if ((kind == CsvTokenizer.QUOTED || lines.size() > 1)
-          && lines.stream()
-              .allMatch(
-                  line -> line.chars().filter(c -> c == delimiter).count() == columnCount - 1)) {
+      if (lines.size() == 1
+          ? kind == CsvTokenizer.QUOTED && lines.getFirst().size() == layout.getFieldCount()
+          : lines.stream().allMatch(this::fillsColumns)) {
         throw input.createError(
             tokenizer.getStart(field) - 1,
             "the quote can enclose a value or be part of it. Set the option quote=\" or quote=none");
@@ -203,17 +214,23 @@ final class CsvRecords implements RecordSource {
     }
   }
 
+  private boolean fillsColumns(List<String> cells) {
+    return cells.size() >= columnCount
+        && cells.stream().skip(columnCount).allMatch(String::isBlank);
+  }
+
   private LinealException createFieldCountError(int rowStart, int rowEnd, int firstField) {
     int fieldCount = tokenizer.getFieldCount() - firstField;
     return input.createError(
-        fieldCount < columnCount ? rowEnd : tokenizer.getStart(firstField + columnCount),
-        "the row %s has %d fields separated by '%c', but the %s has %d. Correct the row, or set the option delimiter or skip_rows"
+        fieldCount <= columnCount ? rowEnd : tokenizer.getStart(firstField + columnCount),
+        "the row %s has %d fields separated by '%c', but the %s has %d columns%s. Correct the row, or set the option delimiter, skip_rows or trailing_delimiter"
             .formatted(
                 TextInput.quoteText(input.getBytes(), rowStart, rowEnd),
                 fieldCount,
                 (char) (layout.dialect().delimiter() & 0xFF),
-                layout.hasHeader() ? "header" : "first row",
-                columnCount));
+                layout.hasHeader() ? "header" : "table",
+                columnCount,
+                layout.hasTrailingDelimiter() ? ", and each row must end with a delimiter" : ""));
   }
 
   /** Parses from index 1, or from index 0, where a quote stands for the unseen start of a value. */
@@ -225,7 +242,8 @@ final class CsvRecords implements RecordSource {
       if (next == CsvTokenizer.INCOMPLETE) {
         break;
       }
-      boolean isRemainderOfRow = position == 0 && tokenizer.getFieldCount() <= columnCount;
+      boolean isRemainderOfRow =
+          position == 0 && tokenizer.getFieldCount() <= layout.getFieldCount();
       if (next < 0 || !(isRemainderOfRow || isSkipped(text, 0) || hasColumnCount(text, 0))) {
         return Evidence.CONTRADICTED;
       }

@@ -54,44 +54,27 @@ public final class CsvSampler {
 
   public static TableSample sampleFiles(
       Store store, List<InputFile> files, ReadOptions userOptions) {
-    Map<String, String> values = new TreeMap<>(userOptions.values());
-    if (userOptions.findFlag("header") == null) {
-      values.putAll(detectHeader(store, files, userOptions));
-    }
-    ReadOptions options = new ReadOptions(values);
+    TableRules rules = TableRules.detectRules(store, files, userOptions);
+    ReadOptions options = rules.options();
     long byteCount = TextSampling.getBytesPerFile(options, files.size());
     List<FileRows> samples =
-        ParallelReads.readFiles(store, files, file -> readRows(file, options, byteCount));
+        ParallelReads.readFiles(store, files, file -> readRows(file, rules, byteCount));
     return new CsvSampler(
             options, samples.stream().filter(sample -> !sample.names().isEmpty()).toList())
         .inferSchema();
   }
 
-  /** The first file that is unambiguous decides, and each other file must agree when it is read. */
-  private static Map<String, String> detectHeader(
-      Store store, List<InputFile> files, ReadOptions options) {
-    for (InputFile file : files) {
-      try (TextInput input = new TextInput(new PinnedFile(store, file), options)) {
-        String header = new LayoutDetector(input, options).detectHeader();
-        if (header != null) {
-          return Map.of(
-              "header", Boolean.toString(!header.isEmpty()), ReadOptions.DETECTED_HEADER, header);
-        }
-      }
-    }
-    return Map.of();
-  }
-
-  private static FileRows readRows(PinnedFile file, ReadOptions options, long byteCount) {
+  private static FileRows readRows(PinnedFile file, TableRules rules, long byteCount) {
+    ReadOptions options = rules.options();
     try (TextInput input = new TextInput(file, options)) {
       LayoutDetector detector = new LayoutDetector(input, options);
-      CsvLayout layout = detector.readLayout(0);
+      CsvLayout layout = detector.readLayout(rules.columnCount());
       if (layout.hasHeader() && options.checksRows() && !options.hasDeclaredSchema()) {
         detector.checkSecondRow();
       }
       List<String> names =
           options.hasDeclaredSchema()
-              ? CsvReader.matchNames(input, layout, options, List.of())
+              ? ColumnMatcher.matchNames(input, layout, options, List.of())
               : layout.names();
       CsvRecords records = new CsvRecords(input, layout, options);
       RowChecker checker = new RowChecker(input, layout, records, options);
@@ -149,9 +132,7 @@ public final class CsvSampler {
         schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList());
   }
 
-  /**
-   * Returns the columns of all files, except an empty last one that a trailing delimiter produces.
-   */
+  /** Returns the columns of all files, except an empty one after the header's last delimiter. */
   private List<Field> listColumns() {
     List<Field> fields = new ArrayList<>();
     for (FileRows sample : samples) {
@@ -166,6 +147,7 @@ public final class CsvSampler {
           .forEach(name -> TypeWidening.mergeField(fields, new Field(name, DataType.STRING)));
     }
     while (fields.size() > 1
+        && samples.getFirst().layout().hasHeader()
         && fields.getLast().name().equals(CsvLayout.createDefaultName(fields.size() - 1))
         && collectValues(fields.getLast().name()).stream()
             .allMatch(part -> part.offsets()[part.rowCount()] == 0)) {

@@ -1,6 +1,7 @@
 package io.lineal.format.csv;
 
 import io.lineal.format.text.ByteSearch;
+import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -64,10 +65,10 @@ final class CsvTokenizer {
 
   /**
    * Appends the fields of the record at {@code start}, and returns the position after its line
-   * break, which is LF, CRLF or CR.
+   * break, which is LF, CRLF or CR. Concatenated files have a byte order mark before a record.
    */
   int parseRecord(byte[] bytes, int start, int limit) {
-    int position = start;
+    int position = TextInput.skipByteOrderMark(bytes, start);
     while (true) {
       if (fieldCount == kinds.length) {
         kinds = Arrays.copyOf(kinds, 2 * fieldCount);

@@ -23,6 +23,9 @@ final class DialectDetector {
   /** A header and the rows that show it to be one. */
   private static final int MIN_ROW_COUNT = 3;
 
+  /** Under a wrong dialect, a closing quote can open a value that extends to the file's end. */
+  private static final int MAX_INCOMPLETE_BYTES = 128 << 10;
+
   private final TextInput input;
   private final ReadOptions options;
 
@@ -34,16 +37,14 @@ final class DialectDetector {
   /** Examines the input from its position; {@code delimiter} is null unless it is known. */
   CsvPreview detectDialect(@Nullable Byte delimiter) {
     List<CsvPreview> all = parsePreviews(delimiter);
-    while (all.stream().anyMatch(DialectDetector::needsMoreText) && input.readMore()) {
+    while (needsMoreText(all) && input.readMore()) {
       all = parsePreviews(delimiter);
     }
-    // A file has one column only if no delimiter divides its first row.
-    List<CsvPreview> candidates = all.stream().filter(item -> item.getColumnCount() > 1).toList();
-    if (candidates.isEmpty()) {
-      byte first = all.getFirst().getDialect().delimiter();
-      candidates = all.stream().filter(item -> item.getDialect().delimiter() == first).toList();
-    }
+    List<CsvPreview> candidates = selectCandidates(all);
     List<CsvPreview> plausible = candidates.stream().filter(this::isPlausible).toList();
+    if (plausible.stream().anyMatch(DialectDetector::isConclusive)) {
+      plausible = plausible.stream().filter(item -> !hasUnterminatedRecord(item)).toList();
+    }
     if (plausible.isEmpty()) {
       // Reading the file reports the first row that contradicts the closest dialect.
       return Collections.max(
@@ -112,9 +113,35 @@ final class DialectDetector {
         input, dialect, maxRowCount, options.findSkippedRowCount() == null && !declaresNoHeader);
   }
 
-  private static boolean needsMoreText(CsvPreview preview) {
+  /** A file has one column only if no delimiter divides its first row. */
+  private static List<CsvPreview> selectCandidates(List<CsvPreview> all) {
+    List<CsvPreview> divided = all.stream().filter(item -> item.getColumnCount() > 1).toList();
+    byte first = all.getFirst().getDialect().delimiter();
+    return divided.isEmpty()
+        ? all.stream().filter(item -> item.getDialect().delimiter() == first).toList()
+        : divided;
+  }
+
+  /** The window grows only for a dialect that can still be chosen. */
+  private boolean needsMoreText(List<CsvPreview> all) {
+    List<CsvPreview> candidates = selectCandidates(all);
+    return all.stream()
+            .filter(item -> item.getRows().isEmpty() || candidates.contains(item))
+            .anyMatch(DialectDetector::lacksRows)
+        && candidates.stream().noneMatch(item -> isConclusive(item) && isPlausible(item));
+  }
+
+  private static boolean lacksRows(CsvPreview preview) {
     return preview.getRows().size() < MIN_ROW_COUNT
         && preview.getLastResult() >= CsvTokenizer.INCOMPLETE;
+  }
+
+  private static boolean isConclusive(CsvPreview preview) {
+    return preview.getColumnCount() > 1 && !lacksRows(preview) && !hasUnterminatedRecord(preview);
+  }
+
+  private static boolean hasUnterminatedRecord(CsvPreview preview) {
+    return preview.getIncompleteByteCount() > MAX_INCOMPLETE_BYTES;
   }
 
   private boolean isPlausible(CsvPreview preview) {

@@ -56,6 +56,10 @@ final class HeaderRule {
     return CellKind.classifyCell(cell) == CellKind.NAME;
   }
 
+  static boolean isTyped(String cell) {
+    return CellKind.classifyCell(cell).isTyped();
+  }
+
   RowKind classifyFirstRow() {
     List<Field> declared = options.findSchema();
     if (declared != null) {
@@ -84,8 +88,7 @@ final class HeaderRule {
     }
     List<String> cells = decodeCells(1);
     return cells.stream().map(CellKind::classifyCell).noneMatch(CellKind::isTyped)
-        && (hasNameAboveTypedColumn(1)
-            || (cells.size() > 1 && String.join("", cells).matches("-+")));
+        && (hasNameAboveTypedColumn(1) || String.join("", cells).matches("-+"));
   }
 
   private long countDeclaredNames(List<Field> declared, int row) {

@@ -53,21 +53,49 @@ final class LayoutDetector {
     };
   }
 
+  /** Returns whether the file's values are trimmed, or null if it has no delimiter. */
+  @Nullable Boolean detectTrim() {
+    return preview.getColumnCount() > 1 ? preview.getDialect().trims() : null;
+  }
+
+  /** Returns for the first rows of data whether they end with an empty field beyond the columns. */
+  List<Boolean> listTrailingFields(boolean hasHeader, int columnCount) {
+    return preview.getRows().stream()
+        .skip(hasHeader ? 1 : 0)
+        .limit(TableRules.TRAILING_DELIMITER_ROW_COUNT)
+        .map(row -> row.fieldCount() > columnCount && preview.decodeCells(row).getLast().isEmpty())
+        .toList();
+  }
+
   /**
-   * Leaves the input at the first row of data. A file without a header whose rows are all blank
-   * gets {@code defaultColumnCount} columns, because they may be rows of NULLs.
+   * Leaves the input at the first row of data.
+   *
+   * @param tableColumnCount the number of columns in a file without a header; 0 if it is unknown
    */
-  CsvLayout readLayout(int defaultColumnCount) {
+  CsvLayout readLayout(int tableColumnCount) {
     CsvDialect dialect = preview.getDialect();
+    boolean isTrailingDelimiterSet = options.getFlag("trailing_delimiter", false);
     if (preview.getRows().isEmpty()) {
-      int columnCount = options.getFlag("header", false) ? 0 : defaultColumnCount;
+      // Blank rows may be rows of NULLs.
+      int columnCount = options.getFlag("header", false) ? 0 : tableColumnCount;
       List<String> names = createNames(Collections.nCopies(columnCount, ""), false);
-      return new CsvLayout(dialect, false, names, false, false, input.getOffset());
+      return new CsvLayout(dialect, false, names, isTrailingDelimiterSet, false, input.getOffset());
     }
     boolean hasHeader = resolveHeader();
+    checkTrim();
     CsvPreview.Row first = preview.getRows().getFirst();
     List<String> cells = preview.decodeCells(first);
+    if (!hasHeader && tableColumnCount > 0) {
+      cells = Collections.nCopies(tableColumnCount, "");
+    } else if (isTrailingDelimiterSet && cells.size() > 1 && cells.getLast().isEmpty()) {
+      cells = cells.subList(0, cells.size() - 1);
+    }
     List<String> names = createNames(cells, hasHeader);
+    // Until the table's rule is detected, and in the plans of earlier releases, the file decides.
+    boolean hasTrailingDelimiter =
+        options.getFlag(
+            "trailing_delimiter",
+            listTrailingFields(hasHeader, names.size()).equals(List.of(true, true)));
     // Many programs write tabs and bars without any quoting; one that quotes every field does not.
     boolean mayHaveLiteralQuotes =
         (dialect.delimiter() == '\t' || dialect.delimiter() == '|')
@@ -76,12 +104,18 @@ final class LayoutDetector {
                 .anyMatch(field -> preview.getTokenizer().getKind(field) == CsvTokenizer.UNQUOTED);
     input.consumeText(hasHeader ? first.end() : input.getPosition());
     return new CsvLayout(
-        dialect,
-        hasHeader,
-        names,
-        cells.getLast().isEmpty(),
-        mayHaveLiteralQuotes,
-        input.getOffset());
+        dialect, hasHeader, names, hasTrailingDelimiter, mayHaveLiteralQuotes, input.getOffset());
+  }
+
+  private void checkTrim() {
+    Boolean expected = options.findFlag(ReadOptions.DETECTED_TRIM);
+    Boolean actual = detectTrim();
+    if (expected != null && actual != null && !expected.equals(actual)) {
+      throw createRowError(
+          0,
+          "starts a file that %s a space after every delimiter, unlike the table's other files. Set the option trim=true or trim=false"
+              .formatted(actual ? "has" : "does not have"));
+    }
   }
 
   /** Call it only for a file with a header. */
@@ -95,7 +129,8 @@ final class LayoutDetector {
   }
 
   private boolean resolveHeader() {
-    if (preview.hasTitle() && rule.classifyFirstRow() != RowKind.HEADER) {
+    if (preview.hasTitle()
+        && (rule.classifyFirstRow() != RowKind.HEADER || preview.mayTitleBeData())) {
       throw createRowError(
           0,
           "follows lines that can be a title or data. Set the option skip_rows, delimiter or header=false");

@@ -22,7 +22,7 @@ final class RowChecker {
   private final CsvTokenizer fields;
   private final boolean isEnabled;
 
-  /** The columns with a name, except the first, which may follow a byte order mark. */
+  /** The columns with a name, except the first, which a repeated header may leave empty. */
   private final int[] namedColumns;
 
   RowChecker(TextInput input, CsvLayout layout, CsvRecords records, ReadOptions options) {
@@ -63,8 +63,7 @@ final class RowChecker {
         return false;
       }
     }
-    // After a byte order mark, quotes are parsed as text.
-    String first = decodeCell(firstField).replaceFirst("^\uFEFF(\"?)(.*)\\1$", "$2");
+    String first = decodeCell(firstField);
     return first.isEmpty() || first.equalsIgnoreCase(layout.names().getFirst());
   }
 

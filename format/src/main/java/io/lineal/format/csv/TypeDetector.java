@@ -8,7 +8,6 @@ import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.scan.ReadOptions;
-import io.lineal.format.text.NumberText;
 import io.lineal.format.text.ValueFormats;
 import java.util.List;
 import java.util.Objects;
@@ -110,10 +109,7 @@ final class TypeDetector {
 
   /** Tries DOUBLE, because 1,234 is ambiguous although only one of its readings is an integer. */
   private @Nullable String detectNumberFormat() {
-    String separator = options.findDecimalSeparator();
-    if (",".equals(separator) && fitsNumberFormat(ValueFormats.DECIMAL_COMMA)) {
-      return ValueFormats.DECIMAL_COMMA;
-    } else if (fitsNumberFormat(null)) {
+    if (fitsNumberFormat(null)) {
       if (mayGroupWithPoints()
           && hasValueWith(".")
           && fitsNumberFormat(ValueFormats.DECIMAL_COMMA)) {
@@ -121,17 +117,13 @@ final class TypeDetector {
       }
       return null;
     }
-    boolean fitsPoint =
-        !",".equals(separator) && fitsNumberFormat(ValueFormats.GROUPED_DECIMAL_POINT);
-    boolean fitsComma = separator == null && fitsNumberFormat(ValueFormats.DECIMAL_COMMA);
+    boolean fitsPoint = fitsNumberFormat(ValueFormats.GROUPED_DECIMAL_POINT);
+    boolean fitsComma = fitsNumberFormat(ValueFormats.DECIMAL_COMMA);
     if (!fitsPoint && !fitsComma) {
       return null;
     }
     // One kind of separator may also divide a list, as in 1,5 or 101,205.
-    boolean excludesText =
-        separator != null
-            || options.hasDeclaredSchema()
-            || (hasValueWith(",") && hasValueWith("."));
+    boolean excludesText = options.hasDeclaredSchema() || (hasValueWith(",") && hasValueWith("."));
     if ((fitsPoint && fitsComma) || !excludesText) {
       throw createNumberError();
     }
@@ -164,7 +156,7 @@ final class TypeDetector {
   }
 
   private boolean mayGroupWithPoints() {
-    return options.findDecimalSeparator() == null
+    return options.findFormat(name, DataType.DOUBLE) == null
         && delimiters.stream().anyMatch(delimiter -> delimiter != ',');
   }
 
@@ -190,12 +182,13 @@ final class TypeDetector {
   }
 
   private boolean fitsNumberFormat(@Nullable String format) {
-    return acceptsAllValues(new Spelling(DataType.DOUBLE, format), false);
+    return acceptsAllValues(new Spelling(DataType.DOUBLE, format), !options.hasDeclaredSchema());
   }
 
   private boolean acceptsAllValues(Spelling spelling, boolean isInferred) {
     DataType type = spelling.type();
-    ValueParser parser = ValueFormats.createParser(type, spelling.format(), options.getTimeZone());
+    ValueParser parser =
+        ValueFormats.createParser(type, spelling.format(), options.getTimeZone(), isInferred);
     for (BytesColumn part : parts) {
       ColumnBuilder discarded = ColumnBuilder.create(type);
       for (int row = 0; row < part.rowCount(); row++) {
@@ -203,7 +196,7 @@ final class TypeDetector {
         int end = part.offsets()[row + 1];
         boolean isValid =
             start == end
-                || ((!isInferred || suggestsType(type, part.bytes(), start, end))
+                || ((!isInferred || suggestsType(spelling, part.bytes(), start, end))
                     && parser.appendValue(part.bytes(), start, end, discarded));
         if (!isValid && !CsvColumn.isNullMarker(part.getString(row))) {
           return false;
@@ -213,14 +206,13 @@ final class TypeDetector {
     return true;
   }
 
-  /** Rejects text that parses as the type but usually means something else, such as 007 or y. */
-  private static boolean suggestsType(DataType type, byte[] bytes, int start, int end) {
-    if (!type.isNumeric()) {
-      return type.kind() != TypeKind.BOOLEAN || end - start >= "true".length();
-    }
-    boolean isWholeDouble =
-        type.kind() == TypeKind.DECIMAL
-            && IntStream.range(start, end).anyMatch(i -> bytes[i] == '.');
-    return !isWholeDouble && NumberText.isInferable(bytes, start, end, type.kind());
+  /** Rejects text that parses as the type but usually means something else, such as y or 1.0. */
+  private static boolean suggestsType(Spelling spelling, byte[] bytes, int start, int end) {
+    char separator = ValueFormats.DECIMAL_COMMA.equals(spelling.format()) ? ',' : '.';
+    return switch (spelling.type().kind()) {
+      case BOOLEAN -> end - start >= "true".length();
+      case DECIMAL -> IntStream.range(start, end).noneMatch(i -> bytes[i] == separator);
+      default -> true;
+    };
   }
 }

@@ -8,6 +8,7 @@ import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.schema.FieldNames;
+import io.lineal.format.text.ValueFormats;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
@@ -35,6 +36,15 @@ public record ReadOptions(Map<String, String> values) {
    */
   public static final String DETECTED_HEADER = "sample.header";
 
+  /** Set by the sampler to the value of the option trim that each file must have or show. */
+  public static final String DETECTED_TRIM = "sample.trim";
+
+  /**
+   * Set by the sampler to the header that each file must have if the declared columns match by
+   * position, or to nothing if they match by name.
+   */
+  public static final String POSITIONAL_HEADER = "sample.positional_header";
+
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
   private static final List<String> COMMON_NAMES = List.of("schema", "sample_files", "time_zone");
@@ -48,6 +58,7 @@ public record ReadOptions(Map<String, String> values) {
           "header",
           "skip_rows",
           "trim",
+          "trailing_delimiter",
           "null_value",
           "decimal_separator",
           "skip_empty_rows",
@@ -135,17 +146,19 @@ public record ReadOptions(Map<String, String> values) {
     return switch (type.kind()) {
       case DATE -> values.get("date_format");
       case TIMESTAMP, TIMESTAMP_NTZ -> values.get("timestamp_format");
-      default -> null;
+      default -> type.isNumeric() ? findNumberFormat() : null;
     };
+  }
+
+  private @Nullable String findNumberFormat() {
+    return parseOption(
+        "decimal_separator",
+        "'.' or ','",
+        Map.of(",", ValueFormats.DECIMAL_COMMA, ".", ValueFormats.GROUPED_DECIMAL_POINT)::get);
   }
 
   public @Nullable String findDetectedHeader() {
     return values.get(DETECTED_HEADER);
-  }
-
-  public @Nullable String findDecimalSeparator() {
-    return parseOption(
-        "decimal_separator", "'.' or ','", text -> text.matches("[.,]") ? text : null);
   }
 
   public boolean hasUnknownSeparator(String columnName) {

@@ -15,7 +15,7 @@ public final class NumberText {
 
   private static final int MIN_PHONE_DIGITS = 8;
 
-  private static final Pattern GROUPED_INTEGER = Pattern.compile(" *[+-]?[1-9]\\d{0,2}\\.\\d{3}");
+  private static final Pattern GROUPED_INTEGER = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
 
   private NumberText() {}
 
@@ -23,15 +23,14 @@ public final class NumberText {
    * Returns whether an inferred column of {@code kind} may hold the text: not a code such as 007, a
    * phone number, or an integer that a DOUBLE would round.
    */
-  public static boolean isInferable(byte[] bytes, int textStart, int end, TypeKind kind) {
-    int start = textStart;
-    while (start < end && bytes[start] == ' ') {
-      start++;
-    }
+  static boolean isInferable(byte[] bytes, int textStart, int textEnd, TypeKind kind) {
+    int end = trimEnd(bytes, textStart, textEnd);
+    int start = trimStart(bytes, textStart, end);
     if (end - start < 2) {
       return true;
     }
-    if ((bytes[start] == '0' && isDigit(bytes[start + 1]))
+    int digitStart = bytes[start] == '-' || bytes[start] == '+' ? start + 1 : start;
+    if ((bytes[digitStart] == '0' && digitStart + 1 < end && isDigit(bytes[digitStart + 1]))
         || (bytes[start] == '+'
             && end - start > MIN_PHONE_DIGITS
             && areDigits(bytes, start + 1, end))) {
@@ -57,11 +56,9 @@ public final class NumberText {
   }
 
   /** Returns whether the text's point can also separate thousands, as in 1.234. */
-  static boolean mayBeGroupedInteger(byte[] bytes, int start, int textEnd) {
-    int end = textEnd;
-    while (start < end && bytes[end - 1] == ' ') {
-      end--;
-    }
+  static boolean mayBeGroupedInteger(byte[] bytes, int textStart, int textEnd) {
+    int end = trimEnd(bytes, textStart, textEnd);
+    int start = trimStart(bytes, textStart, end);
     return end - start > 4
         && bytes[end - 4] == '.'
         && GROUPED_INTEGER.matcher(decodeText(bytes, start, end)).matches();
@@ -91,6 +88,27 @@ public final class NumberText {
     } catch (NumberFormatException e) {
       return false;
     }
+  }
+
+  private static int trimStart(byte[] bytes, int start, int end) {
+    int index = start;
+    while (index < end && isPadding(bytes[index])) {
+      index++;
+    }
+    return index;
+  }
+
+  private static int trimEnd(byte[] bytes, int start, int end) {
+    int index = end;
+    while (start < index && isPadding(bytes[index - 1])) {
+      index--;
+    }
+    return index;
+  }
+
+  /** The parsers of numbers ignore spaces and control characters at both ends. */
+  private static boolean isPadding(byte character) {
+    return (character >= 0 && character <= ' ') || character == 0x7F;
   }
 
   private static boolean areDigits(byte[] bytes, int start, int end) {

@@ -6,10 +6,12 @@ import io.lineal.core.error.LinealException;
 import io.lineal.format.scan.PinnedFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 
@@ -23,6 +25,12 @@ final class TextFile {
 
   private static final Pattern UNSUPPORTED_CODEC =
       Pattern.compile("(?i)\\.(?:7z|br|deflate|lz4|lzo|snappy|xz|zip)$");
+
+  /** The marks of UTF-8, UTF-32 and UTF-16, in hexadecimal. */
+  private static final Pattern BYTE_ORDER_MARK =
+      Pattern.compile("efbbbf|fffe0000|0000feff|fffe|feff");
+
+  private static final int MAX_MARK_BYTES = 4;
 
   private final PinnedFile file;
   private final Charset encoding;
@@ -126,10 +134,25 @@ final class TextFile {
       }
       return encoding.equals(StandardCharsets.UTF_8)
           ? bytes
-          : new TranscodingInputStream(bytes, encoding);
+          : new TranscodingInputStream(checkByteOrderMark(bytes), encoding);
     } catch (IOException e) {
       throw createDecodingError(e);
     }
+  }
+
+  /** Fails if the text starts with the byte order mark of another encoding. */
+  private InputStream checkByteOrderMark(InputStream bytes) throws IOException {
+    PushbackInputStream text = new PushbackInputStream(bytes, MAX_MARK_BYTES);
+    byte[] start = text.readNBytes(MAX_MARK_BYTES);
+    text.unread(start);
+    Matcher mark = BYTE_ORDER_MARK.matcher(HexFormat.of().formatHex(start));
+    if (mark.lookingAt() && !new String(start, 0, mark.end() / 2, encoding).matches("\uFEFF?")) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "%s starts with the byte order mark 0x%s, which contradicts the option encoding=%s. Correct the option, or define one table for each encoding"
+              .formatted(file.getUri(), mark.group(), encoding));
+    }
+    return text;
   }
 
   private LinealException createDecodingError(IOException cause) {

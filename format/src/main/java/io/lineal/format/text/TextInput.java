@@ -10,7 +10,6 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HexFormat;
 
 /**
  * A sliding window over a text file. The byte at the limit is always a line feed and is followed by
@@ -21,7 +20,6 @@ public final class TextInput implements AutoCloseable {
 
   private static final int WINDOW_BYTES = 512 << 10;
   private static final int MAX_RECORD_BYTES = 128 << 20;
-  private static final byte[] BYTE_ORDER_MARK = HexFormat.of().parseHex("efbbbf");
 
   private final TextFile file;
   private final CharsetDecoder validator = StandardCharsets.UTF_8.newDecoder();
@@ -32,6 +30,7 @@ public final class TextInput implements AutoCloseable {
   private int position;
   private int limit;
   private boolean isAtEnd;
+  private boolean endsWithZeroByte;
 
   /** Opens the file and loads its first window. */
   public TextInput(PinnedFile input, ReadOptions options) {
@@ -41,12 +40,18 @@ public final class TextInput implements AutoCloseable {
             [(int) (file.isSeekable() ? Math.min(input.getSize() + 1, WINDOW_BYTES) : WINDOW_BYTES)
                 + PADDING];
     readMore();
-    if (Arrays.equals(
-        bytes, 0, BYTE_ORDER_MARK.length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
-      position = BYTE_ORDER_MARK.length;
-    }
+    position = skipByteOrderMark(bytes, 0);
     // A file in another encoding should be reported as such, and not by its apparent syntax.
     checkEncoding(position, Math.min(limit, position + 4096));
+  }
+
+  /** Returns the index after a byte order mark at {@code start} of a window, or {@code start}. */
+  public static int skipByteOrderMark(byte[] window, int start) {
+    return window[start] == (byte) 0xEF
+            && window[start + 1] == (byte) 0xBB
+            && window[start + 2] == (byte) 0xBF
+        ? start + 3
+        : start;
   }
 
   /** Returns the window, which {@link #readMore} may replace. */
@@ -113,6 +118,11 @@ public final class TextInput implements AutoCloseable {
   /** Moves the position forward over text, which must be valid UTF-8. */
   public void consumeText(int newPosition) {
     checkEncoding(position, newPosition);
+    if (endsWithZeroByte && isAtEnd && newPosition == limit) {
+      throw createError(
+          limit - 2,
+          "the file ends with a zero byte, so its last blocks may not have been written. Restore the file");
+    }
     position = newPosition;
   }
 
@@ -154,6 +164,7 @@ public final class TextInput implements AutoCloseable {
     limit = remaining + file.readBytes(bytes, remaining, bytes.length - PADDING - remaining);
     isAtEnd = limit < bytes.length - PADDING;
     if (isAtEnd && limit > 0 && bytes[limit - 1] != '\n') {
+      endsWithZeroByte = bytes[limit - 1] == 0;
       bytes[limit++] = '\n';
     }
     bytes[limit] = '\n';

@@ -20,7 +20,8 @@ public final class ValueFormats {
   public static final String GROUPED_DECIMAL_POINT = "1,234.5";
 
   private static final Pattern DECIMAL_COMMA_SYNTAX =
-      Pattern.compile("[+-]?(?:0|[1-9]\\d*|[1-9]\\d{0,2}(?:[. \\u00A0\\u202F]\\d{3})+)(?:,\\d+)?");
+      Pattern.compile(
+          "[+-]?(?:0|[1-9]\\d*|[1-9]\\d{0,2}(?:[. \\u00A0\\u202F]\\d{3})+)(?:,\\d+(?:[eE][+-]?\\d+)?)?");
   private static final Pattern DECIMAL_POINT_SYNTAX =
       Pattern.compile("[+-]?(?:0|[1-9]\\d*|[1-9]\\d{0,2}(?:,\\d{3})+)(?:\\.\\d+)?");
 
@@ -30,30 +31,36 @@ public final class ValueFormats {
   public static ValueParser createColumnParser(
       String columnName, DataType type, ReadOptions options) {
     String format = options.findFormat(columnName, type);
-    ValueParser parser = createParser(type, format, options.getTimeZone());
+    ValueParser parser =
+        createParser(type, format, options.getTimeZone(), !options.hasDeclaredSchema());
     if (options.hasUnknownSeparator(columnName)) {
       return (bytes, start, end, builder) ->
           !NumberText.mayBeGroupedInteger(bytes, start, end)
               && parser.appendValue(bytes, start, end, builder);
     }
-    TypeKind kind = type.kind();
-    return type.isNumeric() && !options.hasDeclaredSchema()
-        ? (bytes, start, end, builder) ->
-            NumberText.isInferable(bytes, start, end, kind)
-                && parser.appendValue(bytes, start, end, builder)
-        : parser;
+    return parser;
   }
 
   /**
-   * Returns the parser for a primitive type; {@code format} is a number format or a date pattern.
+   * Returns the parser for a primitive type.
+   *
+   * @param format a number format or a date pattern
+   * @param isInferred whether to reject text that a number would change, such as 007
    */
-  public static ValueParser createParser(DataType type, @Nullable String format, ZoneId zone) {
+  public static ValueParser createParser(
+      DataType type, @Nullable String format, ZoneId zone, boolean isInferred) {
     if (!type.children().isEmpty()) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "A CSV column cannot have the type " + type + "; declare it as STRING");
     }
-    ValueParser cast = ValueParser.create(type, zone);
+    ValueParser unchecked = ValueParser.create(type, zone);
+    ValueParser cast =
+        isInferred && type.isNumeric()
+            ? (bytes, start, end, builder) ->
+                NumberText.isInferable(bytes, start, end, type.kind())
+                    && unchecked.appendValue(bytes, start, end, builder)
+            : unchecked;
     return switch (type.kind()) {
       case DATE, TIMESTAMP, TIMESTAMP_NTZ ->
           format != null
@@ -113,10 +120,14 @@ public final class ValueFormats {
     char separator = format.equals(DECIMAL_COMMA) ? ',' : '.';
     Matcher syntax = (separator == ',' ? DECIMAL_COMMA_SYNTAX : DECIMAL_POINT_SYNTAX).matcher("");
     return (bytes, start, end, builder) -> {
+      if (!hasNonDefaultSeparator(bytes, start, end, separator)
+          && parser.appendValue(bytes, start, end, builder)) {
+        return true;
+      }
       byte[] plain = new byte[end - start];
       int length = 0;
       for (int i = start; i < end; i++) {
-        if (bytes[i] == separator || bytes[i] == '-' || (bytes[i] >= '0' && bytes[i] <= '9')) {
+        if (bytes[i] == separator || "0123456789+-eE".indexOf(bytes[i]) >= 0) {
           plain[length++] = bytes[i] == separator ? (byte) '.' : bytes[i];
         }
       }
@@ -125,6 +136,19 @@ public final class ValueFormats {
               .matches()
           && parser.appendValue(plain, 0, length, builder);
     };
+  }
+
+  /**
+   * Text without such a separator, such as 05, 1E5 or NaN, means the same in the default format.
+   */
+  private static boolean hasNonDefaultSeparator(
+      byte[] bytes, int start, int end, char decimalSeparator) {
+    for (int i = start; i < end; i++) {
+      if (bytes[i] == ',' || (bytes[i] == '.' && decimalSeparator == ',')) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

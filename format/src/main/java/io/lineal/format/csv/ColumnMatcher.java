@@ -1,0 +1,107 @@
+package io.lineal.format.csv;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.Field;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.FieldNames;
+import io.lineal.format.text.TextInput;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Matches the fields of a CSV file to the table's columns: all files by name or all by position.
+ */
+final class ColumnMatcher {
+  /** The name of a field that must be empty. */
+  static final String NO_COLUMN = "";
+
+  private static final String REMEDY =
+      "Use the header's names in the option schema, or set header=false&skip_rows=1 to match by position";
+
+  private ColumnMatcher() {}
+
+  /**
+   * Returns the value of {@link ReadOptions#POSITIONAL_HEADER} for files with {@code headers}. If
+   * they have only some declared names and also others, a column can be either renamed or missing.
+   */
+  static String detectPositionalHeader(
+      String uri, List<List<String>> headers, List<Field> declared) {
+    List<String> names = headers.stream().flatMap(List::stream).distinct().toList();
+    List<String> missing =
+        declared.stream()
+            .map(Field::name)
+            .filter(name -> names.stream().noneMatch(name::equalsIgnoreCase))
+            .toList();
+    boolean hasUndeclaredName =
+        headers.stream()
+            .flatMap(header -> removeTrailingField(header).stream())
+            .anyMatch(name -> FieldNames.findField(declared, name) < 0);
+    if (missing.isEmpty() || !hasUndeclaredName) {
+      return "";
+    }
+    List<String> first = headers.getFirst();
+    if (missing.size() == declared.size()
+        && (first.size() == declared.size()
+            || removeTrailingField(first).size() == declared.size())) {
+      return first.toString();
+    }
+    throw new LinealException(
+        ErrorCode.CORRUPT_INPUT,
+        "The header %s of %s matches the option schema neither by name nor by position: the columns %s can be renamed or missing. %s"
+            .formatted(first, uri, missing, REMEDY));
+  }
+
+  /** Returns the table's name for each column of the file. */
+  static List<String> matchNames(
+      TextInput input, CsvLayout layout, ReadOptions options, List<Field> schema) {
+    List<String> names = layout.names();
+    List<Field> declared = options.findSchema();
+    if (names.isEmpty() || (declared == null && !layout.hasHeader())) {
+      return names;
+    }
+    if (declared != null) {
+      String positionalHeader =
+          layout.hasHeader()
+              ? Objects.requireNonNullElseGet(
+                  options.values().get(ReadOptions.POSITIONAL_HEADER),
+                  () -> detectPositionalHeader(input.getFile().getUri(), List.of(names), declared))
+              : names.toString();
+      if (positionalHeader.equalsIgnoreCase(names.toString())) {
+        return IntStream.range(0, names.size())
+            .mapToObj(i -> i < declared.size() ? declared.get(i).name() : NO_COLUMN)
+            .toList();
+      } else if (!positionalHeader.isEmpty()) {
+        throw input.createError(
+            input.getPosition(),
+            "the header %s differs from the header %s, which matches the option schema by position. %s"
+                .formatted(names, positionalHeader, REMEDY));
+      }
+    }
+    List<Field> columns = declared == null ? schema : declared;
+    List<String> matched =
+        names.stream().filter(name -> FieldNames.findField(columns, name) >= 0).toList();
+    if (matched.isEmpty()) {
+      throw input.createError(
+          input.getPosition(),
+          "the header %s shares no name with the table's other files. Give every file the same header, or set the option header=false"
+              .formatted(names));
+    }
+    String duplicate = FieldNames.findDuplicate(matched);
+    if (duplicate != null) {
+      throw input.createError(
+          input.getPosition(),
+          "the header has the name '%s' twice. %s".formatted(duplicate, REMEDY));
+    }
+    return names;
+  }
+
+  /** Removes the unnamed field after a delimiter at the end of the header. */
+  private static List<String> removeTrailingField(List<String> header) {
+    int last = header.size() - 1;
+    return header.getLast().equals(CsvLayout.createDefaultName(last))
+        ? header.subList(0, last)
+        : header;
+  }
+}
