@@ -101,6 +101,19 @@ class ResourceLimitTest {
   }
 
   @Test
+  void countsExpressionsByTheirDecodedSize() throws InterruptedException {
+    FaultyStore workerStore = cluster.createStore();
+    workerStore.blockWritesTo("/results/");
+    cluster.startWorker(workerStore, leader);
+    waitUntil("the worker registers", () -> !service.getClusterStatus().workers().isEmpty());
+    // Encoded, 15 of these take half of the limit of 32 MiB.
+    JobRequest request = createRequest("SELECT * FROM VALUES (0)" + ",(1)".repeat(30_000));
+
+    assertThatThrownBy(() -> IntStream.range(0, 15).forEach(_ -> service.submitJob(request)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_MANY_JOBS);
+  }
+
+  @Test
   void damagedStoredJarFailsTheJob() throws IOException {
     String jobId = service.submitJob(createJarRequest(1000)).jobId();
     Path storedJar = Uris.convertToPath(cluster.listFiles("state/jars-v1").getFirst());

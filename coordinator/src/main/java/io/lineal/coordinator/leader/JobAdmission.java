@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.planner.stage.PlanLimits;
 import io.lineal.core.Heap;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
@@ -33,6 +34,9 @@ final class JobAdmission {
   /** A worker holds that message and the plan's objects, beside the data of its batches. */
   private static final int WORKER_HEAP_DIVISOR = 8;
 
+  /** Decoded, expressions take six times their encoding, and texts and files less than twice. */
+  private static final int BYTES_PER_NODE = 32;
+
   private static final int COPY_COUNT = 3;
 
   private final Supplier<LogUsage> usageReader;
@@ -45,11 +49,15 @@ final class JobAdmission {
 
   /** Reserves room for a job until {@link #releaseJob}, which follows its submit. */
   void reserveJob(JobSubmission submission) {
-    reserveBytes(submission.jobId(), Serialization.measureBinarySize(submission));
+    reserveBytes(submission.jobId(), measureJob(submission));
   }
 
   synchronized void releaseJob(String jobId) {
     pendingSizes.remove(jobId);
+  }
+
+  private static long measureJob(JobSubmission job) {
+    return Serialization.measureBinarySize(job) + BYTES_PER_NODE * PlanLimits.countNodes(job.plan());
   }
 
   private synchronized void reserveBytes(String jobId, long size) {
@@ -66,7 +74,7 @@ final class JobAdmission {
     Map<String, Long> sizes = new HashMap<>(pendingSizes);
     for (JobSubmission job : usage.runningJobs()) {
       Long knownSize = knownSizes.get(job.jobId());
-      sizes.put(job.jobId(), knownSize != null ? knownSize : Serialization.measureBinarySize(job));
+      sizes.put(job.jobId(), knownSize != null ? knownSize : measureJob(job));
     }
     knownSizes = sizes;
     if (sizes.size() >= MAX_RUNNING_JOB_COUNT) {

@@ -25,13 +25,18 @@ public final class PlanLimits {
 
   /** Throws SQL_UNSUPPORTED if the plan has too many nodes. Input files do not count. */
   public static void checkSize(JobPlan plan) {
-    long size = plan.stages().stream().mapToLong(stage -> measureSize(stage.root())).sum();
+    long size = countNodes(plan);
     if (size > MAX_SIZE) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
           "The plan has %d nodes in its expressions and types; the limit is %d. Split the script into several jobs"
               .formatted(size, MAX_SIZE));
     }
+  }
+
+  /** Returns the number of nodes in the plan's expressions and types. */
+  public static long countNodes(JobPlan plan) {
+    return plan.stages().stream().mapToLong(stage -> measureSize(stage.root())).sum();
   }
 
   private static long measureSize(PlanNode node) {
