@@ -23,5 +23,5 @@ for encoding it again.
 
 ## Limits
 
-The encoded entry must fit into the heap, and so must each single string in it. An undecodable table target, or an undecodable record of another type,
+Each single string of an entry must fit into the heap; entries themselves are [streamed](bug-log-exceeds-heap.md). An undecodable table target, or an undecodable record of another type,
 still stops the replay: without them no leader could tell which files are committed.

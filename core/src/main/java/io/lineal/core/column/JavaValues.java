@@ -50,7 +50,7 @@ public final class JavaValues {
       case ArrayColumn array ->
           Heap.convertValue(
               Long.BYTES
-                  * type.getElementType().countNodes()
+                  * weighType(type.getElementType())
                   * (array.offsets()[row + 1] - array.offsets()[row]),
               () ->
                   IntStream.range(array.offsets()[row], array.offsets()[row + 1])
@@ -61,6 +61,12 @@ public final class JavaValues {
               .mapToObj(i -> getValue(type.children().get(i).type(), struct.fields().get(i), row))
               .toList();
     };
+  }
+
+  /** Counts a type's nodes, and twice those whose Java value consists of three objects. */
+  private static long weighType(DataType type) {
+    return (type.kind() == TypeKind.DECIMAL || type.kind() == TypeKind.TIMESTAMP_NTZ ? 2 : 1)
+        + type.children().stream().mapToLong(child -> weighType(child.type())).sum();
   }
 
   /** Appends a value, which the caller has checked against the range of {@code type}. */

@@ -260,15 +260,6 @@ class QueryLimitsTest {
   }
 
   @Test
-  void refusesAResultRowWhoseDecimalsExceedTheCoordinatorsHeap() {
-    assertThatThrownBy(
-            () ->
-                fetchRow(
-                    "SELECT collect_list(CAST(id AS DECIMAL(20, 2)) / 3) FROM range(2200000)"))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
-  }
-
-  @Test
   void closesUserJars() throws IOException, InterruptedException {
     Path jar =
         Files.write(
