@@ -11,4 +11,4 @@ Rejected: a write timeout, which would cut off a pager that is merely slow.
 
 **Cost.** Readers beyond the limit wait. A reader that lost its scan decodes its current file again up to its row.
 
-**Tests.** `ResultReadTest`, `QueryLimitsTest.refusesAResultRowWhoseDecimalsExceedTheCoordinatorsHeap`.
+**Tests.** `ResultReadTest`, `JavaValuesTest`.

@@ -75,7 +75,7 @@ class ThousandWorkersTest {
       channel.receiveMessage(LeaderAnnouncement.class);
       channel.sendMessage(
           new WorkerMessage.Register(
-              address, 0, 1, 4L << 30, 0, false, List.of(), List.of(), List.of()));
+              address, 0, 1, 4L << 30, 0, false, List.of(), List.of(), List.of(), List.of()));
       Thread heartbeats = Thread.startVirtualThread(() -> sendHeartbeats(channel));
       try {
         while (true) {

@@ -151,6 +151,26 @@ class JobRetentionTest {
     assertThat(cluster.getStatus().errorCode()).isNull();
   }
 
+  @Test
+  void aWorkerThatReadTheEndAfterALongPauseRestartsTheCleanup() {
+    runCancelledJob("job", "");
+    for (int pass = 0; pass < 2; pass++) {
+      cluster.handleEvent(new Event.CleanupFinished("job", true));
+      cluster.pauseLeader(2 * 3_600_000);
+    }
+    assertThat(cluster.getRecords(LogRecord.JobCleaned.class)).hasSize(1);
+    cluster.commands.clear();
+
+    cluster.endedJobIds.add("job");
+    cluster.addWorker();
+    cluster.addWorker();
+
+    assertThat(cluster.getCommands(Command.CleanJob.class)).hasSize(1);
+    cluster.handleEvent(new Event.CleanupFinished("job", true));
+    cluster.pauseLeader(2000);
+    assertThat(cluster.getCommands(Command.CleanJob.class)).hasSize(2);
+  }
+
   private static PlanBuilder createWrite() {
     PlanBuilder plan = new PlanBuilder(1);
     plan.addStage(DETERMINISTIC).writeTable("output", 0);

@@ -49,6 +49,9 @@ final class ManualCluster {
   /** The assignments that the test has not answered, oldest first. */
   final List<Assignment> assignments = new ArrayList<>();
 
+  /** The jobs that a worker lists as ended when it registers. */
+  final List<String> endedJobIds = new ArrayList<>();
+
   final List<LogRecord> log = new ArrayList<>();
   final List<Command> commands = new ArrayList<>();
 
@@ -101,6 +104,7 @@ final class ManualCluster {
             0,
             false,
             held.isEmpty() && running.isEmpty() ? List.of() : List.of(JOB_ID),
+            List.copyOf(endedJobIds),
             held,
             running));
   }

@@ -23,6 +23,8 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.shuffle.api.StageExchange;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * failed.
  */
 final class WorkerState {
+  private static final int MAX_ENDED_JOB_COUNT = 256;
 
   private final WorkerConfig config;
   private final WorkerResources resources;
@@ -45,6 +48,7 @@ final class WorkerState {
   private final SlotPool slots;
 
   private final Map<String, JobState> jobs = new LinkedHashMap<>();
+  private final Deque<String> endedJobIds = new ArrayDeque<>();
   private @Nullable Consumer<WorkerMessage> channel;
   private @Nullable WorkerAddress ownAddress;
   private boolean draining;
@@ -79,6 +83,7 @@ final class WorkerState {
             highestEpoch,
             draining,
             List.copyOf(jobs.keySet()),
+            List.copyOf(endedJobIds),
             resources.exchange().listSegments(),
             slots.listBatches()));
   }
@@ -233,6 +238,10 @@ final class WorkerState {
     JobState job = jobs.remove(jobId);
     if (job != null) {
       job.endJob();
+      endedJobIds.add(jobId);
+      if (endedJobIds.size() > MAX_ENDED_JOB_COUNT) {
+        endedJobIds.removeFirst();
+      }
     }
 
     if (jobs.isEmpty()) {

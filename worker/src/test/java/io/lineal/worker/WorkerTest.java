@@ -213,6 +213,15 @@ class WorkerTest {
   }
 
   @Test
+  void reportsEndedJobsWhoseWritesMayBeLate() throws Exception {
+    startBatch(ENDLESS, false);
+    leader.sendMessage(new CoordinatorMessage.EndJob("job"));
+    leader.receiveMessage(WorkerMessage.BatchFailed.class);
+
+    assertThat(standby.becomeLeader(2).endedJobIds()).containsExactly("job");
+  }
+
+  @Test
   void holdsAPeersSegmentLikeItsOwn() throws Exception {
     BatchId segment = runProducer();
     try (FakeLeader first = new FakeLeader();

@@ -1,10 +1,10 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.planner.stage.PlanLimits;
 import io.lineal.core.Heap;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.planner.stage.PlanLimits;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.HashMap;
@@ -57,7 +57,8 @@ final class JobAdmission {
   }
 
   private static long measureJob(JobSubmission job) {
-    return Serialization.measureBinarySize(job) + BYTES_PER_NODE * PlanLimits.countNodes(job.plan());
+    return Serialization.measureBinarySize(job)
+        + BYTES_PER_NODE * PlanLimits.countNodes(job.plan());
   }
 
   private synchronized void reserveBytes(String jobId, long size) {

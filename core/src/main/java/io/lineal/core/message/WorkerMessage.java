@@ -17,6 +17,8 @@ public sealed interface WorkerMessage {
    *
    * @param highestEpoch the highest leader epoch that the worker has seen, or 0
    * @param jobIds the jobs that were started and not ended on this worker
+   * @param endedJobIds the last jobs that ended on this worker. After a pause it may have read a
+   *     job's end, and still have completed a write of that job
    * @param segments the complete segments on the worker
    * @param runningBatches the running and queued batches, in assignment order. Each is followed by
    *     one {@link BatchSucceeded} or {@link BatchFailed} on this connection.
@@ -29,6 +31,7 @@ public sealed interface WorkerMessage {
       long highestEpoch,
       boolean draining,
       List<String> jobIds,
+      List<String> endedJobIds,
       List<BatchId> segments,
       List<BatchId> runningBatches)
       implements WorkerMessage {}

@@ -88,6 +88,7 @@ final class Registrations {
             List.of(connectionId),
             new CoordinatorMessage.Registered(ids.getEpoch(), config.heartbeatIntervalMillis())));
     registration.jobIds().forEach(jobId -> reconcileJob(worker, jobId));
+    registration.endedJobIds().forEach(cleanup::extendCleanup);
     Set<BatchId> runningBatches = new HashSet<>(registration.runningBatches());
     for (BatchId id : registration.segments()) {
       if (!tryAdoptSegment(worker, id, previous != null) && !runningBatches.contains(id)) {

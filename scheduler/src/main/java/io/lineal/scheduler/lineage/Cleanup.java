@@ -74,6 +74,19 @@ public final class Cleanup {
     startSchedule(record, lateWritesPossible, true);
   }
 
+  /** Repeats passes for a minute if the job ended while a process could still write. */
+  public void extendCleanup(String jobId) {
+    LogRecord.JobEnded record = jobTable.findEndedJob(jobId);
+    if (record == null || !record.lateWritesPossible()) {
+      return;
+    }
+    Schedule schedule = schedules.get(jobId);
+    if (schedule == null
+        || schedule.repeatUntilMillis < timers.getNowMillis() + FIRST_REPEAT_MILLIS) {
+      startSchedule(record, true, schedule != null && schedule.urgent);
+    }
+  }
+
   private void startSchedule(
       LogRecord.JobEnded record, boolean lateWritesPossible, boolean urgent) {
     Schedule schedule = schedules.computeIfAbsent(record.jobId(), Schedule::new);

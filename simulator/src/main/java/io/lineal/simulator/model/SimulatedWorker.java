@@ -93,6 +93,7 @@ public final class SimulatedWorker {
             highestEpoch,
             draining,
             List.copyOf(jobIds),
+            List.of(),
             segments.values().stream().map(BatchOutput::getBatch).toList(),
             List.copyOf(batches.keySet())));
   }

@@ -53,6 +53,7 @@ final class TimedWorker {
             false,
             List.of(),
             List.of(),
+            List.of(),
             List.of()));
     machine.process.repeatAction(
         heartbeatIntervalMillis, () -> sendHeartbeat(heartbeatIntervalMillis));
