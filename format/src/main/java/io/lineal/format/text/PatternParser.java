@@ -5,6 +5,7 @@ import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.text.ValueParser;
+import io.lineal.core.time.Dates;
 import io.lineal.core.type.TypeKind;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
@@ -20,11 +21,16 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 
 /** Parses dates and timestamps with a {@link DateTimeFormatter} pattern. */
 final class PatternParser implements ValueParser {
+  private static final List<ChronoField> TIME_FIELDS =
+      Arrays.stream(ChronoField.values()).filter(ChronoField::isTimeBased).toList();
+
   private final DateTimeFormatter formatter;
   private final TypeKind kind;
   private final ZoneId defaultZone;
@@ -59,27 +65,27 @@ final class PatternParser implements ValueParser {
       }
       LocalDate date = LocalDate.from(fields);
       ((LongColumnBuilder) builder)
-          .appendLong(kind == TypeKind.DATE ? date.toEpochDay() : convertToMicros(fields));
+          .appendLong(kind == TypeKind.DATE ? Math.toIntExact(date.toEpochDay()) : Dates.toMicros(resolveInstant(fields)));
       return true;
     } catch (DateTimeException | ArithmeticException e) {
       return false;
     }
   }
 
-  private long convertToMicros(TemporalAccessor fields) {
+  private Instant resolveInstant(TemporalAccessor fields) {
+    // The formatter selects the instant of a repeated local time by its offset or zone name.
+    if (fields.isSupported(ChronoField.INSTANT_SECONDS)) {
+      return Instant.from(fields);
+    }
     // A time that did not resolve, such as a 12-hour one without AM or PM, must not become
     // midnight.
-    boolean hasTime =
-        fields.isSupported(ChronoField.MINUTE_OF_HOUR)
-            || fields.isSupported(ChronoField.HOUR_OF_AMPM);
+    boolean hasTime = TIME_FIELDS.stream().anyMatch(fields::isSupported);
     LocalDateTime local =
         LocalDate.from(fields).atTime(hasTime ? LocalTime.from(fields) : LocalTime.MIDNIGHT);
     ZoneId zone =
-        kind == TypeKind.TIMESTAMP_NTZ
-            ? ZoneOffset.UTC
-            : Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), defaultZone);
-    Instant instant = local.atZone(zone).toInstant();
-    return Math.addExact(
-        Math.multiplyExact(instant.getEpochSecond(), 1_000_000), instant.getNano() / 1000);
+        fields.isSupported(ChronoField.OFFSET_SECONDS)
+            ? ZoneOffset.from(fields)
+            : Objects.requireNonNullElse(fields.query(TemporalQueries.zoneId()), defaultZone);
+    return local.atZone(kind == TypeKind.TIMESTAMP_NTZ ? ZoneOffset.UTC : zone).toInstant();
   }
 }

@@ -104,12 +104,21 @@ final class DateTimePattern {
       return date;
     }
     int year = getField(fields, ChronoField.YEAR, 1970);
-    return fields.isSupported(ChronoField.DAY_OF_YEAR)
-        ? LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR))
-        : LocalDate.of(
-            year,
-            getField(fields, ChronoField.MONTH_OF_YEAR, 1),
-            getField(fields, ChronoField.DAY_OF_MONTH, 1));
+    if (!fields.isSupported(ChronoField.DAY_OF_YEAR)) {
+      return LocalDate.of(
+          year,
+          getField(fields, ChronoField.MONTH_OF_YEAR, 1),
+          getField(fields, ChronoField.DAY_OF_MONTH, 1));
+    }
+    // java.time compares these fields only if the text has a year.
+    date = LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
+    for (ChronoField field : List.of(ChronoField.MONTH_OF_YEAR, ChronoField.DAY_OF_MONTH)) {
+      if (fields.isSupported(field) && fields.get(field) != date.get(field)) {
+        throw RowErrors.createInvalidArgument(
+            "the day of the year is " + date + ", which contradicts the field " + field);
+      }
+    }
+    return date;
   }
 
   private static LocalTime resolveTime(TemporalAccessor fields) {
