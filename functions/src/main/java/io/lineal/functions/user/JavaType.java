@@ -1,6 +1,7 @@
 package io.lineal.functions.user;
 
 import io.lineal.core.type.DataType;
+import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.numeric.Numbers;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
@@ -58,12 +59,15 @@ record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
     return value == null ? null : conversion.apply(value);
   }
 
-  /** Rounds decimals to the SQL type's scale, and checks their precision. */
+  /** Rounds decimals to the SQL type's scale, and checks their precision and the range of dates. */
   static @Nullable Object convertResult(DataType type, @Nullable Object value) {
     if (value instanceof List<?> elements) {
       return elements.stream()
           .map(element -> convertResult(type.getElementType(), element))
           .toList();
+    }
+    if (value instanceof LocalDate date && date.toEpochDay() != (int) date.toEpochDay()) {
+      throw RowErrors.createOverflow();
     }
     return value instanceof BigDecimal decimal ? Numbers.fitDecimal(decimal, type) : value;
   }

@@ -79,6 +79,9 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
           ErrorCode.USER_FUNCTION_FAILED,
           "User function " + RowErrors.formatCall(row) + " threw " + cause,
           cause);
+    } finally {
+      // An interrupt flag that the method leaves set would close the batch's next file channel.
+      Thread.interrupted();
     }
   }
 

@@ -57,6 +57,37 @@ class UserFunctionTest {
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.USER_FUNCTION_FAILED));
   }
 
+  @Test
+  void clearsTheInterruptFlagThatAMethodSets() throws IOException {
+    Functions functions =
+        loadMethods(
+            """
+        @UserFunction public static int succeed() { Thread.currentThread().interrupt(); return 1; }
+        @UserFunction public static int fail() { Thread.currentThread().interrupt(); throw new Error(); }
+        """);
+
+    Object result = evaluateCall(functions, "succeed()");
+    assertThat(Thread.interrupted()).isFalse();
+    assertThat(result).isEqualTo(1L);
+    assertThatThrownBy(() -> evaluateCall(functions, "fail()")).isInstanceOf(LinealException.class);
+    assertThat(Thread.interrupted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "java.time.LocalDate, java.time.LocalDate.MAX",
+    "java.time.LocalDate, java.time.LocalDate.ofEpochDay(Integer.MIN_VALUE - 1L)",
+    "List<java.time.LocalDate>, List.of(java.time.LocalDate.MIN)"
+  })
+  void failsForADateOutsideTheRangeOfTheType(String type, String value) throws IOException {
+    Functions functions =
+        loadMethods("@UserFunction public static %s limit() { return %s; }".formatted(type, value));
+
+    assertThatThrownBy(() -> evaluateCall(functions, "limit()"))
+        .hasMessageContaining("limit()")
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ARITHMETIC_OVERFLOW);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
