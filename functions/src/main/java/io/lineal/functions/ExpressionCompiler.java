@@ -139,7 +139,8 @@ final class ExpressionCompiler {
           site -> ((LambdaNode) site.getNode(1)).bindParameter(site.getNode(0)));
     }
     if (call.function().equals("keyed_hash")) {
-      return compileArguments(call, false, NO_COLUMN, KeyedHashNode::new);
+      // This excludes the dictionary path, whose cache assumes that arrays are never reused.
+      return compileArguments(call, false, SEVERAL_COLUMNS, KeyedHashNode::new);
     }
     if (call.function().equals("bloom_mask")) {
       return compileArguments(call, false, NO_COLUMN, site -> new BloomMaskNode(site.getNode(0)));

@@ -46,9 +46,6 @@ public final class KeyedHashNode implements Node {
   private static final class ArgumentHasher {
     private final Node node;
     private final UniversalHash hash;
-    private @Nullable FlatColumn dictionary;
-    private long[] entryFirst = new long[0];
-    private long[] entrySecond = new long[0];
 
     ArgumentHasher(Node node, UniversalHash hash) {
       this.node = node;
@@ -72,13 +69,9 @@ public final class KeyedHashNode implements Node {
     }
 
     private void addEntryHashes(FlatColumn entries, int[] ids, long[] first, long[] second) {
-      // Column records compare their arrays by identity, so this takes constant time.
-      if (!entries.equals(dictionary)) {
-        dictionary = entries;
-        entryFirst = new long[entries.rowCount()];
-        entrySecond = new long[entries.rowCount()];
-        addRowHashes(entries, null, entryFirst, entrySecond);
-      }
+      long[] entryFirst = new long[entries.rowCount()];
+      long[] entrySecond = new long[entries.rowCount()];
+      addRowHashes(entries, null, entryFirst, entrySecond);
       for (int row = 0; row < first.length; row++) {
         first[row] += entryFirst[ids[row]];
         second[row] += entrySecond[ids[row]];
