@@ -90,12 +90,16 @@ void AnyNumber() : {}
     <UNSIGNED_INTEGER_LITERAL> | <DECIMAL_NUMERIC_LITERAL> | <APPROX_NUMERIC_LITERAL> | <SUFFIXED_NUMBER>
 }
 
-void AddIntervalPart(StringBuilder text) : {}
+void AddIntervalPart(StringBuilder text) :
+{
+    final Token amount;
+}
 {
     [ ( <MINUS> | <PLUS> ) { text.append(token.image); } ]
-    ( AnyNumber() | <STRING_VALUE> ) { text.append(token.image).append(' '); }
+    ( AnyNumber() | <STRING_VALUE> ) { amount = token; text.append(token.image).append(' '); }
     [
-        LOOKAHEAD({ Intervals.isUnit(getToken(1)) }) <IDENTIFIER> { text.append(token.image).append(' '); }
+        LOOKAHEAD({ Intervals.isUnit(getToken(1)) }) <IDENTIFIER>
+        { Intervals.checkAmount(amount); text.append(token.image).append(' '); }
         [
             LOOKAHEAD({ ScriptParser.isWord(getToken(1), "TO") }) <IDENTIFIER> <IDENTIFIER>
             { text.append("to ").append(token.image).append(' '); }

@@ -57,22 +57,17 @@ final class FrameBound {
   }
 
   /**
-   * The cursor rarely moves back: only an interval of months can make the bound values decrease.
+   * As in Spark, the cursor never moves back, although calendar arithmetic can make the bound
+   * values decrease at the end of a month or at a clock change.
    */
   private int[] searchValues(WindowPage page) {
     FlatColumn values =
         (FlatColumn) page.page().getColumn(Objects.requireNonNull(bound.valueColumn()));
     int[] positions = new int[page.getRowCount()];
     for (int i = 0; i < positions.length; i++) {
-      int start = page.partitions().starts()[i];
-      int end = page.partitions().ends()[i];
-      int previous = Math.max(cursor, start);
-      cursor = previous;
-      while (cursor < end && isBeforePosition(cursor, values, i)) {
+      cursor = Math.max(cursor, page.partitions().starts()[i]);
+      while (cursor < page.partitions().ends()[i] && isBeforePosition(cursor, values, i)) {
         cursor++;
-      }
-      while (cursor <= previous && cursor > start && !isBeforePosition(cursor - 1, values, i)) {
-        cursor--;
       }
       positions[i] = cursor;
     }

@@ -65,7 +65,10 @@ final class PatternParser implements ValueParser {
       }
       LocalDate date = LocalDate.from(fields);
       ((LongColumnBuilder) builder)
-          .appendLong(kind == TypeKind.DATE ? Math.toIntExact(date.toEpochDay()) : Dates.toMicros(resolveInstant(fields)));
+          .appendLong(
+              kind == TypeKind.DATE
+                  ? Math.toIntExact(date.toEpochDay())
+                  : Dates.toMicros(resolveInstant(fields)));
       return true;
     } catch (DateTimeException | ArithmeticException e) {
       return false;

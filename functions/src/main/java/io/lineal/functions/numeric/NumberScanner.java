@@ -51,7 +51,7 @@ final class NumberScanner {
     StringBuilder digits = new StringBuilder();
     for (; position < text.length(); position++) {
       char character = text.charAt(position);
-      if (character == ',' || (character >= '0' && character <= '9')) {
+      if (character == ',' || Character.isDigit(character)) {
         digits.append(character);
       } else if (!Character.isWhitespace(character)) {
         break;

@@ -12,6 +12,7 @@ import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
+import java.util.List;
 
 /** The less common functions, which work on decoded strings. */
 final class StringTransforms {
@@ -22,14 +23,17 @@ final class StringTransforms {
         "initcap(STRING) -> STRING",
         TOTAL,
         row -> LetterCase.capitalizeWords(MalformedUtf8.decodeAsUnicode(row.getSlice(0))));
-    family.defineLong(
-        "is_valid_utf8(STRING) -> BOOLEAN",
-        TOTAL,
-        row -> MalformedUtf8.isValid(row.getSlice(0)) ? 1 : 0);
-    family.defineObject(
-        "make_valid_utf8(STRING) -> STRING",
-        TOTAL,
-        row -> MalformedUtf8.decodeAsUnicode(row.getSlice(0)));
+    // An implicit cast of BINARY would fail on the bytes that these functions exist for.
+    for (String type : List.of("STRING", "BINARY")) {
+      family.defineLong(
+          "is_valid_utf8(" + type + ") -> BOOLEAN",
+          TOTAL,
+          row -> MalformedUtf8.isValid(row.getSlice(0)) ? 1 : 0);
+      family.defineObject(
+          "make_valid_utf8(" + type + ") -> STRING",
+          TOTAL,
+          row -> MalformedUtf8.decodeAsUnicode(row.getSlice(0)));
+    }
     family.defineBytes("reverse(STRING) -> STRING", TOTAL, StringTransforms::writeReversed);
     family
         .define("reverse(ARRAY<T>) -> ARRAY<T>", TOTAL)

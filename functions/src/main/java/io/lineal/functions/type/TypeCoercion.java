@@ -1,14 +1,17 @@
 package io.lineal.functions.type;
 
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.IntervalField;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's ANSI rules for common types, implicit casts and explicit casts. */
@@ -87,10 +90,66 @@ public final class TypeCoercion {
         : common;
   }
 
-  /** Spark only promotes the elements of nested operands, and only if the field names match. */
+  /** Returns whether the casts of a comparison could make unequal numbers equal. */
+  public static boolean roundsInComparison(Expression left, Expression right) {
+    DataType common = findComparisonType(left, right);
+    if (common == null || !(common.isNumeric() || isNested(common))) {
+      return false;
+    }
+    // Beside a floating-point operand, a string literal can only denote such a number.
+    boolean hasFloatingPoint = left.type().isFloatingPoint() || right.type().isFloatingPoint();
+    return Stream.of(left, right)
+        .filter(operand -> !CastPolicy.LOSSLESS.permitsCast(operand.type(), common))
+        .anyMatch(
+            operand ->
+                !(operand instanceof Expression.Literal literal
+                    && hasFloatingPoint
+                    && fitsDouble(literal)));
+  }
+
+  private static boolean fitsDouble(Expression.Literal literal) {
+    return !(JavaValues.getValue(literal) instanceof Number number)
+        || new BigDecimal(number.toString()).compareTo(BigDecimal.valueOf(number.doubleValue()))
+            == 0;
+  }
+
+  /**
+   * Spark only promotes the elements of nested operands, and only if the field names match. Other
+   * names permit lossless casts, unless matching by name and by position would disagree.
+   */
   public static boolean canCompareAs(List<DataType> types, DataType common) {
+    if (!isNested(common)) {
+      return true;
+    }
     CastPolicy policy = findCommonType(types) == null ? CastPolicy.LOSSLESS : CastPolicy.PROMOTION;
-    return !isNested(common) || types.stream().allMatch(type -> policy.permitsCast(type, common));
+    return types.stream().allMatch(type -> policy.permitsCast(type, common))
+        && (types.stream().allMatch(type -> differOnlyInNames(type, common))
+            || types.stream().noneMatch(type -> hasMovedField(type, common)));
+  }
+
+  private static boolean differOnlyInNames(DataType left, DataType right) {
+    return haveSameShape(left, right)
+        ? IntStream.range(0, left.children().size())
+            .allMatch(
+                i ->
+                    differOnlyInNames(
+                        left.children().get(i).type(), right.children().get(i).type()))
+        : left.equals(right) || left.kind() == TypeKind.NULL;
+  }
+
+  /** Returns whether a field's name has another position in {@code other}. */
+  private static boolean hasMovedField(DataType type, DataType other) {
+    for (int i = 0; i < type.children().size(); i++) {
+      Field field = type.children().get(i);
+      Field counterpart = other.children().get(i);
+      if (hasMovedField(field.type(), counterpart.type())
+          || (!field.name().equalsIgnoreCase(counterpart.name())
+              && other.children().stream()
+                  .anyMatch(each -> each.name().equalsIgnoreCase(field.name())))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code types} are two strings, or a string and an untyped NULL. */

@@ -117,8 +117,17 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     List<Expression> arguments = Lists.map(operands, this::analyzeExpression);
     if (arguments.stream().anyMatch(argument -> argument.type().kind() == TypeKind.DECIMAL)) {
       ExpressionFactory factory = context.factory();
+      // A literal that repeats a key of grouping sets has become a column.
+      List<Expression> written =
+          IntStream.range(0, operands.size())
+              .mapToObj(
+                  i ->
+                      Syntax.unwrap(operands.get(i)) instanceof Syntax.Constant constant
+                          ? constant.literal()
+                          : arguments.get(i))
+              .toList();
       List<DataType> types =
-          SqlErrors.callAt(node, () -> factory.getFunctions().resolveFunction(function, arguments))
+          SqlErrors.callAt(node, () -> factory.getFunctions().resolveFunction(function, written))
               .argumentTypes();
       for (int i = 0; i < types.size(); i++) {
         if (types.get(i).kind() == TypeKind.DECIMAL
@@ -128,6 +137,9 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
           DataType decimal =
               factory.findCommonType(List.of(value.type(), DataType.createDecimal(1, 0)));
           arguments.set(i, factory.createCast(value, decimal));
+        } else if (types.get(i).kind() == TypeKind.DECIMAL
+            && !arguments.get(i).equals(written.get(i))) {
+          arguments.set(i, factory.createCast(arguments.get(i), types.get(i)));
         } else if (types.get(i).kind() == TypeKind.DECIMAL
             && arguments.get(i).type().equals(DataType.STRING)) {
           // Once the integer beside it is a decimal, a string would otherwise merge to DOUBLE.

@@ -257,6 +257,10 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       throw SqlErrors.createUnsupported(node, "An aggregate of only an enclosing query's columns");
     }
     Functions.Signature signature = resolveAggregate(arguments);
+    if (grouping.skipsNulls() && NULL_SKIPPING.contains(call.name())) {
+      arguments = List.of(arguments.getFirst(), Expressions.TRUE);
+      signature = resolveAggregate(arguments);
+    }
     Expression filter =
         call.filter() == null ? null : argumentAnalyzer.analyzeBoolean(call.filter());
     boolean distinct =

@@ -54,6 +54,7 @@ final class Grouping {
   private List<Expression> keys = List.of();
   private Clause keyClause = Clause.createPlain("GROUP BY");
   private @Nullable Expression rowFilter;
+  private boolean skipsNulls;
 
   Grouping(QueryContext context, PlanBuilder builder) {
     this.context = context;
@@ -106,6 +107,15 @@ final class Grouping {
   /** Restricts the calls that are added from now on to the rows of one PIVOT value. */
   void setRowFilter(Expression predicate) {
     rowFilter = predicate;
+  }
+
+  /** Makes {@code first} and {@code last} skip NULL, whatever the call says. */
+  void setSkipsNulls(boolean skipsNulls) {
+    this.skipsNulls = skipsNulls;
+  }
+
+  boolean skipsNulls() {
+    return skipsNulls;
   }
 
   /** Groups by those of {@code columns} that no call uses. */

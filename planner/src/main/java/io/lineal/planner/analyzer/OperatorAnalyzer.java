@@ -217,6 +217,13 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
    * Rows compare as structs, in which NULL equals NULL. An equality with a literal can prune files.
    */
   private Expression matchField(SqlNode node, Expression value, Expression candidate) {
+    // Spark refuses fields of different types, and rounding could match unequal numbers.
+    if (TypeCoercion.roundsInComparison(value, candidate)) {
+      throw SqlErrors.createInvalid(
+          node,
+          "IN would round a field to compare %s with %s; cast both to one type"
+              .formatted(value.type(), candidate.type()));
+    }
     return candidate instanceof Literal && !Expressions.isNull(candidate)
         ? Expressions.createPredicate(
             "and",

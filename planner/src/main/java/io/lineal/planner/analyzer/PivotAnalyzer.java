@@ -23,12 +23,11 @@ final class PivotAnalyzer {
     SqlNode node = pivot.column();
     PlanBuilder builder = new PlanBuilder(input.plan(), context);
     Grouping grouping = new Grouping(context, builder);
-    ExpressionAnalyzer analyzer =
-        new ExpressionAnalyzer(
-            context,
-            context.createScope(input),
-            builder,
-            new Clause("PIVOT", grouping, null, Clause.INPUT_ONLY));
+    // As in Spark, if all results are numbers or booleans, a combination without rows is NULL,
+    // even for COUNT. Otherwise it is the aggregate of no rows, and FIRST and LAST skip NULL.
+    boolean nullIfEmpty = hasOnlyNumbersAndBooleans(pivot, input, context);
+    grouping.setSkipsNulls(!nullIfEmpty);
+    ExpressionAnalyzer analyzer = createAnalyzer(input, builder, grouping, context);
     Expression pivotColumn = builder.evaluateOnce(analyzer.analyzeExpression(node));
     Functions.Signature count =
         context.factory().getFunctions().resolveFunction("count", List.of());
@@ -67,16 +66,31 @@ final class PivotAnalyzer {
     }
     List<ColumnReference> keys = grouping.groupByUnusedColumns(input.getColumns());
     grouping.addAggregation(node);
-    // As in Spark, these types make a combination without rows NULL, even for COUNT.
-    boolean nullIfEmpty =
-        results.stream()
-            .map(Expression::type)
-            .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
     List<ColumnReference> columns =
         builder.computeColumns(Lists.concat(keys, nullIfEmpty ? nullableResults : results), node);
     List<String> keyNames =
         Lists.select(input.getNames(), Lists.findIndexes(input.getColumns(), keys::contains));
     return Relation.create(builder.getPlan(), Lists.concat(keyNames, names), columns);
+  }
+
+  /** Analyzes the aggregates for a plan that is discarded. */
+  private static boolean hasOnlyNumbersAndBooleans(
+      Syntax.Pivot pivot, Relation input, QueryContext context) {
+    PlanBuilder builder = new PlanBuilder(input.plan(), context);
+    ExpressionAnalyzer analyzer =
+        createAnalyzer(input, builder, new Grouping(context, builder), context);
+    return pivot.aggregates().stream()
+        .map(item -> analyzer.analyzeExpression(getItem(item).expression()).type())
+        .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
+  }
+
+  private static ExpressionAnalyzer createAnalyzer(
+      Relation input, PlanBuilder builder, Grouping grouping, QueryContext context) {
+    return new ExpressionAnalyzer(
+        context,
+        context.createScope(input),
+        builder,
+        new Clause("PIVOT", grouping, null, Clause.INPUT_ONLY));
   }
 
   private static Syntax.SelectItem getItem(SqlNode node) {

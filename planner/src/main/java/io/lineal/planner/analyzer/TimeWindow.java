@@ -157,11 +157,13 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
   private record Arithmetic(ExpressionAnalyzer analyzer, SqlNode node, DataType timeType) {
     private static final Literal UNIT = new Literal("MICROSECOND", DataType.STRING);
     private static final Literal LOCAL_EPOCH = new Literal("0", DataType.TIMESTAMP_NTZ);
+    private static final Literal ONE_MICROSECOND = new Literal("1", DataType.INTERVAL_DAY_TIME);
 
+    /** Avoids timestampdiff, which converts a TIMESTAMP_NTZ through the session's time zone. */
     Expression toMicros(Expression time) {
       return timeType.equals(DataType.TIMESTAMP)
           ? createCall("unix_micros", analyzer.context().factory().createCast(time, timeType))
-          : createCall("timestampdiff", UNIT, LOCAL_EPOCH, time);
+          : createCall("div", createCall("-", time, LOCAL_EPOCH), ONE_MICROSECOND);
     }
 
     Expression toTime(Expression micros) {

@@ -50,6 +50,17 @@ final class Intervals {
         && isUnit(value.next);
   }
 
+  /** Refuses a string that has units of its own in front of a unit. */
+  static void checkAmount(Token amount) {
+    if (amount.image.chars().anyMatch(Character::isLetter)) {
+      throw ScriptParser.createError(
+          ErrorCode.SQL_INVALID,
+          amount,
+          "Interval amount '%s' is invalid; in front of a unit, write only numbers"
+              .formatted(amount.image));
+    }
+  }
+
   static Syntax parse(String text, Token keyword) {
     Intervals interval = new Intervals();
     String normalized = text.strip().toLowerCase(Locale.ROOT);

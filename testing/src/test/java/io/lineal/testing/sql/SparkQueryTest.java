@@ -58,6 +58,16 @@ class SparkQueryTest {
     compareQueries("aggregates", AggregateQueries::createQuery, AggregateQueries.getCallCount());
   }
 
+  @Test
+  void pivotsAsSparkDoes() throws IOException {
+    compareQueries("pivots", PivotQueries::createQuery, 26);
+  }
+
+  @Test
+  void computesTimeWindowsAndRangeFramesAsSparkDoes() throws IOException {
+    compareQueries("time-ranges", TimeRangeQueries::createQuery, 16);
+  }
+
   private static void compareQueries(String name, LongFunction<String> queries, int defaultCount)
       throws IOException {
     int queryCount = Integer.getInteger("lineal.query_count", defaultCount);
