@@ -5,6 +5,7 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
 - **Symptom.** `CAST(value AS INT)` in a view failed on rows that its only reader rejects, once another statement read the view's other columns.
 - **Cause.** A shared plan computes the union of its readers' columns for the union of their rows.
 - **Fix.** `SharedPlanSplitter` gives readers with other fallible columns a copy of the plan, if the readers of such a column do not cover all rows.
+  The copies still share each part that is not repeatable, such as a volatile call or row numbering.
   A `CASE` around the column would keep one plan, but cannot reach an expression below a join or in an aggregate.
-- **Cost.** Such a view is evaluated once per group of readers, as in Spark. **Test.** The queries with `'Oslo'` in `queries.txt` of `SqlSemanticsTest`.
-- **Not covered.** A view that is not repeatable (a volatile call, `LIMIT`, row numbering, an order-sensitive aggregate) is not copied, so the cast can still fail there. So can one with more than 16 different filters.
+- **Cost.** Such a view is evaluated once per group of readers, as in Spark. **Tests.** `SharedViewTest`, and the queries with `'Oslo'` in `queries.txt` of `SqlSemanticsTest`.
+- **Not covered.** A cast below such a part, as in `first(CAST(...))`, is still evaluated for the rows of all readers. So is one in a view with more than 16 different filters.

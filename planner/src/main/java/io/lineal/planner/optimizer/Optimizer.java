@@ -60,8 +60,8 @@ public final class Optimizer {
    * Applies the filters of the readers, which must be simplified, to {@code shared} or its copies.
    */
   private List<QueryOutput> simplifySharedPlan(SharedPlan shared, List<QueryOutput> outputs) {
-    Map<SharedRead, SharedRead> replacements =
-        new SharedPlanSplitter(registry).splitReads(shared, outputs);
+    SharedPlanSplitter.Split split = new SharedPlanSplitter(registry).splitPlan(shared, outputs);
+    Map<SharedRead, SharedRead> replacements = split.replacements();
     UnaryOperator<LogicalNode> replaceRead =
         node -> node instanceof SharedRead read ? replacements.getOrDefault(read, read) : node;
     List<QueryOutput> result =
@@ -74,6 +74,9 @@ public final class Optimizer {
       Expression filter = SharedFilters.deriveFilter(copy, Lists.map(result, QueryOutput::plan));
       copy.setPlan(
           simplifyPlan(Plans.addFilter(copy.getPlan(), Expressions.splitConjuncts(filter)), false));
+    }
+    for (SharedPlan part : split.commonParts()) {
+      result = simplifySharedPlan(part, result);
     }
     return result;
   }

@@ -3,6 +3,7 @@ package io.lineal.planner.optimizer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
@@ -27,18 +28,32 @@ import java.util.Set;
 
 /**
  * A shared plan computes every reader's columns for every reader's rows. If such a column can fail
- * on rows that its own readers reject, the other readers get a copy of the plan.
+ * on rows that its own readers reject, the other readers get a copy of the plan. The copies share
+ * the parts that must be evaluated once.
  */
 record SharedPlanSplitter(ColumnRegistry registry) {
-  /** Returns the replacements of those reads of {@code shared} that need a copy. */
-  Map<SharedRead, SharedRead> splitReads(SharedPlan shared, List<QueryOutput> outputs) {
+  /**
+   * @param replacements the reads of the copies, by the reads that they replace
+   * @param commonParts the new shared plans that the original and all copies read
+   */
+  record Split(Map<SharedRead, SharedRead> replacements, List<SharedPlan> commonParts) {
+    static final Split NONE = new Split(Map.of(), List.of());
+  }
+
+  /** Changes {@code shared} so that it reads the common parts of the result. */
+  Split splitPlan(SharedPlan shared, List<QueryOutput> outputs) {
     Map<SharedRead, Expression> filters =
         SharedFilters.findFilters(shared, Lists.map(outputs, QueryOutput::plan));
-    if (Set.copyOf(filters.values()).size() < 2
-        || !Plans.listNodes(shared.getPlan()).stream().allMatch(Plans::isRepeatable)) {
-      return Map.of();
+    if (Set.copyOf(filters.values()).size() < 2) {
+      return Split.NONE;
     }
-    Set<ColumnReference> fallibleColumns = findFallibleColumns(shared.getPlan());
+    List<SharedPlan> commonParts = new ArrayList<>();
+    LogicalNode copiedPart =
+        shareUnrepeatableParts(shared.getPlan(), shared.getName(), commonParts);
+    Set<ColumnReference> fallibleColumns = findFallibleColumns(copiedPart, commonParts);
+    if (fallibleColumns.isEmpty()) {
+      return Split.NONE;
+    }
     Set<ColumnReference> usedColumns = findUsedColumns(shared, outputs);
     Map<Set<ColumnReference>, List<SharedRead>> readsByColumns = new LinkedHashMap<>();
     Map<ColumnReference, Set<Expression>> filtersByColumn = new HashMap<>();
@@ -56,11 +71,12 @@ record SharedPlanSplitter(ColumnRegistry registry) {
         });
     if (filtersByColumn.values().stream()
         .allMatch(own -> own.contains(Expressions.TRUE) || own.containsAll(filters.values()))) {
-      return Map.of();
+      return Split.NONE;
     }
+    shared.setPlan(copiedPart);
     Map<SharedRead, SharedRead> replacements = new LinkedHashMap<>();
     for (List<SharedRead> reads : readsByColumns.values().stream().skip(1).toList()) {
-      PlanCopy copy = PlanCopy.create(shared.getPlan(), registry);
+      PlanCopy copy = PlanCopy.create(copiedPart, registry);
       SharedPlan source = new SharedPlan(shared.getName(), copy.plan());
       reads.forEach(
           read ->
@@ -68,7 +84,30 @@ record SharedPlanSplitter(ColumnRegistry registry) {
                   read,
                   new SharedRead(source, copy.mapColumns(read.sourceColumns()), read.columns())));
     }
-    return replacements;
+    return new Split(replacements, commonParts);
+  }
+
+  /** Returns {@code plan} with a read of a new one of {@code parts} for each unrepeatable part. */
+  private static LogicalNode shareUnrepeatableParts(
+      LogicalNode plan, String name, List<SharedPlan> parts) {
+    if (Plans.isRepeatable(plan)) {
+      return plan.mapInputs(input -> shareUnrepeatableParts(input, name, parts));
+    }
+    if (!(plan instanceof Project project)) {
+      return createRead(plan, name, parts);
+    }
+    List<Assignment> calls =
+        Lists.filter(project.assignments(), item -> Expressions.isVolatile(item.expression()));
+    return new Project(
+        createRead(Plans.addColumns(project.input(), calls), name, parts),
+        Lists.map(
+            project.assignments(),
+            item -> calls.contains(item) ? new Assignment(item.column(), item.column()) : item));
+  }
+
+  private static SharedRead createRead(LogicalNode plan, String name, List<SharedPlan> parts) {
+    parts.add(new SharedPlan(name, plan));
+    return new SharedRead(parts.getLast(), plan.getColumns(), plan.getColumns());
   }
 
   /** Returns the columns of the reads of {@code shared} that remain after pruning. */
@@ -83,11 +122,19 @@ record SharedPlanSplitter(ColumnRegistry registry) {
     return Set.copyOf(Lists.flatMap(reads, SharedRead::columns));
   }
 
-  /** Returns the columns whose computation can fail, also in the shared plans that are read. */
-  private static Set<ColumnReference> findFallibleColumns(LogicalNode plan) {
+  /**
+   * Returns the columns whose computation can fail, also in shared plans other than {@code
+   * commonParts}.
+   */
+  private static Set<ColumnReference> findFallibleColumns(
+      LogicalNode plan, List<SharedPlan> commonParts) {
     Set<ColumnReference> columns = new HashSet<>();
     List<LogicalNode> readersFirst = new ArrayList<>(List.of(plan));
-    Plans.listSharedPlans(List.of(plan)).forEach(shared -> readersFirst.add(shared.getPlan()));
+    List<LogicalNode> otherReads =
+        List.copyOf(
+            Lists.filter(
+                Plans.listSharedReads(plan), read -> !commonParts.contains(read.source())));
+    Plans.listSharedPlans(otherReads).forEach(shared -> readersFirst.add(shared.getPlan()));
     for (LogicalNode node : Lists.flatMap(readersFirst, Plans::listNodes).reversed()) {
       List<ColumnReference> defined = node.getDefinedColumns();
       List<List<? extends Expression>> sources = listSources(node);

@@ -1,0 +1,67 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Readers of one view get together the rows that each gets alone. */
+class SharedViewTest {
+  /** {@code value} is a number only for kind 0, and a date only for kind 1. */
+  private static final String ROWS =
+      "WITH r AS (SELECT id, id % 3 kind, elt(int(id % 3) + 1, string(id), '2026-01-0' || (id % 9 + 1), 'text') value FROM range(60)), ";
+
+  private static final List<String> READERS =
+      List.of(
+          "SELECT string(n) FROM v WHERE kind = 0",
+          "SELECT string(max(n)) FROM v WHERE kind = 0 AND id > 9",
+          "SELECT string(d) FROM v WHERE kind = 1",
+          "SELECT string(id) FROM v WHERE id % 2 = 0",
+          "SELECT string(count(*)) FROM v");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, kind, int(value) n, date(value) d FROM r JOIN range(50) USING (id)",
+        "SELECT * FROM (SELECT id, kind, int(value) n, date(value) d FROM r) JOIN range(50) USING (id)",
+        "SELECT id div 9 id, kind, sum(int(value)) n, max(date(value)) d FROM r GROUP BY 1, 2",
+        "SELECT id, kind, int(first(value)) n, date(last(value)) d FROM r GROUP BY 1, 2",
+        "SELECT id, kind, int(value) n, date(value) d FROM (SELECT * FROM r QUALIFY row_number() OVER (PARTITION BY kind ORDER BY -id) < 9)",
+        "SELECT id, kind, int(value) n, date(value) d FROM (SELECT * FROM r ORDER BY id LIMIT 30)",
+        "SELECT id + 100 * floor(rand(1) * 2) id, kind, int(value) n, date(value) d FROM r",
+        "SELECT id, kind, int(value) n, date(value) d FROM r WHERE rand(1) < 0.7 UNION ALL SELECT 70, 0, 1, NULL"
+      })
+  void evaluatesAColumnOnlyForTheRowsOfItsReaders(String view) {
+    List<List<String>> rowsByReader = READERS.stream().map(sql -> runQuery(view, sql)).toList();
+    for (int subset = 1; subset < 1 << READERS.size(); subset++) {
+      List<String> readers = new ArrayList<>();
+      List<String> expectedRows = new ArrayList<>();
+      for (int i = 0; i < READERS.size(); i++) {
+        if ((subset >> i & 1) == 1) {
+          readers.add(READERS.get(i));
+          expectedRows.addAll(rowsByReader.get(i));
+        }
+      }
+      String query = String.join(" UNION ALL ", readers);
+
+      assertThat(runQuery(view, query)).as(query).containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+  }
+
+  private List<String> runQuery(String view, String query) {
+    return ReferenceDatabase.formatRows(
+        PlanRunner.runPlan(
+            PlanRunner.planQuery(
+                ROWS + "v AS (" + view + ") " + query,
+                PlanRunner.createCatalog(directory),
+                Map.of("shuffle.partitions", "2")),
+            directory));
+  }
+}
