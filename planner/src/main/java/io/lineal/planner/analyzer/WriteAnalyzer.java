@@ -162,6 +162,10 @@ final class WriteAnalyzer {
             : new FromAnalyzer(statementContext, Set.of()).analyzeRelation(statement.source());
     PendingWrite earlier = findLastWrite(key);
     RewrittenTable stored = findStoredRows(name, earlier, commitGroup);
+    if (earlier == null) {
+      // Subqueries may read the table, which the catalog no longer permits once it plans the write.
+      context.namespace().checkExists(name, context.registry());
+    }
     TableTarget target = planRewrite(name, earlier, stored != null);
     ChangedTable changed =
         new ChangedTable(stored, earlier == null ? null : earlier.rows())

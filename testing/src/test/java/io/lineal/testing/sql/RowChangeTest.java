@@ -52,6 +52,14 @@ class RowChangeTest {
         "CREATE OR REPLACE TABLE t PARTITIONED BY (p) AS SELECT * FROM VALUES (1, 'a', 1), (2, 'b', 1), (3, 'c', 2), (NULL, 'd', 3) t(id, v, p)");
   }
 
+  @Test
+  void subqueryReadsTheTargetAfterAWriteOfAnotherTable() {
+    warehouse.runJob(
+        "CREATE OR REPLACE TABLE backup AS TABLE t; DELETE FROM t WHERE id = (SELECT max(id) FROM t)");
+
+    assertThat(readTable()).isEqualTo("1a1 2b1 d3");
+  }
+
   private static String readTable() {
     return String.join(" ", warehouse.readRows("SELECT concat_ws('', id, v, p) FROM t"));
   }
