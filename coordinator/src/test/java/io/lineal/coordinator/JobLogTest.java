@@ -18,9 +18,12 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.storage.log.FencedLog;
+import io.lineal.storage.log.LogPayload;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -177,6 +180,36 @@ class JobLogTest {
     }
 
     assertThat(cluster.listFiles("state/log/entries")).hasSizeGreaterThan(520);
+  }
+
+  /** Expected to fail: a standby judges the leader by its access to the state directory alone. */
+  @Test
+  void takeoverFromALeaderThatCannotWriteTheWarehouseIsExpectedToFail() {
+    Coordinator standby = cluster.startCoordinator(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), leader, standby);
+    leaderStore.failWritesTo("/warehouse/");
+    JobService client = cluster.createClient(leader, standby);
+
+    JobStatus status =
+        client.waitForJob(client.submitJob(KEYED_APPEND).jobId(), Duration.ofSeconds(15));
+
+    assertThatThrownBy(() -> assertThat(status.state()).isEqualTo(JobState.SUCCEEDED))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: only a plan that cannot be decoded is confined to its job. */
+  @Test
+  void replayOfAnUndecodableRecordIsExpectedToFail() {
+    String payload =
+        new String(
+            LogCodec.encodeRecords(List.of(new LogRecord.IntentResolved("job", true))),
+            StandardCharsets.ISO_8859_1);
+    // A field name of the same length keeps the Smile valid.
+    byte[] undecodable =
+        payload.replace("committed", "undefined").getBytes(StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(() -> LogCodec.decodeRecords(LogPayload.wrapBytes(undecodable)))
+        .hasMessageContaining("Cannot decode a log record of job");
   }
 
   private long countLoggedIntents() {

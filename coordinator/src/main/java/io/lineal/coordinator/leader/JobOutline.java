@@ -99,7 +99,7 @@ record JobOutline(String jobId, @Nullable Submission submission) {
     return new LogRecord.PlanDiscarded(
         jobId,
         cause instanceof LinealException refusal ? refusal.getCode() : ErrorCode.STORE_UNSUPPORTED,
-        "A new leader cannot load the job's plan: %s. Submit the job again, with a new submission key."
+        "A new leader cannot load the job's plan: %s. Submit the statements whose tables are not yet published again, with a new submission key."
             .formatted(
                 cause instanceof JsonProcessingException undecodable
                     ? undecodable.getOriginalMessage()
