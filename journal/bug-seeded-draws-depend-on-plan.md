@@ -34,4 +34,7 @@ salted one part only. A sort by a draw still counted after a second sort had rep
 All seeded values change. One seed on `t` and on `t JOIN u` in one script is now refused. Each shuffle below a draw carries 8 more bytes per row and seed, and a plan has one more
 number per file. The hash table of `DrawKey` is gone, filters after a draw prune files, and partitions below one can be split. The operator stays for logged plans.
 
+The main job with `RAND(42)` on 2 million simple clicks and 4 cores took 10.2, 10.1 and 10.2 CPU seconds, against 9.9, 11.9 and 11.3 for the release,
+in alternating runs at a load average near 55. Other changes lie between the two builds.
+
 Tests: `SeededSplitTest` (generated scripts over Iceberg, CSV, JSON and ranges, with other settings for each part), `SeededDrawTest`, `RealisticWorkerLossTest`.

@@ -10,4 +10,6 @@ Script: `connectors-7-unlisted-differences-from-spark`. Found by a model that te
 | `x NOT IN ((query))` was true for no rows | The parser dropped the inner parentheses | They make a scalar subquery |
 | `VALUES (16777217), (2F)` was `DOUBLE` | It used the rule of `UNION` | It is `FLOAT` |
 
+`bin/table-differential` generates such structs, and counts the new error among the documented refusals.
+
 Cost: `IN ((query))` with several rows now fails, as in Spark. Tests: `WriteStatementTest`, and `queries.txt` of `SqlSemanticsTest`.

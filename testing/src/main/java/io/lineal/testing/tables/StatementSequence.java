@@ -25,7 +25,7 @@ final class StatementSequence implements Sequence {
   /** The refusals that docs/tables.md and docs/sql.md describe. */
   private static final Pattern DOCUMENTED_REFUSAL =
       Pattern.compile(
-          "has files of an earlier partitioning|BY NAME does not match nested fields|other names or another order|without a COMMIT between them");
+          "has files of an earlier partitioning|BY NAME does not match nested fields|matches by name or by position|other names or another order|without a COMMIT between them");
 
   private static final String SET_MODE = "SET spark.sql.sources.partitionOverwriteMode = ";
   static final String MERGE_ON_READ =
