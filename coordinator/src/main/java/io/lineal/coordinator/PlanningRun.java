@@ -175,6 +175,11 @@ final class PlanningRun {
     }
 
     @Override
+    public void confirmColumnName(int column) {
+      table.confirmColumnName(column);
+    }
+
+    @Override
     public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
       return readCatalog(() -> table.planScan(columns, pruningPredicate));
     }

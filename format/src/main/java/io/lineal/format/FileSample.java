@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ public record FileSample(
     List<Catalog.ColumnStatistics> statistics) {
   private static final int PARQUET_FILE_COUNT = 64;
   private static final int TEXT_FILE_COUNT = 16;
+  private static final Pattern COMPRESSION_SUFFIX =
+      Pattern.compile("(?i)\\.(gz|gzip|zst|zstd|bz2)$");
 
   /**
    * Validates {@code options} and reads a sample of {@code files}.
@@ -80,14 +83,46 @@ public record FileSample(
           "Cannot infer a schema, because %s has no columns or rows. Declare it with the option schema"
               .formatted(files.isEmpty() ? "the table" : files.getFirst().uri()));
     }
+    parsed.checkColumnFormats(sample.schema());
     values.putAll(sample.detectedOptions());
     return extrapolateSummaries(
         sample.schema(), values, sample.files(), files.stream().mapToLong(InputFile::size).sum());
   }
 
+  /**
+   * Returns whether the files, and not their path or the column's index, give a column its name.
+   */
+  public boolean isHeaderName(int column) {
+    return column < schema.size() && CsvSampler.isHeaderName(schema.get(column).name(), column);
+  }
+
+  /** Throws if the names in {@code schema} come from a CSV row that can also be data. */
+  public void checkHeader() {
+    String error = options.get(ReadOptions.HEADER_ERROR);
+    if (error != null) {
+      throw new LinealException(ErrorCode.CORRUPT_INPUT, error);
+    }
+  }
+
+  /** Throws for a file of 0 bytes, unless that is valid in its format or an option allows it. */
+  public void checkEmptyFiles(FileFormat format, List<InputFile> files) {
+    if (new ReadOptions(options).getFlag("skip_empty_files", false)) {
+      return;
+    }
+    for (InputFile file : files) {
+      if (file.size() == 0
+          && (format == FileFormat.PARQUET || COMPRESSION_SUFFIX.matcher(file.uri()).find())) {
+        throw new LinealException(
+            ErrorCode.CORRUPT_INPUT,
+            "%s has 0 bytes, so it is truncated or a placeholder. Restore the file, or set the option skip_empty_files=true"
+                .formatted(file.uri()));
+      }
+    }
+  }
+
   /** Returns the format that a file name's extension denotes, or null if it denotes none. */
   public static @Nullable FileFormat detectFormat(String uri) {
-    String name = uri.toLowerCase(Locale.ROOT).replaceFirst("\\.(gz|gzip|zst|zstd|bz2)$", "");
+    String name = COMPRESSION_SUFFIX.matcher(uri).replaceFirst("").toLowerCase(Locale.ROOT);
     return switch (name.substring(name.lastIndexOf('.') + 1)) {
       case "parquet", "parq", "pq" -> FileFormat.PARQUET;
       case "csv", "tsv" -> FileFormat.CSV;

@@ -245,7 +245,7 @@ class ParquetScanTest {
   }
 
   @Test
-  void refusesTruncatedFilesAndSkipsEmptyOnes() throws IOException {
+  void refusesTruncatedAndEmptyFiles() throws IOException {
     Path valid = writeIds("a", 0, 100);
     byte[] content = Files.readAllBytes(valid);
 
@@ -257,8 +257,10 @@ class ParquetScanTest {
         ErrorCode.CORRUPT_INPUT,
         "b.parquet",
         "truncated");
-    assertThat(readRows(planScan(writeBytes(directory.resolve("c.parquet"), new byte[0]), valid)))
-        .hasSize(100);
+    Path empty = writeBytes(directory.resolve("c.parquet"), new byte[0]);
+    assertFailure(
+        () -> planScan(empty, valid), ErrorCode.CORRUPT_INPUT, "c.parquet", "skip_empty_files");
+    assertThat(readRows(planScan(Map.of("skip_empty_files", "true"), empty, valid))).hasSize(100);
   }
 
   @Test

@@ -58,6 +58,8 @@ final class TestFiles {
     List<InputFile> files = Arrays.stream(paths).map(TestFiles::pinFile).toList();
     FileFormat format = FileSample.detectFormat(files.getFirst().uri());
     FileSample sample = FileSample.read(STORE, format, options, files, ZoneOffset.UTC);
+    sample.checkHeader();
+    sample.checkEmptyFiles(format, files);
     return new TableScan(
         "t",
         "",

@@ -31,6 +31,9 @@ public interface Catalog {
       return null;
     }
 
+    /** Notes that the script refers to a column by name, which shows that a header names it. */
+    default void confirmColumnName(int column) {}
+
     /** Omits the files that {@code pruningPredicate}, an expression over the schema, excludes. */
     TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate);
   }

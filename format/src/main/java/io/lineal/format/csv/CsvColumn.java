@@ -32,7 +32,14 @@ final class CsvColumn {
     this.field = field;
     this.fieldIndex = fieldIndex;
     this.options = options;
-    parser = ValueFormats.createColumnParser(field.name(), field.type(), options);
+    ValueParser typeParser = ValueFormats.createColumnParser(field.name(), field.type(), options);
+    parser =
+        options.hasUnknownType(field.name())
+            ? (bytes, start, end, builder) ->
+                !TypeDetector.mayBeTyped(
+                        new String(bytes, start, end - start, StandardCharsets.UTF_8).strip())
+                    && typeParser.appendValue(bytes, start, end, builder)
+            : typeParser;
     isText = field.type().getLayout() == Layout.BYTES;
     String nullText = options.values().get("null_value");
     nullValue = nullText == null ? null : nullText.getBytes(StandardCharsets.UTF_8);
@@ -60,7 +67,7 @@ final class CsvColumn {
         builder.appendNull();
       } else if (kind == CsvTokenizer.ESCAPED && isText) {
         byte[] value = fields.decodeField(bytes, index);
-        parser.appendValue(value, 0, value.length, builder);
+        ((BytesColumnBuilder) builder).appendBytes(value, 0, value.length);
       } else if (!parser.appendValue(bytes, start, end, builder)) {
         checkNullMarker(input, start, end);
         builder.appendNull();

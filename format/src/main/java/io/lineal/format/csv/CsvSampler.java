@@ -52,7 +52,36 @@ public final class CsvSampler {
     this.samples = samples;
   }
 
-  public static TableSample sampleFiles(
+  /**
+   * Takes an ambiguous first row for a header, on the condition {@link ReadOptions#HEADER_ERROR}.
+   */
+  public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
+    try {
+      return readSample(store, files, options);
+    } catch (AmbiguousHeaderException ambiguity) {
+      if (options.hasDeclaredSchema()) {
+        throw ambiguity;
+      }
+      Map<String, String> values = new TreeMap<>(options.values());
+      values.put("header", "true");
+      values.put(ReadOptions.DETECTED_HEADER, ambiguity.getHeader());
+      values.put(ReadOptions.HEADER_ERROR, String.valueOf(ambiguity.getMessage()));
+      try {
+        return readSample(store, files, new ReadOptions(values));
+      } catch (LinealException e) {
+        throw e.getCode() == ErrorCode.CORRUPT_INPUT || e.getCode() == ErrorCode.INVALID_ARGUMENT
+            ? ambiguity
+            : e;
+      }
+    }
+  }
+
+  /** Returns whether {@code name}, at {@code index} of an inferred schema, comes from a header. */
+  public static boolean isHeaderName(String name, int index) {
+    return !name.equals(CsvLayout.createDefaultName(index));
+  }
+
+  private static TableSample readSample(
       Store store, List<InputFile> files, ReadOptions userOptions) {
     TableRules rules = TableRules.detectRules(store, files, userOptions);
     ReadOptions options = rules.options();
@@ -122,6 +151,9 @@ public final class CsvSampler {
       TypeDetector detector = new TypeDetector(name, collectValues(name), delimiters, options);
       Spelling spelling = detector.detectSpelling(declared == null ? null : field.type());
       schema.add(new Field(name, spelling.type()));
+      if (declared == null && detector.hasUnknownType()) {
+        detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + name, "true");
+      }
       if (spelling.format() != null) {
         detected.put(ReadOptions.COLUMN_FORMAT_PREFIX + name, spelling.format());
       } else if (field.type().isNumeric() && detector.hasUnknownSeparator()) {

@@ -147,9 +147,11 @@ final class LayoutDetector {
     }
     RowKind kind = rule.classifyFirstRow();
     if (kind == RowKind.AMBIGUOUS && !comparesNames) {
-      throw createRowError(
-          0,
-          "can be a header or data. Set the option header=true or header=false, and skip_rows for a title");
+      throw new AmbiguousHeaderException(
+          createRowError(
+              0,
+              "can be a header or data. Set the option header=true or header=false, and skip_rows for a title"),
+          joinNames());
     }
     boolean isHeader = kind == RowKind.HEADER;
     if (header != null && (isHeader != header || (comparesNames && header))) {

@@ -40,6 +40,8 @@ final class TypeDetector {
       List.of("[[,] H:mm[:ss[.SSSSSS][.SSS]][ ][XXX]]", "[[,] h:mm[:ss] a]");
   private static final String ACCESS_LOG_PATTERN = "d/MMM/yyyy:HH:mm:ss Z";
   private static final Pattern SPELLED_DATE = Pattern.compile("(?=.*\\d{4})[\\w ,./:+-]{8,48}");
+  private static final Pattern DATE_WITH_MONTH_NAME =
+      Pattern.compile("(?:\\d\\d?[ /-]\\p{L}{3,9}|\\p{L}{3,9} \\d\\d?,?)[ /-]\\d{4}");
   private static final Pattern IP_ADDRESS = Pattern.compile("[12]?\\d\\d?(?:\\.[012]\\d\\d){3}");
 
   private static final DataType WIDE_INTEGER =
@@ -78,6 +80,17 @@ final class TypeDetector {
   /** Returns whether 1.234 would be ambiguous in the rows outside the sample. */
   boolean hasUnknownSeparator() {
     return mayGroupWithPoints() && !hasValueWith(".") && !hasValueWith(",");
+  }
+
+  /** Returns whether neither a sampled value nor an option shows the column's type. */
+  boolean hasUnknownType() {
+    return streamValues().findAny().isEmpty()
+        && !"text".equals(options.findFormat(name, DataType.STRING));
+  }
+
+  /** Returns whether a column of values like {@code text} may be inferred as other than STRING. */
+  static boolean mayBeTyped(String text) {
+    return HeaderRule.isTyped(text) || DATE_WITH_MONTH_NAME.matcher(text).lookingAt();
   }
 
   private List<DataType> listTypes(String example) {

@@ -27,11 +27,15 @@ final class JsonDecoder {
   private final @Nullable ObjectDecoder members;
   private final List<JsonDecoder> keyAndValue;
 
+  /** Whether a value that is not a JSON string is accepted as its JSON text. */
+  private final boolean acceptsJsonText;
+
   JsonDecoder(String path, DataType type, ReadOptions options) {
     this.path = path;
     this.type = type;
     this.options = options;
     TypeKind kind = type.kind();
+    acceptsJsonText = kind == TypeKind.STRING && !options.hasUnknownType(path);
     parser =
         type.children().isEmpty() ? ValueFormats.createColumnParser(path, type, options) : null;
     elements =
@@ -95,7 +99,7 @@ final class JsonDecoder {
       return true;
     }
     boolean isCompatible =
-        type.kind() == TypeKind.STRING
+        acceptsJsonText
             || (scalar == JsonScanner.Scalar.BOOLEAN
                 ? type.kind() == TypeKind.BOOLEAN
                 : type.isNumeric());
@@ -120,7 +124,7 @@ final class JsonDecoder {
     } else {
       int start = scanner.getPosition();
       scanner.skipValue();
-      if (type.kind() != TypeKind.STRING) {
+      if (!acceptsJsonText) {
         return false;
       }
       ((BytesColumnBuilder) builder)

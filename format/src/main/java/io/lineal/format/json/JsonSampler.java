@@ -2,6 +2,7 @@ package io.lineal.format.json;
 
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
 import io.lineal.format.scan.PinnedFile;
@@ -15,6 +16,7 @@ import io.lineal.storage.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** Infers the schema of JSON files from samples of their objects. */
 public final class JsonSampler {
@@ -29,8 +31,15 @@ public final class JsonSampler {
     ObservedType merged = new ObservedType("");
     samples.forEach(sample -> merged.mergeType(sample.types()));
     List<Field> schema = Objects.requireNonNullElseGet(options.findSchema(), merged::inferFields);
+    Map<String, String> detected = new TreeMap<>();
+    if (!options.hasDeclaredSchema()) {
+      merged
+          .streamUntypedPaths("")
+          .filter(path -> !"text".equals(options.findFormat(path, DataType.STRING)))
+          .forEach(path -> detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + path, "true"));
+    }
     return new TableSample(
-        schema, Map.of(), samples.stream().map(sample -> summarizeFile(sample, schema)).toList());
+        schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList());
   }
 
   private static FileTypes observeFile(PinnedFile file, ReadOptions options, long byteCount) {

@@ -2,10 +2,12 @@ package io.lineal.format.json;
 
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
 import io.lineal.format.text.NumberText;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of value that a sample has at one path, and their size. */
@@ -78,11 +81,30 @@ final class ObservedType {
     }
   }
 
-  /** Returns the fields of the objects, in the order of their first occurrence. */
+  /** Returns the fields of the objects, sorted by name as in Spark, because rows may omit keys. */
   List<Field> inferFields() {
     return children.values().stream()
         .map(child -> new Field(child.name, child.inferType()))
+        .sorted(Comparator.comparing(Field::name))
         .toList();
+  }
+
+  /**
+   * Returns the paths of the fields and elements that have only nulls, each after {@code prefix}.
+   */
+  Stream<String> streamUntypedPaths(String prefix) {
+    return Stream.concat(children.values().stream(), Stream.ofNullable(getObservedElement()))
+        .flatMap(
+            child ->
+                child.kinds.isEmpty()
+                    ? Stream.of(prefix + child.name)
+                    : child.inferType().kind() == TypeKind.STRING
+                        ? Stream.empty()
+                        : child.streamUntypedPaths(prefix + child.name + "."));
+  }
+
+  private @Nullable ObservedType getObservedElement() {
+    return kinds.contains(Kind.ARRAY) ? getElement() : null;
   }
 
   /** Returns the size of the JSON text of a field's values. */

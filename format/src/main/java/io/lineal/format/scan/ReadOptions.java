@@ -7,6 +7,7 @@ import io.lineal.core.table.FileFormat;
 import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.ValueFormats;
 import java.nio.charset.Charset;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a table of plain files. {@code docs/formats.md} describes them. */
@@ -36,6 +38,21 @@ public record ReadOptions(Map<String, String> values) {
    */
   public static final String DETECTED_HEADER = "sample.header";
 
+  /**
+   * Set by the sampler if the first row can also be data. It holds the error for a script that uses
+   * none of that row's names.
+   */
+  public static final String HEADER_ERROR = "sample.header_error";
+
+  /** Set by the sampler for a column or nested field that is a STRING for lack of values. */
+  public static final String UNKNOWN_TYPE_PREFIX = "sample.unknown_type.";
+
+  /** In the stored plans of release 0.2.0, marks the option header as detected. */
+  private static final String STORED_DETECTED_HEADER = "sample.detected_header";
+
+  /** In the stored plans of release 0.2.0, marks a column's order of day and month as unknown. */
+  private static final String STORED_UNKNOWN_DATE_ORDER_PREFIX = "sample.unknown_date_order.";
+
   /** Set by the sampler to the value of the option trim that each file must have or show. */
   public static final String DETECTED_TRIM = "sample.trim";
 
@@ -47,7 +64,8 @@ public record ReadOptions(Map<String, String> values) {
 
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
-  private static final List<String> COMMON_NAMES = List.of("schema", "sample_files", "time_zone");
+  private static final List<String> COMMON_NAMES =
+      List.of("schema", "sample_files", "time_zone", "skip_empty_files");
   private static final List<String> TEXT_NAMES =
       List.of("sample_bytes", "encoding", "split", "date_format", "timestamp_format");
   private static final List<String> CSV_NAMES =
@@ -79,6 +97,31 @@ public record ReadOptions(Map<String, String> values) {
                 .formatted(name, format, String.join(", ", names)));
       }
     }
+  }
+
+  /** Throws INVALID_ARGUMENT for an option format.COLUMN whose column {@code schema} lacks. */
+  public void checkColumnFormats(List<Field> schema) {
+    for (String name : values.keySet()) {
+      if (name.startsWith(COLUMN_FORMAT_PREFIX)
+          && streamPaths(COLUMN_FORMAT_PREFIX, schema).noneMatch(name::equalsIgnoreCase)) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The option '%s' names no column; the columns are %s"
+                .formatted(name, schema.stream().map(Field::name).toList()));
+      }
+    }
+  }
+
+  private static Stream<String> streamPaths(String prefix, List<Field> fields) {
+    return fields.stream()
+        .flatMap(
+            field -> {
+              String path = prefix + field.name();
+              DataType type = field.type();
+              List<Field> children =
+                  type.kind() == TypeKind.MAP ? type.getElementType().children() : type.children();
+              return Stream.concat(Stream.of(path), streamPaths(path + ".", children));
+            });
   }
 
   public boolean hasDeclaredSchema() {
@@ -158,7 +201,19 @@ public record ReadOptions(Map<String, String> values) {
   }
 
   public @Nullable String findDetectedHeader() {
-    return values.get(DETECTED_HEADER);
+    // That release stored no names, which are compared only for the header of an inferred schema.
+    return values.containsKey(STORED_DETECTED_HEADER)
+            && (hasDeclaredSchema() || !getFlag("header", false))
+        ? ""
+        : values.get(DETECTED_HEADER);
+  }
+
+  public boolean hasUnknownDateOrder(String columnName) {
+    return values.containsKey(STORED_UNKNOWN_DATE_ORDER_PREFIX + columnName);
+  }
+
+  public boolean hasUnknownType(String path) {
+    return values.containsKey(UNKNOWN_TYPE_PREFIX + path);
   }
 
   public boolean hasUnknownSeparator(String columnName) {

@@ -227,13 +227,16 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     Clause.Aliases aliases = clause.aliases();
     for (Scope level = scope; level != null; level = level.outer()) {
       Scope current = level;
-      Expression value = names.size() > 1 ? level.findColumn(first, names.get(1), node) : null;
+      Expression value =
+          names.size() > 1 ? context.resolveColumn(level, first, names.get(1), node) : null;
       if (value != null) {
         return getFields(value, names.subList(2, names.size()), node);
       }
       value =
           aliases.resolveName(
-              first, () -> Optional.ofNullable(current.findColumn(null, first, node)), node);
+              first,
+              () -> Optional.ofNullable(context.resolveColumn(current, null, first, node)),
+              node);
       aliases = Clause.INPUT_ONLY;
       if (value != null && (names.size() == 1 || !value.type().children().isEmpty())) {
         return getFields(value, names.subList(1, names.size()), node);

@@ -74,6 +74,11 @@ final class JoinAnalyzer {
     }
     SqlNode condition = join.getCondition();
     if (condition instanceof SqlNodeList names) {
+      // Unlike those of NATURAL, these names are evidence of a header.
+      for (String name : Syntax.getNames(names)) {
+        context.resolveColumn(context.createScope(left), null, name, join);
+        context.resolveColumn(context.createScope(right), null, name, join);
+      }
       return joinUsing(left, right, Syntax.getNames(names));
     }
     List<NamedColumn> columns = Lists.concat(left.namedColumns(), right.namedColumns());

@@ -115,8 +115,18 @@ final class Namespace {
 
   private final Set<String> readKeys = new HashSet<>();
 
+  private final ColumnNameTracker columnNames = new ColumnNameTracker();
+
   Namespace(Catalog catalog) {
     this.catalog = catalog;
+  }
+
+  List<Catalog.Table> getPinnedTables() {
+    return pinnedTables.values().stream().flatMap(Optional::stream).toList();
+  }
+
+  ColumnNameTracker getColumnNames() {
+    return columnNames;
   }
 
   static String getKey(SqlIdentifier name) {
@@ -329,11 +339,11 @@ final class Namespace {
     return resolved;
   }
 
-  private static Relation createScan(
-      SqlIdentifier name, Catalog.Table table, ColumnRegistry registry) {
+  private Relation createScan(SqlIdentifier name, Catalog.Table table, ColumnRegistry registry) {
     List<Field> schema = table.getSchema();
     List<ColumnReference> columns =
         Lists.map(schema, field -> registry.createColumn(field.name(), field.type(), List.of()));
+    columnNames.addScan(table, columns);
     Scan scan = new Scan(getKey(name), table, Lists.findIndexes(schema, _ -> true), columns);
     return Relation.create(scan, Lists.map(schema, Field::name), columns);
   }

@@ -2,6 +2,7 @@ package io.lineal.planner.analyzer;
 
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -13,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query can refer to.
@@ -35,6 +37,16 @@ record QueryContext(
     Map<String, SharedRelation> tables = new HashMap<>(commonTables);
     tables.put(name.toLowerCase(Locale.ROOT), relation);
     return new QueryContext(source, registry, factory, namespace, tables, outer);
+  }
+
+  /** Searches {@code scope} for a name that the script has written. */
+  @Nullable ColumnReference resolveColumn(
+      Scope scope, @Nullable String qualifier, String name, SqlNode node) {
+    ColumnReference column = scope.findColumn(qualifier, name, node);
+    if (column != null) {
+      namespace.getColumnNames().addReference(name, column, registry);
+    }
+    return column;
   }
 
   /** Returns the context of a statement, in which views are analyzed. */

@@ -16,6 +16,7 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
@@ -44,10 +45,44 @@ final class StoreAssignment {
             "Column '%s' has type %s and cannot store %s; add a CAST, or check the order of the query's columns"
                 .formatted(field.name(), field.type(), columns.get(i).type()));
       }
+      if (hasPermutedFields(columns.get(i).type(), field.type(), context)) {
+        throw SqlErrors.createInvalid(
+            node,
+            "Column '%s' has type %s, but the query gives %s, whose fields would be stored by position; list the fields in the table's order"
+                .formatted(field.name(), field.type(), columns.get(i).type()));
+      }
       Expression value = convertValue(columns.get(i), field, target, context.factory());
       columns.set(i, context.registry().assignColumn(value, assignments));
     }
     return Relation.create(Plans.addColumns(query.plan(), assignments), names, columns);
+  }
+
+  /**
+   * Returns whether a struct in {@code source} has the field names of its target in another order,
+   * and that order comes from an input table, where the script does not show it.
+   */
+  private static boolean hasPermutedFields(DataType source, DataType target, QueryContext context) {
+    List<String> given = listFieldNames(source);
+    List<String> expected = listFieldNames(target);
+    return (!given.equals(expected)
+            && given.containsAll(expected)
+            && context.namespace().getPinnedTables().stream()
+                .flatMap(table -> table.getSchema().stream())
+                .anyMatch(column -> containsStruct(column.type(), given)))
+        || IntStream.range(0, Math.min(given.size(), expected.size()))
+            .anyMatch(
+                i ->
+                    hasPermutedFields(
+                        source.children().get(i).type(), target.children().get(i).type(), context));
+  }
+
+  private static boolean containsStruct(DataType type, List<String> fieldNames) {
+    return listFieldNames(type).equals(fieldNames)
+        || type.children().stream().anyMatch(child -> containsStruct(child.type(), fieldNames));
+  }
+
+  private static List<String> listFieldNames(DataType type) {
+    return Lists.map(type.children(), field -> field.name().toLowerCase(Locale.ROOT));
   }
 
   static boolean canAssign(DataType source, DataType target) {

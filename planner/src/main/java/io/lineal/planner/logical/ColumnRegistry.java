@@ -82,6 +82,11 @@ public final class ColumnRegistry {
     return definitions.get(column.index()).name();
   }
 
+  /** Returns the columns from which {@code column} is computed. */
+  public Collection<ColumnReference> getSourceColumns(ColumnReference column) {
+    return Expressions.getColumns(definitions.get(column.index()).sources());
+  }
+
   /**
    * Returns the column names through which the call at {@code origin} reaches one of {@code
    * columns}, nearest first; empty if it reaches none.

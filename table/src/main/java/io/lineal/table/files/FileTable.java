@@ -34,6 +34,7 @@ public final class FileTable implements Catalog.Table {
   private final FileSample sample;
   private final List<Field> schema;
   private final List<InputFile> files;
+  private boolean isHeaderConfirmed;
 
   /** Infers the schema of {@code listedFiles}, which must not be empty. */
   public FileTable(
@@ -103,6 +104,11 @@ public final class FileTable implements Catalog.Table {
   }
 
   @Override
+  public void confirmColumnName(int column) {
+    isHeaderConfirmed |= sample.isHeaderName(column);
+  }
+
+  @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     // The files of a directory share one map of values.
     var matchesByPartition = new IdentityHashMap<Map<String, Expression.Literal>, Boolean>();
@@ -114,6 +120,10 @@ public final class FileTable implements Catalog.Table {
                         file.partitionValues(),
                         values -> BoundsPruner.mayMatchPartition(pruningPredicate, schema, values)))
             .toList();
+    if (!isHeaderConfirmed) {
+      sample.checkHeader();
+    }
+    sample.checkEmptyFiles(format, matchingFiles);
     return new TableScan(
         name,
         location,

@@ -1,0 +1,141 @@
+package io.lineal.format;
+
+import static io.lineal.format.TestFiles.assertFailure;
+import static io.lineal.format.TestFiles.createRow;
+import static io.lineal.format.TestFiles.planScan;
+import static io.lineal.format.TestFiles.readRows;
+import static io.lineal.format.TestFiles.writeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.text.TypeParser;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An inferred schema does not depend on which rows the sample has, or the scan fails. */
+class TextInferenceTest {
+  @TempDir Path directory;
+
+  @Test
+  void sortsJsonFieldsByName() {
+    String text = "{\"utm\":{\"source\":\"a\"}}\n{\"Id\":1,\"utm\":{\"medium\":\"b\"}}\n";
+
+    assertThat(planScan(writeText(directory.resolve("t.json"), text)).schema())
+        .isEqualTo(TypeParser.parseSchema("Id BIGINT, utm STRUCT<medium: STRING, source: STRING>"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "null|9|v",
+        "null|[1]|v",
+        "[]|[9]|v.element",
+        "{\"a\":null}|{\"a\":true}|v.a",
+        "[{\"a\":null}]|[{\"a\":9}]|v.element.a"
+      })
+  void failsOnJsonValueWhoseTypeTheSampleDidNotShow(String sampled, String other, String path) {
+    String first = "{\"v\":" + sampled + "}";
+    String second = "{\"v\":" + other + "}";
+    String option = "format." + path;
+
+    assertFailure(
+        () -> readRows(planFiles("json", Map.of(), first, second)),
+        ErrorCode.CORRUPT_INPUT,
+        option + "=text");
+    assertThat(readRows(planFiles("json", Map.of(option, "text"), first, second))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9", " -1.5", "2024-01-31", "31 Jan 2024", "true"})
+  void failsOnCsvValueWhoseTypeTheSampleDidNotShow(String value) {
+    String other = "id,v\n2," + value;
+
+    assertFailure(
+        () -> readRows(planFiles("csv", Map.of(), "id,v\n1,\n", other)),
+        ErrorCode.CORRUPT_INPUT,
+        "format.v=text");
+    assertThat(readRows(planFiles("csv", Map.of("format.v", "text"), "id,v\n1,\n", other)))
+        .contains(createRow(2L, value));
+  }
+
+  @Test
+  void readsStringsInAColumnThatIsEmptyInTheSample() {
+    assertThat(readRows(planFiles("csv", Map.of(), "id,v\n1,\n", "id,v\n2,late\n")))
+        .contains(createRow(2L, "late"));
+    assertThat(readRows(planFiles("json", Map.of(), "{\"v\":null}", "{\"v\":\"9\"}")))
+        .contains(createRow("9"));
+  }
+
+  @Test
+  void failsOnFormatOfAnUnknownColumn() {
+    String text = "id,zip\n1,75001\n";
+
+    assertFailure(
+        () -> planFiles("csv", Map.of("format.zipp", "text"), text, text),
+        ErrorCode.INVALID_ARGUMENT,
+        "'format.zipp' names no column");
+    assertThat(readRows(planFiles("csv", Map.of("format.ZIP", "text"), text, text)))
+        .contains(createRow(1L, "75001"));
+  }
+
+  @Test
+  void keepsTheHeaderCheckOfAStoredPlan() {
+    String schema = "id INT, v INT";
+    TableScan scan = planFiles("csv", Map.of("schema", schema), "id,v\n1,5\n", "1,5\n2,6\n");
+    Map<String, String> stored =
+        Map.of("schema", schema, "header", "true", "sample.detected_header", "true");
+
+    assertFailure(
+        () -> readRows(replaceOptions(scan, stored)), ErrorCode.CORRUPT_INPUT, "b.csv", "header");
+  }
+
+  @Test
+  void keepsTheDateOrderCheckOfAStoredPlan() {
+    Map<String, String> stored =
+        Map.of("header", "true", "format.d", "d/M/yyyy", "sample.unknown_date_order.d", "true");
+    Map<String, String> options = Map.of("date_format", "d/M/yyyy");
+    String sampled = "d\n01/1/2024\n13/01/2024\n";
+
+    assertThat(readRows(replaceOptions(planFiles("csv", options, sampled, "d\n"), stored)))
+        .map(List::getFirst)
+        .containsExactly(LocalDate.of(2024, 1, 1), LocalDate.of(2024, 1, 13));
+    assertFailure(
+        () -> readRows(replaceOptions(planFiles("csv", options, sampled, "d\n02/03/2024"), stored)),
+        ErrorCode.CORRUPT_INPUT,
+        "date_format");
+  }
+
+  private static TableScan replaceOptions(TableScan scan, Map<String, String> options) {
+    return new TableScan(
+        "t",
+        "",
+        null,
+        scan.format(),
+        options,
+        scan.schema(),
+        Map.of(),
+        scan.files(),
+        scan.columns(),
+        null);
+  }
+
+  private TableScan planFiles(
+      String extension, Map<String, String> options, String sampledText, String unsampledText) {
+    Map<String, String> allOptions = new HashMap<>(options);
+    allOptions.put("sample_files", "1");
+    return planScan(
+        allOptions,
+        writeText(directory.resolve("a." + extension), sampledText),
+        writeText(directory.resolve("b." + extension), unsampledText));
+  }
+}

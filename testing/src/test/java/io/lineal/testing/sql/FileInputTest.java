@@ -1,0 +1,114 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Readings of plain files that depend on the script. */
+class FileInputTest {
+  private static LinealWarehouse warehouse;
+  private static Path warehouseDirectory;
+
+  @BeforeAll
+  static void createTables(@TempDir Path directory) throws IOException {
+    warehouse = new LinealWarehouse(directory);
+    warehouseDirectory = directory.resolve("warehouse");
+    writeFile("countries/year=2024/a.csv", "code,name,\nDE,Germany,x\nFR,France,y\n");
+    writeFile("cities/a.csv", "code,name\n1,Rome\n");
+    writeFile("ages/a.csv", "alice,unknown\nbob,31\ncarol,42\n");
+    writeFile("sizes/a.csv", "100,200\n10,20\n30,40\n");
+  }
+
+  @AfterAll
+  static void closeWarehouse() throws IOException {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT name FROM countries WHERE code = 'FR'",
+        "SELECT min(c.NAME) FROM (SELECT * FROM countries) c",
+        "CREATE TEMP VIEW v AS SELECT * FROM countries; SELECT min(name) FROM v",
+        "SELECT 'France' FROM countries JOIN (SELECT 'FR' AS code) USING (code)"
+      })
+  void columnNameInTheScriptShowsAHeader(String script) {
+    assertThat(warehouse.readRows(script)).containsExactly("France");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM countries",
+        "SELECT count(*) AS name FROM countries ORDER BY name",
+        "SELECT year, _c2 FROM countries",
+        "SELECT name FROM countries AS c(name, b, d, e)",
+        "SELECT cities.name, cities.code FROM cities, countries"
+      })
+  void otherNamesLeaveTheHeaderAmbiguous(String script) {
+    assertThatThrownBy(() -> warehouse.readRows(script))
+        .hasMessageContaining("can be a header or data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT _c0 FROM ages", "SELECT `100` FROM sizes"})
+  void columnNameThatContradictsTheDetectedHeaderIsAnError(String script) {
+    assertThatThrownBy(() -> warehouse.readRows(script)).hasMessageContaining("does not exist");
+  }
+
+  /** A known bug: each file has the bytes of an ordinary one, and the script names no column. */
+  @Test
+  void firstRowThatResemblesTheOtherKindIsExpectedToFail() {
+    assertThat(warehouse.readRows("SELECT count(*) FROM ages"))
+        .as("3 if fixed")
+        .containsExactly("2");
+    assertThat(warehouse.readRows("SELECT count(*) FROM sizes"))
+        .as("2 if fixed")
+        .containsExactly("3");
+  }
+
+  @Test
+  void emptyFileFailsOnlyAScanOfItsPartition() throws IOException {
+    writeFile("parts/day=1/a.csv", "id\n1\n");
+    writeFile("parts/day=1/b.csv", "");
+    writeFile("parts/day=2/a.csv.gz", "");
+
+    assertThat(warehouse.readRows("SELECT id FROM parts WHERE day = 1")).containsExactly("1");
+    assertThatThrownBy(() -> warehouse.readRows("SELECT id FROM parts"))
+        .hasMessageContainingAll("a.csv.gz has 0 bytes", "skip_empty_files=true");
+    warehouse.runJob(
+        "CREATE TABLE ids AS SELECT id FROM p",
+        Map.of("p", warehouse.getUri() + "/parts?skip_empty_files=true"));
+    assertThat(warehouse.readRows("SELECT * FROM ids")).containsExactly("1");
+  }
+
+  @Test
+  void insertRefusesJsonFieldsInAnotherOrderThanTheTables() throws IOException {
+    writeFile("raw/a.json", "{\"utm\":[{\"source\":\"a\",\"medium\":\"b\"}]}\n");
+    warehouse.runJob(
+        "CREATE TABLE events AS SELECT array(named_struct('source', 'x', 'medium', 'y')) AS utm");
+
+    assertThatThrownBy(() -> warehouse.runJob("INSERT INTO events SELECT * FROM raw"))
+        .hasMessageContaining("list the fields in the table's order");
+    warehouse.runJob("INSERT INTO events SELECT array(named_struct('medium', 'm', 'source', 's'))");
+    assertThat(warehouse.readRows("SELECT utm[0].source FROM events"))
+        .containsExactlyInAnyOrder("x", "m");
+  }
+
+  private static void writeFile(String relativePath, String text) throws IOException {
+    Path path = warehouseDirectory.resolve(relativePath);
+    Files.createDirectories(path.getParent());
+    Files.writeString(path, text);
+  }
+}
