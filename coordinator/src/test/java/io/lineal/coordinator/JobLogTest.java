@@ -4,6 +4,7 @@ import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the state directory holds, and what a coordinator makes of damage to it. */
 @Timeout(120)
@@ -182,8 +184,10 @@ class JobLogTest {
     assertThat(cluster.listFiles("state/log/entries")).hasSizeGreaterThan(520);
   }
 
-  /** Expected to fail: a standby judges the leader by its access to the state directory alone. */
   @Test
+  @ExpectedToFail(
+      value = "A standby judges the leader by its access to the state directory alone",
+      withExceptions = AssertionError.class)
   void takeoverFromALeaderThatCannotWriteTheWarehouseIsExpectedToFail() {
     Coordinator standby = cluster.startCoordinator(cluster.createStore());
     cluster.startWorker(cluster.createStore(), leader, standby);
@@ -193,12 +197,13 @@ class JobLogTest {
     JobStatus status =
         client.waitForJob(client.submitJob(KEYED_APPEND).jobId(), Duration.ofSeconds(15));
 
-    assertThatThrownBy(() -> assertThat(status.state()).isEqualTo(JobState.SUCCEEDED))
-        .isInstanceOf(AssertionError.class);
+    assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
   }
 
-  /** Expected to fail: only a plan that cannot be decoded is confined to its job. */
   @Test
+  @ExpectedToFail(
+      value = "Only a plan that cannot be decoded is confined to its job",
+      withExceptions = AssertionError.class)
   void replayOfAnUndecodableRecordIsExpectedToFail() {
     String payload =
         new String(
@@ -208,8 +213,8 @@ class JobLogTest {
     byte[] undecodable =
         payload.replace("committed", "undefined").getBytes(StandardCharsets.ISO_8859_1);
 
-    assertThatThrownBy(() -> LogCodec.decodeRecords(LogPayload.wrapBytes(undecodable)))
-        .hasMessageContaining("Cannot decode a log record of job");
+    assertThatCode(() -> LogCodec.decodeRecords(LogPayload.wrapBytes(undecodable)))
+        .doesNotThrowAnyException();
   }
 
   private long countLoggedIntents() {

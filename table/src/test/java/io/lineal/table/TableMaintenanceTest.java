@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableMaintenanceTest {
   private static final Instant FUTURE = Instant.parse("2200-01-01T00:00:00Z");
@@ -379,8 +380,10 @@ class TableMaintenanceTest {
         });
   }
 
-  /** A known bug: no Iceberg metadata names a consistency record, and its name is not hidden. */
   @Test
+  @ExpectedToFail(
+      value = "No Iceberg metadata names a consistency record, and its name is not hidden",
+      withExceptions = AssertionError.class)
   void verificationAfterOrphanRemovalIsExpectedToFail() {
     warehouse.commitRow(CREATE, "a", 1);
     TableMetadata table =
@@ -395,7 +398,10 @@ class TableMaintenanceTest {
             .filter(uri -> !reachableUris.contains(uri) && !uri.contains("/_"))
             .toList());
 
-    assertThat(warehouse.readIds()).containsExactly(1L);
-    assertThat(maintenance.verifySnapshot(null).problems()).as("empty once fixed").isNotEmpty();
+    // An AssertionError would count as the expected failure.
+    if (!warehouse.readIds().equals(List.of(1L))) {
+      throw new IllegalStateException("The removal of orphan files changed the table's rows");
+    }
+    assertThat(maintenance.verifySnapshot(null).problems()).isEmpty();
   }
 }
