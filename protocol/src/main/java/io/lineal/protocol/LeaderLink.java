@@ -135,6 +135,10 @@ public final class LeaderLink<T> implements Closeable {
       return false;
     }
     if (leaderChannel != null) {
+      if (epoch == highestEpoch) {
+        // This is a second address of the current leader.
+        return false;
+      }
       endSession(leaderChannel);
     }
     highestEpoch = epoch;

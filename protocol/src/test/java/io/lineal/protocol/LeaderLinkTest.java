@@ -1,5 +1,6 @@
 package io.lineal.protocol;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -125,6 +126,18 @@ class LeaderLinkTest {
     thirdAttempt.sendMessage(new LeaderAnnouncement(1));
 
     assertNextCalls("connected 1");
+  }
+
+  @Test
+  void keepsItsSessionWhenASecondAddressAnnouncesTheSameEpoch() throws InterruptedException {
+    MessageChannel session = first.announceEpoch(1);
+    assertNextCalls("connected 1");
+
+    second.announceEpoch(1).sendMessage("from the second address");
+    second.channels.poll(10, TimeUnit.SECONDS);
+    session.sendMessage("from the first address");
+
+    assertNextCalls("from the first address");
   }
 
   private void assertNextCalls(String... expectedCalls) throws InterruptedException {
