@@ -127,11 +127,7 @@ public final class Coordinator implements AutoCloseable {
     if (config.standalone()) {
       return new StandaloneLeadership(context, controlServer);
     }
-    String checkpointUri = config.checkpointUri();
-    if (checkpointUri != null && checkpointUri.startsWith(Uris.FILE_PREFIX)) {
-      // Workers recognize the mount by the probe. The state directory has its own.
-      ConditionalWrites.verifyPutIfAbsent(context.store(), checkpointUri);
-    }
+    LocalJobService.writeCheckpointProbe(config, context.store());
     ElectedLeadership elected = new ElectedLeadership(config, context, controlServer, url);
     elected.startElection();
     return elected;

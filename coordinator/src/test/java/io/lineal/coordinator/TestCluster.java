@@ -101,11 +101,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   Coordinator startCoordinator(FaultyStore store) {
+    return startWithCheckpointUri(store, null);
+  }
+
+  Coordinator startWithCheckpointUri(FaultyStore store, String checkpointUri) {
     return startCoordinator(
         store,
         new CoordinatorConfig(
             getUri("state"),
-            null,
+            checkpointUri,
             ANY_PORT,
             workerSecurity,
             new CoordinatorConfig.Http(ANY_PORT, "127.0.0.1", clientSecurity, _ -> {}),

@@ -33,6 +33,7 @@ final class JobSubmitter {
 
   private final LeaderContext context;
   private final String jobRootUri;
+  private final Runnable probeWriter;
   private final Leadership leadership;
   private final JobPlanner planner;
   private final IntSupplier slotCountSupplier;
@@ -41,11 +42,13 @@ final class JobSubmitter {
   JobSubmitter(
       LeaderContext context,
       String jobRootUri,
+      Runnable probeWriter,
       Leadership leadership,
       JobPlanner planner,
       IntSupplier slotCountSupplier) {
     this.context = context;
     this.jobRootUri = jobRootUri;
+    this.probeWriter = probeWriter;
     this.leadership = leadership;
     this.planner = planner;
     this.slotCountSupplier = slotCountSupplier;
@@ -120,6 +123,7 @@ final class JobSubmitter {
             submitTime.toEpochMilli(),
             attachment.encodeText());
     Leader leader = leaderSupplier.get();
+    probeWriter.run();
     String jobId =
         leader.submitJob(
             submission,

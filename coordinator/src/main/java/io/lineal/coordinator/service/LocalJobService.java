@@ -1,5 +1,8 @@
 package io.lineal.coordinator.service;
 
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.Uris;
+import io.lineal.storage.Store;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
@@ -45,9 +48,21 @@ public final class LocalJobService implements JobService {
         new JobSubmitter(
             context,
             Objects.requireNonNullElse(config.checkpointUri(), config.stateUri()),
+            () -> writeCheckpointProbe(config, context.store()),
             leadership,
             planner,
             this::getPlanningSlotCount);
+  }
+
+  /**
+   * Workers recognize the checkpoint directory's mount by a probe, which is gone once the directory
+   * has been emptied between jobs. The state directory has its own.
+   */
+  public static void writeCheckpointProbe(CoordinatorConfig config, Store store) {
+    String uri = config.checkpointUri();
+    if (uri != null && uri.startsWith(Uris.FILE_PREFIX) && !ConditionalWrites.hasProbe(store, uri)) {
+      ConditionalWrites.verifyPutIfAbsent(store, uri);
+    }
   }
 
   @Override
