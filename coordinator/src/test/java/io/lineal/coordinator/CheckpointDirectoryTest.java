@@ -14,13 +14,15 @@ class CheckpointDirectoryTest {
   @Test
   void jobsRunAfterTheDirectoryIsEmptied() throws Exception {
     try (TestCluster cluster = new TestCluster(directory)) {
-      Coordinator leader = cluster.startWithCheckpointUri(cluster.createStore(), cluster.getUri("checkpoints"));
+      Coordinator leader =
+          cluster.startWithCheckpointUri(cluster.createStore(), cluster.getUri("checkpoints"));
       TestCluster.waitUntil("the coordinator leads", leader::isLeader);
       cluster.startWorker(cluster.createStore(), leader);
 
       Directories.deleteRecursively(directory.resolve("checkpoints"));
 
-      assertThat(TestCluster.queryRows(cluster.createClient(leader), "SELECT sum(id) FROM range(4)"))
+      assertThat(
+              TestCluster.queryRows(cluster.createClient(leader), "SELECT sum(id) FROM range(4)"))
           .containsExactly(List.of(6L));
     }
   }

@@ -60,13 +60,13 @@ class FailureTest {
   }
 
   @Test
-  void unwritableSpillDirectoryIsDiskFull() throws IOException {
+  void unwritableSpillDirectoryIsAFailedDisk() throws IOException {
     TestStage stage = new TestStage(Files.createFile(directory.resolve("file"))).setBudget(0);
 
     assertThatThrownBy(() -> stage.run(SORT))
-        .hasMessageContaining("Cannot write spill file")
+        .hasMessageContaining("Cannot write")
         .isInstanceOfSatisfying(
-            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FAILED));
   }
 
   enum Damage {

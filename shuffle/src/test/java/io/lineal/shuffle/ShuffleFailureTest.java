@@ -10,6 +10,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.core.message.WorkerMessage.FetchFailed;
 import io.lineal.core.task.TaskRange;
@@ -17,6 +18,8 @@ import io.lineal.core.type.DataType;
 import io.lineal.protocol.Listener;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
+import io.lineal.shuffle.transport.network.SegmentCopier;
+import io.lineal.shuffle.transport.store.CheckpointQueue;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,11 +32,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,6 +48,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShuffleFailureTest {
   private static final List<Integer> ALL_COLUMNS = List.of(0, 1);
   private static final TaskRange ALL_TASKS = new TaskRange(0, 6);
+
+  private static final int SLICE_TAG = 1;
 
   enum Damage {
     DELETE,
@@ -123,7 +131,8 @@ class ShuffleFailureTest {
             throw new AssertionError(e);
           }
         };
-    assertThatThrownBy(() -> fixture.checkpoints.writeCheckpoint(segments.getFirst(), truncateFile))
+    assertThatThrownBy(
+            () -> fixture.checkpoints.writeCheckpoint(segments.getFirst(), truncateFile::run))
         .isInstanceOfSatisfying(
             LinealException.class,
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE));
@@ -250,7 +259,7 @@ class ShuffleFailureTest {
     Files.createFile(node.segments.getDirectory());
     assertThatThrownBy(() -> checkRows(node, ALL_COLUMNS))
         .isInstanceOfSatisfying(
-            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FAILED));
     assertThat(node.failures).isEmpty();
   }
 
@@ -272,6 +281,129 @@ class ShuffleFailureTest {
     firstReaders.forEach(ShuffleNode::close);
     checkBroadcast(reader);
     assertThat(reader.failures).isEmpty();
+  }
+
+  @Test
+  void keepsACheckpointWhenACorruptCopyIsUploadedAgain() throws IOException {
+    checkpointSegments(null);
+    Damage.FLIP_BIT.damageFile(segments.getFirst().getFile());
+
+    assertThatThrownBy(() -> fixture.checkpoints.writeCheckpoint(segments.getFirst(), () -> {}))
+        .isInstanceOf(LinealException.class);
+
+    assertThat(checkRows(reader, ALL_COLUMNS)).isEqualTo(3);
+  }
+
+  @Test
+  @Timeout(30)
+  void reportsAnUnreadableLocalSegmentAsAWaitAndReadsItOnceItRecovers() throws Exception {
+    Path file = segments.getFirst().getFile();
+    Path original = Files.move(file, directory.resolve("original"));
+    Files.createSymbolicLink(file, file);
+    try (ShuffleInput input =
+        fixture.openInput(writer, ALL_TASKS, new TaskRange(0, 1), ALL_COLUMNS)) {
+      awaitSilentWait(input, writer.address, Duration.ofMillis(100));
+      Files.move(original, file, StandardCopyOption.ATOMIC_MOVE);
+
+      assertThat(fixture.readRows(input, 0, ALL_COLUMNS))
+          .isEqualTo(fixture.getExpectedRows(_ -> true, ALL_COLUMNS));
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void countsASourceThatAlwaysFailsWithinItsResponseAsSilent() throws Exception {
+    try (Listener failing =
+        Listener.startListening(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            TransportSecurity.NONE,
+            connection -> {
+              connection.receiveFrame(1 << 20);
+              connection.getOutput().writeByte(SLICE_TAG);
+              connection.getOutput().flush();
+            })) {
+      fixture.listSegment(segments.getFirst().getId(), getAddress(failing), false);
+      try (ShuffleInput input =
+          fixture.openInput(reader, new TaskRange(0, 2), new TaskRange(0, 1), ALL_COLUMNS)) {
+        awaitSilentWait(input, getAddress(failing), Duration.ofSeconds(1));
+      }
+    }
+  }
+
+  @Test
+  @Timeout(25)
+  void returnsFromAPausedRelayToTheOwnerBeforeTheConnectionTimeout() {
+    try (Listener paused = startPausedServer(new CountDownLatch(1))) {
+      // The first reader, which names the paused server as its address, becomes the first relay.
+      SegmentCopier.copySegments(
+          reader.environment.client(),
+          fixture.startNode().segments,
+          writer.address,
+          segments.stream().map(LocalSegment::getId).toList(),
+          getAddress(paused),
+          () -> Duration.ofMinutes(1));
+      Stream.generate(fixture::startNode).limit(3).forEach(this::checkBroadcast);
+
+      checkBroadcast(reader);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void failsTheUploadsOfADiskThatDoesNotAnswer() throws Exception {
+    Path file = segments.getFirst().getFile();
+    Files.delete(file);
+    // Opening a FIFO blocks until it has a writer.
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    BlockingQueue<WorkerMessage> reports = new LinkedBlockingQueue<>();
+    CheckpointQueue queue = new CheckpointQueue(1, writer.segments, Duration.ofMillis(200));
+
+    segments.forEach(
+        segment ->
+            queue.addRequest(segment.getId(), fixture.checkpoints, () -> {}, true, reports::add));
+
+    for (LocalSegment segment : segments) {
+      WorkerMessage.CheckpointFailed failure = (WorkerMessage.CheckpointFailed) reports.take();
+      assertThat(failure.segment()).isEqualTo(segment.getId());
+      assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FAILED);
+    }
+    Files.newOutputStream(file).close();
+  }
+
+  @Test
+  @Timeout(30)
+  void repeatsAFailedDeletionOfASegment() throws Exception {
+    // No file below a symbolic link loop can be deleted, even by root.
+    Path segmentDirectory = writer.segments.getDirectory();
+    Path moved = Files.move(segmentDirectory, directory.resolve("moved"));
+    Files.createSymbolicLink(segmentDirectory, segmentDirectory);
+    LocalSegment marker = writeSegment(reader, new TaskRange(0, 2));
+    writer.segments.deleteSegment(segments.getFirst().getId());
+    // Deletions run in order, so this one shows that the first has been tried.
+    reader.segments.deleteSegment(marker.getId());
+    waitUntilDeleted(marker.getFile());
+
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("link"), moved),
+        segmentDirectory,
+        StandardCopyOption.ATOMIC_MOVE);
+
+    waitUntilDeleted(segments.getFirst().getFile());
+  }
+
+  private static void waitUntilDeleted(Path file) throws InterruptedException {
+    while (Files.exists(file)) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static void awaitSilentWait(ShuffleInput input, WorkerAddress source, Duration silence)
+      throws InterruptedException {
+    while (!input
+        .listWaits(1, silence)
+        .contains(new BatchProgress.SourceWait(1, source.workerId(), 1, true))) {
+      Thread.sleep(10);
+    }
   }
 
   private LocalSegment writeSegment(ShuffleNode node, TaskRange tasks) {

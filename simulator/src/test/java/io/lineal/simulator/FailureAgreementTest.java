@@ -38,6 +38,24 @@ class FailureAgreementTest {
     CORRUPT_READS
   }
 
+  @ParameterizedTest
+  @CsvSource({"never, 20000, RUNNING", "never, 120000, FAILED", "auto, 120000, RUNNING"})
+  void fullDisksFailAJobOnlyIfNothingCanFreeThem(
+      String checkpoint, long fullMillis, JobState expected) {
+    ManualCluster cluster = new ManualCluster(2);
+    cluster.submitJob(createSingleTask().setSetting("checkpoint", checkpoint));
+
+    for (long millis = 0; millis < fullMillis; millis += 1000) {
+      List.copyOf(cluster.assignments)
+          .forEach(batch -> cluster.reportFailure(batch, ErrorCode.DISK_FULL));
+      cluster.advanceTime(1000);
+    }
+
+    assertThat(cluster.getStatus().state()).isEqualTo(expected);
+    assertThat(cluster.getStatus().errorCode())
+        .isEqualTo(expected == JobState.FAILED ? ErrorCode.DISK_FULL : null);
+  }
+
   private static void injectFault(Fault fault, SimulatedWorker worker) {
     switch (fault) {
       case BAD_CREDENTIALS -> worker.failStoreRequests(ErrorCode.ACCESS_DENIED, FOREVER_MILLIS);

@@ -29,7 +29,8 @@ public interface Store extends RangeReader {
 
   /**
    * Like {@link #putObject}, for an object that may have any of several new URIs, and returns the
-   * one that it got. A store prefers the first, and takes another if that server is busy.
+   * one that it got. A store prefers the first, and takes another if that server is busy. A job's
+   * data files and checkpoints are written this way, and never use the space reserved for the log.
    */
   default String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
     putObject(candidateUris.getFirst(), content);

@@ -101,6 +101,10 @@ class FileStoreTest extends StoreContract {
             LinealException.class,
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.STORE_UNAVAILABLE))
         .hasMessageContaining("add space");
+    assertThatThrownBy(
+            () -> fullStore.putEquivalentObject(List.of(root + "/p=1/small"), wrapText("x")))
+        .hasMessageContaining("add space");
+    assertThat(fullStore.listDirectory(root).directoryUris()).isEmpty();
     fullStore.putObject(root + "/heartbeat", wrapText("x"));
     assertThat(fullStore.putIfAbsent(root + "/log-entry", content)).isTrue();
     assertThat(fullStore.listObjects(root))

@@ -22,6 +22,7 @@ import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
+import io.lineal.execution.runtime.SharedValue;
 import io.lineal.execution.runtime.SpillFile;
 import io.lineal.format.DataFileWriter;
 import io.lineal.format.output.RemovalSink;
@@ -29,15 +30,18 @@ import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.JobExchange;
+import io.lineal.storage.file.Deletions;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +61,8 @@ final class BatchExecution {
 
   /** The pages that operators have handled. A batch that waits for its input counts none. */
   private final AtomicLong stepCount = new AtomicLong();
+
+  private final UserCodeWatchdog watchdog = new UserCodeWatchdog();
 
   private volatile @Nullable Thread thread;
   private volatile boolean cancelled;
@@ -90,15 +96,29 @@ final class BatchExecution {
     return command.immediate();
   }
 
-  /** Returns null unless it is running. Any thread may call this. */
-  @Nullable BatchProgress findProgress(Duration heartbeatInterval) {
+  /**
+   * Returns null unless it is running. Any thread may call this.
+   *
+   * @param batches the worker's batches, one of which may read an input that this one shares
+   */
+  @Nullable BatchProgress findProgress(
+      Duration heartbeatInterval, Collection<BatchExecution> batches) {
     Thread running = thread;
     if (running == null) {
       return null;
     }
     long cpuNanos = Math.max(0, resources.cpuClock().getThreadNanos(running) - startCpuNanos);
+    Thread awaited = SharedValue.findAwaitedThread(running);
+    BatchExecution reader =
+        batches.stream()
+            .filter(batch -> awaited != null && awaited.equals(batch.thread))
+            .findAny()
+            .orElse(this);
     return new BatchProgress(
-        getId().executionId(), cpuNanos, stepCount.get(), inputs.listWaits(heartbeatInterval));
+        getId().executionId(),
+        cpuNanos,
+        stepCount.get(),
+        reader.inputs.listWaits(heartbeatInterval));
   }
 
   /** Returns whether it has its shuffle input and is blocked. Any thread may call this. */
@@ -109,6 +129,7 @@ final class BatchExecution {
 
   void cancelBatch() {
     cancelled = true;
+    watchdog.recordCancellation();
   }
 
   boolean isCancelled() {
@@ -129,13 +150,30 @@ final class BatchExecution {
    *
    * @param slotRelease is run early if the batch has nothing left to do but wait for the store
    */
-  BatchOutcome runBatch(Runnable slotRelease) {
+  void runBatch(Runnable slotRelease, Consumer<BatchOutcome> outcomeListener) {
+    watchdog.startWatching(() -> outcomeListener.accept(createAbandonedOutcome()));
+    BatchOutcome outcome = computeOutcome(slotRelease);
+    if (watchdog.stopWatching()) {
+      outcomeListener.accept(outcome);
+    }
+  }
+
+  private BatchOutcome createAbandonedOutcome() {
+    String message = "A user function has not returned since the batch was cancelled";
+    LOG.log(Level.WARNING, message + "; its thread keeps running without a slot: " + getId());
+    return new BatchOutcome(
+        new WorkerMessage.BatchFailed(getId(), ErrorCode.CANCELLED, message, BatchMetrics.ZERO),
+        null);
+  }
+
+  private BatchOutcome computeOutcome(Runnable slotRelease) {
     startNanos = System.nanoTime();
     startCpuNanos = resources.cpuClock().getThreadNanos();
     thread = Thread.currentThread();
     resources.cpuClock().startBatch(getId().stage().jobId());
     try (inputs) {
       checkNotCancelled();
+      resources.directory().restoreLock();
       mountCheck.checkMount();
       if (stage.getPlan().output() instanceof StageOutput.TableWrite write) {
         mountCheck.checkTableMount(write.target(), getId().stage().jobId());
@@ -145,11 +183,20 @@ final class BatchExecution {
     } catch (Throwable e) {
       return new BatchOutcome(createFailureReport(e), null);
     } finally {
+      releaseResources();
+    }
+  }
+
+  /** Never throws, because a batch without an outcome would keep its slot. */
+  private void releaseResources() {
+    try {
       resources.cpuClock().finishBatch();
       stage.releaseReference();
       if (spillDirectory != null) {
-        DataDirectory.deleteTree(spillDirectory);
+        Deletions.deleteTree(spillDirectory);
       }
+    } catch (RuntimeException | Error e) {
+      LOG.log(Level.ERROR, "Cannot release the resources of batch " + getId(), e);
     }
   }
 

@@ -10,6 +10,7 @@ import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import io.lineal.shuffle.api.JobExchange;
 import io.lineal.storage.PinnedObjects;
+import io.lineal.storage.file.Deletions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,7 +152,7 @@ final class JobState {
       if (registry != null) {
         registry.close();
       }
-      DataDirectory.deleteTree(directory);
+      Deletions.deleteTree(directory);
     }
   }
 }

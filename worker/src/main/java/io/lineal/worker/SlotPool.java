@@ -68,7 +68,7 @@ final class SlotPool {
 
   List<BatchProgress> listProgress(Duration heartbeatInterval) {
     return batches.values().stream()
-        .map(batch -> batch.findProgress(heartbeatInterval))
+        .map(batch -> batch.findProgress(heartbeatInterval, batches.values()))
         .filter(Objects::nonNull)
         .toList();
   }
@@ -131,6 +131,8 @@ final class SlotPool {
   private void startBatch(BatchExecution batch) {
     threads.execute(
         () ->
-            outcomeListener.accept(batch, batch.runBatch(() -> slotReleaseListener.accept(batch))));
+            batch.runBatch(
+                () -> slotReleaseListener.accept(batch),
+                outcome -> outcomeListener.accept(batch, outcome)));
   }
 }

@@ -11,7 +11,6 @@ import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.Store;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -40,7 +39,7 @@ public final class Worker implements AutoCloseable {
 
   private Worker(WorkerConfig config, Store store) {
     this.config = config;
-    Path directory = DataDirectory.createDirectory(config.dataDirectory(), workerId);
+    DataDirectory directory = new DataDirectory(config.dataDirectory());
     MemoryPlan memory = new MemoryPlan(config.memoryBytes(), config.getSlotCount());
     Exchange exchange =
         new Exchange(
@@ -48,12 +47,12 @@ public final class Worker implements AutoCloseable {
                 workerId,
                 config.bindAddress(),
                 config.security(),
-                directory,
+                directory.getPath(),
                 config.getSlotCount(),
                 memory.getFetchBudget(),
                 memory.getPrefetchBudget()),
             store);
-    resources = new WorkerResources(store, exchange, memory, new CpuClock());
+    resources = new WorkerResources(store, exchange, memory, new CpuClock(), directory);
     state = new WorkerState(config, resources, shutdownSignal::countDown);
     session = new LeaderSession(this::resolveAddress, state, exchange);
     link =
@@ -143,7 +142,7 @@ public final class Worker implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     resources.exchange().close();
-    DataDirectory.deleteTree(resources.exchange().getDirectory());
+    resources.directory().close();
     shutdownSignal.countDown();
   }
 

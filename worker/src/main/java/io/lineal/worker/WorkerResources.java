@@ -4,4 +4,9 @@ import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.Store;
 
 /** The services of a worker that its jobs and batches share. */
-record WorkerResources(Store store, Exchange exchange, MemoryPlan memory, CpuClock cpuClock) {}
+record WorkerResources(
+    Store store,
+    Exchange exchange,
+    MemoryPlan memory,
+    CpuClock cpuClock,
+    DataDirectory directory) {}

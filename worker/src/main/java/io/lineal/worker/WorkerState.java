@@ -243,10 +243,7 @@ final class WorkerState {
         endedJobIds.removeFirst();
       }
     }
-
-    if (jobs.isEmpty()) {
-      resources.exchange().forgetInactivePeers();
-    }
+    resources.exchange().forgetInactivePeers();
   }
 
   private StageExchange getStageExchange(StageAttempt stage) {

@@ -16,6 +16,7 @@ import io.lineal.core.message.WorkerMessage.BatchFailed;
 import io.lineal.core.message.WorkerMessage.BatchSucceeded;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
@@ -31,14 +32,21 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.Directories;
+import io.lineal.storage.file.LockedDirectory;
 import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,6 +66,19 @@ class WorkerTest {
   private static final StageAttempt ENDLESS = new StageAttempt("job", 3, 1);
 
   private static final StageAttempt WRITER = new StageAttempt("job", 4, 1);
+
+  private static final StageAttempt JOINER = new StageAttempt("job", 5, 1);
+
+  /** Locks a file until its standard input ends. */
+  static final class LockHolder {
+    public static void main(String[] arguments) throws IOException {
+      try (RandomAccessFile file = new RandomAccessFile(arguments[0], "rw");
+          FileLock _ = file.getChannel().lock()) {
+        System.out.println("locked");
+        System.in.readAllBytes();
+      }
+    }
+  }
 
   @TempDir Path directory;
   private final Semaphore uploadPermit = new Semaphore(1);
@@ -83,6 +104,24 @@ class WorkerTest {
             createGatedStore());
     address = leader.becomeLeader(1).address();
     startJob(Settings.DEFAULT);
+  }
+
+  @Test
+  void reportsTheWaitOfEveryBatchThatSharesAnUnreadableBroadcast() throws Exception {
+    listSegment(
+        new BatchId(PRODUCER, new ExecutionId(1, 99), new TaskRange(0, TASK_COUNT)),
+        new WorkerAddress("previous", address.host(), address.port()),
+        false);
+    Set<ExecutionId> unreported = new HashSet<>();
+    unreported.add(startBatch(JOINER, false).executionId());
+    unreported.add(startBatch(JOINER, true).executionId());
+
+    while (!unreported.isEmpty()) {
+      BatchProgress progress = leader.receiveProgress();
+      if (progress.waits().contains(new BatchProgress.SourceWait(1, "previous", 1, true))) {
+        unreported.remove(progress.executionId());
+      }
+    }
   }
 
   /** Returns a store whose uploads wait while the test holds {@code uploadPermit}. */
@@ -312,9 +351,10 @@ class WorkerTest {
 
   @Test
   void recoversAfterItsDirectoryIsDeleted() throws Exception {
-    DataDirectory.deleteTree(dataDirectory);
+    Directories.deleteRecursively(dataDirectory);
     runProducer();
     assertThat(listFiles()).hasSize(1);
+    assertThat(listFiles().getFirst().resolveSibling(LockedDirectory.LOCK_FILE)).exists();
   }
 
   @Test
@@ -322,12 +362,32 @@ class WorkerTest {
     runProducer();
     List<Path> expected = new ArrayList<>(listFiles());
     expected.add(Files.createFile(dataDirectory.resolve("notes.segment")));
-    // This process started after time 1, so it has only reused the id of the directory's owner.
-    Path abandoned =
-        Files.createDirectory(
-            dataDirectory.resolve("lineal-worker-" + ProcessHandle.current().pid() + "-1-a"));
+    Path abandoned = Files.createDirectory(dataDirectory.resolve("lineal-worker-1-1-a"));
     Files.createFile(abandoned.resolve("1.segment"));
-    DataDirectory.createDirectory(dataDirectory, "b");
+    Files.createFile(abandoned.resolve(LockedDirectory.LOCK_FILE));
+    // Its name has no process id that exists here, as for a worker in another container.
+    Path live = Files.createDirectory(dataDirectory.resolve("lineal-worker-999999999-1-b"));
+    expected.add(Files.createFile(live.resolve("1.segment")));
+    Process owner =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                Path.of(
+                        LockHolder.class
+                            .getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toURI())
+                    .toString(),
+                LockHolder.class.getName(),
+                live.resolve(LockedDirectory.LOCK_FILE).toString())
+            .start();
+    try {
+      assertThat(owner.inputReader().readLine()).isEqualTo("locked");
+      new DataDirectory(dataDirectory).close();
+    } finally {
+      owner.destroyForcibly();
+    }
     assertThat(listFiles()).containsExactlyInAnyOrderElementsOf(expected);
   }
 
@@ -376,7 +436,18 @@ class WorkerTest {
                 4,
                 new PlanNode.Range(0, 1, ROW_COUNT, TYPES),
                 List.of(),
-                new StageOutput.Result(List.of(new Field("id", DataType.BIGINT)))));
+                new StageOutput.Result(List.of(new Field("id", DataType.BIGINT)))),
+            createStage(
+                5,
+                new PlanNode.Join(
+                    new PlanNode.Range(0, 1, ROW_COUNT, TYPES),
+                    new PlanNode.BroadcastRead(1, List.of(0), TYPES),
+                    JoinType.INNER,
+                    List.of(new PlanNode.JoinKey(0, 0, false)),
+                    null,
+                    List.of(0),
+                    TYPES),
+                List.of(new StageInput(1, true, true))));
     return new JobPlan("", stages, settings, 0, List.of());
   }
 
@@ -409,7 +480,7 @@ class WorkerTest {
         new CoordinatorMessage.RunBatch(
             id,
             1,
-            stage.equals(CONSUMER) ? List.of(PRODUCER) : List.of(),
+            stage.equals(CONSUMER) || stage.equals(JOINER) ? List.of(PRODUCER) : List.of(),
             null,
             stage.equals(WRITER) ? Uris.convertToUri(directory.resolve("result")) : null,
             immediate));
@@ -460,6 +531,7 @@ class WorkerTest {
     return Stream.of(dataDirectory.toFile().listFiles())
         .flatMap(child -> child.isDirectory() ? Stream.of(child.listFiles()) : Stream.of(child))
         .map(File::toPath)
+        .filter(file -> !file.endsWith(LockedDirectory.LOCK_FILE))
         .toList();
   }
 

@@ -10,7 +10,6 @@ import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
 import io.lineal.protocol.TransportSecurity;
-import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.format.write.SegmentWriter;
 import io.lineal.shuffle.format.write.ShuffleOutput;
@@ -24,6 +23,7 @@ import io.lineal.shuffle.transport.store.Checkpoints;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.shuffle.transport.store.LocalSegments;
 import io.lineal.storage.Stores;
+import io.lineal.storage.file.Deletions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,7 +110,7 @@ public class ShuffleBenchmark {
   @TearDown
   public void deleteSegments() throws IOException {
     try (Stream<Path> files = Files.list(segments.getDirectory())) {
-      files.forEach(SegmentFile::deleteFile);
+      files.forEach(Deletions::deleteTree);
     }
     Files.delete(segments.getDirectory());
   }

@@ -1,8 +1,5 @@
 package io.lineal.coordinator.service;
 
-import io.lineal.storage.ConditionalWrites;
-import io.lineal.storage.Uris;
-import io.lineal.storage.Store;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
@@ -18,6 +15,9 @@ import io.lineal.coordinator.leader.Leadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -60,7 +60,9 @@ public final class LocalJobService implements JobService {
    */
   public static void writeCheckpointProbe(CoordinatorConfig config, Store store) {
     String uri = config.checkpointUri();
-    if (uri != null && uri.startsWith(Uris.FILE_PREFIX) && !ConditionalWrites.hasProbe(store, uri)) {
+    if (uri != null
+        && uri.startsWith(Uris.FILE_PREFIX)
+        && !ConditionalWrites.hasProbe(store, uri)) {
       ConditionalWrites.verifyPutIfAbsent(store, uri);
     }
   }

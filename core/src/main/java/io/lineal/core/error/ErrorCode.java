@@ -39,7 +39,8 @@ public enum ErrorCode {
   DISK_FULL(Category.TRANSIENT),
   DISK_FAILED(Category.TRANSIENT),
   OUT_OF_MEMORY(Category.TRANSIENT),
-  INTERNAL(Category.TRANSIENT);
+  INTERNAL(Category.TRANSIENT),
+  TOO_MANY_OPEN_FILES(Category.TRANSIENT);
 
   /** Only a TRANSIENT failure of a batch is retried. */
   public enum Category {

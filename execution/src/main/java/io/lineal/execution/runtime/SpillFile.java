@@ -1,5 +1,6 @@
 package io.lineal.execution.runtime;
 
+import io.lineal.core.DiskSpace;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.PageCodec;
@@ -61,15 +62,12 @@ public final class SpillFile implements PageFile {
     long offset = pageOffsets[pageCount];
     try {
       ByteBuffer bytes = ByteBuffer.wrap(buffer.getBytes(), 0, buffer.getSize());
+      DiskSpace.checkTemporaryWrite(path, buffer.getSize());
       while (bytes.hasRemaining()) {
         openChannel().write(bytes, offset + bytes.position());
       }
     } catch (IOException e) {
-      throw createFailure(
-          ErrorCode.DISK_FULL,
-          "write",
-          e,
-          "Free disk space on the worker, or raise shuffle.partitions");
+      throw createWriteFailure(e);
     }
     if (++pageCount == pageOffsets.length) {
       pageOffsets = Arrays.copyOf(pageOffsets, 2 * pageCount);
@@ -94,7 +92,7 @@ public final class SpillFile implements PageFile {
       }
       return PageCodec.decodePage(buffer.getBytes(), 0, length);
     } catch (IOException | CorruptFrameException e) {
-      throw createFailure(ErrorCode.DISK_FAILED, "read", e, "Check the worker's disk");
+      throw createFailure("read", e);
     }
   }
 
@@ -113,7 +111,7 @@ public final class SpillFile implements PageFile {
     try {
       closeChannel();
     } catch (IOException e) {
-      throw createFailure(ErrorCode.DISK_FULL, "close", e, "Free disk space on the worker");
+      throw createWriteFailure(e);
     }
   }
 
@@ -126,7 +124,7 @@ public final class SpillFile implements PageFile {
         Files.deleteIfExists(path);
       }
     } catch (IOException e) {
-      throw createFailure(ErrorCode.DISK_FAILED, "delete", e, "Check the worker's disk");
+      throw createFailure("delete", e);
     }
   }
 
@@ -149,10 +147,16 @@ public final class SpillFile implements PageFile {
   }
 
   /** Cancellation can interrupt the thread, which fails the I/O; it is then reported as such. */
-  private LinealException createFailure(
-      ErrorCode code, String verb, Exception cause, String remedy) {
+  private LinealException createWriteFailure(IOException cause) {
+    context.checkCancelled();
+    return DiskSpace.createWriteFailure(path, cause);
+  }
+
+  private LinealException createFailure(String verb, Exception cause) {
     context.checkCancelled();
     return new LinealException(
-        code, "Cannot %s spill file %s: %s. %s".formatted(verb, path, cause, remedy), cause);
+        ErrorCode.DISK_FAILED,
+        "Cannot %s spill file %s: %s. Check the worker's disk".formatted(verb, path, cause),
+        cause);
   }
 }

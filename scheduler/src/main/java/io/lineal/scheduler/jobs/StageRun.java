@@ -70,6 +70,7 @@ public final class StageRun {
   private final RetryCounts interruptionCounts;
 
   private boolean interruptedSinceSuccess;
+  private @Nullable Long diskFullSinceMillis;
 
   /** Derives the pending tasks from the durable state. */
   public StageRun(SchedulerConfig config, WorkerPool workers, JobRun job, StageState stage) {
@@ -144,8 +145,17 @@ public final class StageRun {
     interruptedSinceSuccess = true;
   }
 
+  /** Returns for how long batches have met full disks without an accepted task in between. */
+  public long recordFullDisk(long nowMillis) {
+    if (diskFullSinceMillis == null) {
+      diskFullSinceMillis = nowMillis;
+    }
+    return nowMillis - diskFullSinceMillis;
+  }
+
   public void resetRetryCounts(TaskRange acceptedTasks) {
     failureCounts.resetCounts(acceptedTasks);
+    diskFullSinceMillis = null;
     crashCounts.resetCounts(acceptedTasks);
     interruptionCounts.resetCounts(acceptedTasks);
     interruptedSinceSuccess = false;

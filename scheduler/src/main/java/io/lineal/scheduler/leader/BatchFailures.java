@@ -5,7 +5,9 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
@@ -26,6 +28,7 @@ import java.util.Set;
  */
 final class BatchFailures {
   private static final int MAX_FAILURE_COUNT = 4;
+  private static final long FULL_DISK_TIMEOUT_MILLIS = 30_000;
 
   /** The errors that follow from the plan and the rows alone, and so are the same on any worker. */
   private static final Set<ErrorCode> WORKER_INDEPENDENT_CODES =
@@ -39,6 +42,7 @@ final class BatchFailures {
           ErrorCode.MERGE_CARDINALITY_VIOLATION,
           ErrorCode.SUBQUERY_MULTIPLE_ROWS);
 
+  private final Timers timers;
   private final WorkerPool workers;
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
@@ -49,6 +53,7 @@ final class BatchFailures {
   private final Backoffs backoffs;
 
   BatchFailures(
+      Timers timers,
       WorkerPool workers,
       RunningJobs jobs,
       ReplicaMap replicas,
@@ -57,6 +62,7 @@ final class BatchFailures {
       JobLifecycle lifecycle,
       Membership membership,
       Backoffs backoffs) {
+    this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
     this.replicas = replicas;
@@ -111,13 +117,28 @@ final class BatchFailures {
       run.job.exclusions.tryExcludeWorker(worker, code + ": " + message);
     }
     switch (code) {
-      case DISK_FULL -> replicas.markDiskFull(worker);
-      case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE -> {}
+      case DISK_FULL -> handleFullDisk(run, worker, batch.tasks(), description);
+      case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE, TOO_MANY_OPEN_FILES -> {}
       default -> {
         if (transientFailure) {
           countFailure(run, batch.tasks(), code, description);
         }
       }
+    }
+  }
+
+  /** Waits for space as long as a checkpoint or the end of another job can free some. */
+  private void handleFullDisk(StageRun run, Worker worker, TaskRange tasks, String description) {
+    replicas.markDiskFull(worker);
+    if (run.job.checkpointMode == Settings.CheckpointMode.NEVER
+        && jobs.getCount() == 1
+        && run.failures.hasQuorum(tasks, ErrorCode.DISK_FULL)
+        && run.recordFullDisk(timers.getNowMillis()) >= FULL_DISK_TIMEOUT_MILLIS) {
+      lifecycle.stopJob(
+          run.job,
+          ErrorCode.DISK_FULL,
+          "The workers' disks have been full for %d s, and checkpoint=never keeps segments from moving to the store; the last time, %s"
+              .formatted(FULL_DISK_TIMEOUT_MILLIS / 1000, description));
     }
   }
 

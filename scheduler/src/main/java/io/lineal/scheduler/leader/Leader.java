@@ -151,7 +151,7 @@ public final class Leader {
             rollbacks);
     failures =
         new BatchFailures(
-            workers, jobs, replicas, reports, slowSources, lifecycle, membership, backoffs);
+            timers, workers, jobs, replicas, reports, slowSources, lifecycle, membership, backoffs);
     reviewTimeMillis = nowMillis;
     retention.resumeRetention();
     cleanup.resumeCleanup();

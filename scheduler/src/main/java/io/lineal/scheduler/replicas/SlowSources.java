@@ -390,6 +390,8 @@ public final class SlowSources {
     if (!bypassed) {
       readerCounts.entrySet().stream()
           .filter(entry -> !replicas.getWorker(entry.getKey().worker()).isUploading())
+          .filter(
+              entry -> !listSegments(entry.getKey().producer(), entry.getKey().worker()).isEmpty())
           .max(Map.Entry.comparingByValue())
           .ifPresent(entry -> giveUpSource(entry.getKey()));
     }

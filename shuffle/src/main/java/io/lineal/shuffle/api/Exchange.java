@@ -1,5 +1,6 @@
 package io.lineal.shuffle.api;
 
+import io.lineal.core.DiskSpace;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -9,7 +10,6 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.protocol.Addresses;
 import io.lineal.protocol.TransportSecurity;
-import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.routing.SlotLoad;
 import io.lineal.shuffle.routing.TransferCost;
@@ -142,7 +142,7 @@ public final class Exchange implements AutoCloseable {
 
   /** Returns the failure of a batch that cannot write to a path of {@link #allocatePath}. */
   public LinealException createWriteFailure(IOException cause) {
-    return SegmentFile.createWriteFailure(config.directory(), cause);
+    return DiskSpace.createWriteFailure(config.directory(), cause);
   }
 
   /** Closes the connections that have been idle for minutes; the others serve the next job. */

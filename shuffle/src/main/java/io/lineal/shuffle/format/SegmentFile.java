@@ -1,55 +1,31 @@
 package io.lineal.shuffle.format;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
+import io.lineal.core.DiskSpace;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** An open file of shuffle frames on this worker's disk. */
-public record SegmentFile(FileChannel channel) implements SegmentBytes, Closeable {
-  private static final System.Logger LOG = System.getLogger(SegmentFile.class.getName());
-
+public record SegmentFile(Path path, FileChannel channel) implements SegmentBytes, Closeable {
   /** Small enough that the bytes are still in the CPU cache when they are verified and copied. */
   public static final int EXTENT_BYTES = 256 << 10;
 
   public static SegmentFile openFile(Path file) throws IOException {
-    return new SegmentFile(FileChannel.open(file));
+    return new SegmentFile(file, FileChannel.open(file));
   }
 
   public static SegmentFile createFile(Path file) throws IOException {
     return new SegmentFile(
+        file,
         FileChannel.open(
             file,
             StandardOpenOption.CREATE_NEW,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE));
-  }
-
-  /** Deletes a file. A failure is only logged, because nothing depends on the deletion. */
-  public static void deleteFile(Path file) {
-    try {
-      Files.deleteIfExists(file);
-    } catch (IOException e) {
-      LOG.log(System.Logger.Level.WARNING, "Cannot delete " + file + ": " + e);
-    }
-  }
-
-  /**
-   * Returns the failure of a batch that cannot write to its worker's disk; another worker retries
-   * it.
-   */
-  public static LinealException createWriteFailure(Path file, IOException cause) {
-    return new LinealException(
-        ErrorCode.DISK_FULL,
-        "Cannot write %s: %s. Check the free space of the worker's data directory"
-            .formatted(file, cause),
-        cause);
   }
 
   @Override
@@ -63,6 +39,7 @@ public record SegmentFile(FileChannel channel) implements SegmentBytes, Closeabl
   }
 
   public void writeBytes(long offset, byte[] bytes, int start, int length) throws IOException {
+    DiskSpace.checkTemporaryWrite(path, length);
     int written = 0;
     while (written < length) {
       // The JDK keeps a direct buffer of the largest write per thread, so writes are bounded.

@@ -246,7 +246,7 @@ public final class SimulatedWorker {
   @Nullable ErrorCode findLocalFailure(BatchId id, boolean usesStore) {
     ErrorCode code = null;
     if (areDescriptorsExhausted()) {
-      code = usesStore ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.DISK_FULL;
+      code = usesStore ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.TOO_MANY_OPEN_FILES;
     } else if (usesStore && world.loop.getNowMillis() < storeFailureUntilMillis) {
       code = storeFailureCode;
     }

@@ -1,7 +1,7 @@
 package io.lineal.storage.file;
 
+import io.lineal.core.DiskSpace;
 import io.lineal.storage.Uris;
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -66,6 +66,10 @@ public final class AtomicFiles {
       Predicate<Path> isPrivate)
       throws IOException {
     Path directory = Objects.requireNonNull(target.getParent());
+    // Also before the write, because a refused one would leave its new directories.
+    if (minFreeBytes > 0) {
+      DiskSpace.checkFreeSpace(findExistingAncestor(directory).toFile(), minFreeBytes);
+    }
     createDirectories(directory, isPrivate);
     String suffix = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     Path temporaryFile = directory.resolve(".lineal-" + suffix + ".tmp");
@@ -73,7 +77,7 @@ public final class AtomicFiles {
     try {
       writeAndSync(temporaryFile, content, isPrivate.test(target));
       // After the write, so that concurrent writers cannot count the same free space.
-      checkFreeSpace(directory.toFile(), minFreeBytes);
+      DiskSpace.checkFreeSpace(directory.toFile(), minFreeBytes);
       if (replace) {
         Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
       } else {
@@ -87,15 +91,9 @@ public final class AtomicFiles {
     return created;
   }
 
-  /** A total size of 0 means that the file system does not report its sizes. */
-  private static void checkFreeSpace(File directory, long minFreeBytes) throws IOException {
-    if (minFreeBytes > 0
-        && directory.getUsableSpace() < minFreeBytes
-        && directory.getTotalSpace() > 0) {
-      throw new IOException(
-          "The file system has less than %d MiB free; add space or delete files"
-              .formatted(minFreeBytes >> 20));
-    }
+  private static Path findExistingAncestor(Path path) {
+    Path parent = path.getParent();
+    return parent == null || Files.exists(path) ? path : findExistingAncestor(parent);
   }
 
   private static boolean createLink(Path link, Path existingFile) throws IOException {

@@ -1,6 +1,7 @@
 package io.lineal.storage.file;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -8,6 +9,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /** Operations on local directories. */
@@ -40,15 +43,24 @@ public final class Directories {
     }
   }
 
+  /** Returns no entries for a missing directory. */
+  public static List<Path> listChildren(Path directory) throws IOException {
+    List<Path> children = new ArrayList<>();
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
+      stream.forEach(children::add);
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+    return children;
+  }
+
   /** Follows no symbolic link, and ignores files that are missing or deleted concurrently. */
   public static void deleteRecursively(Path path) throws IOException {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-      try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
-        for (Path child : children) {
-          deleteRecursively(child);
-        }
-      } catch (NoSuchFileException _) {
-        return;
+      for (Path child : listChildren(path)) {
+        deleteRecursively(child);
       }
     }
     Files.deleteIfExists(path);

@@ -1,5 +1,6 @@
 package io.lineal.storage.file;
 
+import io.lineal.core.DiskSpace;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -28,9 +28,9 @@ public final class FileStore implements Store {
   /** The JDK copies a heap buffer through a cached direct buffer as large as the transfer. */
   static final int TRANSFER_BYTES = 256 << 10;
 
-  private static final long DEFAULT_RESERVED_BYTES = 32L << 20;
-
-  /** A smaller object, such as a heartbeat or a version hint, may use the reserved space. */
+  /**
+   * A smaller control object, such as a heartbeat or a version hint, may use the reserved space.
+   */
   private static final long MIN_BULK_OBJECT_BYTES = 16 << 10;
 
   private final StoreMetrics metrics;
@@ -38,13 +38,10 @@ public final class FileStore implements Store {
   private final Set<Path> privateDirectories = new CopyOnWriteArraySet<>();
 
   public FileStore(StoreMetrics metrics) {
-    this(metrics, DEFAULT_RESERVED_BYTES);
+    this(metrics, DiskSpace.RESERVED_BYTES);
   }
 
-  /**
-   * Data files and checkpoints must leave {@code reservedBytes} free for the job log. A job that
-   * filled the file system could not log its end, which must precede the deletion of its files.
-   */
+  /** Data files and checkpoints must leave {@code reservedBytes} free for the job log. */
   public FileStore(StoreMetrics metrics, long reservedBytes) {
     this.metrics = metrics;
     this.reservedBytes = reservedBytes;
@@ -85,12 +82,19 @@ public final class FileStore implements Store {
 
   @Override
   public void putObject(String uri, List<ByteBuffer> content) {
-    writeFile(uri, content, true);
+    writeFile(uri, content, true, sumBytes(content) < MIN_BULK_OBJECT_BYTES ? 0 : reservedBytes);
+  }
+
+  /** A job writes any number of such objects, so even the smallest leaves the reserved space. */
+  @Override
+  public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
+    writeFile(candidateUris.getFirst(), content, true, reservedBytes);
+    return candidateUris.getFirst();
   }
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    return writeFile(uri, List.of(ByteBuffer.wrap(content)), false);
+    return writeFile(uri, List.of(ByteBuffer.wrap(content)), false, 0);
   }
 
   @Override
@@ -184,15 +188,18 @@ public final class FileStore implements Store {
     }
   }
 
-  private boolean writeFile(String uri, List<ByteBuffer> content, boolean replace) {
+  private static long sumBytes(List<ByteBuffer> content) {
+    return content.stream().mapToLong(ByteBuffer::remaining).sum();
+  }
+
+  private boolean writeFile(
+      String uri, List<ByteBuffer> content, boolean replace, long minFreeBytes) {
     metrics.recordRequest(Operation.WRITE);
     try {
-      long size = content.stream().mapToLong(ByteBuffer::remaining).sum();
-      long minFreeBytes = replace && size >= MIN_BULK_OBJECT_BYTES ? reservedBytes : 0;
       boolean created =
           AtomicFiles.writeFile(
               Uris.convertToPath(uri), content, replace, minFreeBytes, this::isPrivate);
-      metrics.recordWrittenBytes(size);
+      metrics.recordWrittenBytes(sumBytes(content));
       return created;
     } catch (IOException e) {
       throw FileErrors.translateException("write", uri, e);
@@ -215,15 +222,14 @@ public final class FileStore implements Store {
   }
 
   private static List<Path> listChildren(Path directory) {
-    List<Path> children = new ArrayList<>();
-    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
-      stream.forEach(children::add);
+    try {
+      return Directories.listChildren(directory);
     } catch (IOException e) {
-      if (!FileErrors.isMissing(e)) {
-        throw FileErrors.translateException("list", directory.toString(), e);
+      if (FileErrors.isMissing(e)) {
+        return List.of();
       }
+      throw FileErrors.translateException("list", directory.toString(), e);
     }
-    return children;
   }
 
   private static @Nullable FileAttributes findAttributes(Path path, LinkOption... options) {

@@ -1,15 +1,16 @@
 package io.lineal.shuffle.format.write;
 
+import io.lineal.core.DiskSpace;
 import io.lineal.core.column.Page;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.task.PageSink;
 import io.lineal.shuffle.format.RunIndex;
-import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.memory.BlockArena;
 import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.format.memory.SortArrays;
+import io.lineal.storage.file.Deletions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
 
       output = new FrameOutput(path);
     } catch (IOException e) {
-      throw SegmentFile.createWriteFailure(path, e);
+      throw DiskSpace.createWriteFailure(path, e);
     }
   }
 
@@ -84,7 +85,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     try (output) {
       output.writeIndex(index.encodeIndex(id));
     } catch (IOException e) {
-      throw SegmentFile.createWriteFailure(path, e);
+      throw DiskSpace.createWriteFailure(path, e);
     }
     Result result =
         new Result(path, output.getOffset(), index, PartitionSizes.summarize(partitionBytes));
@@ -103,11 +104,11 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     chunkArena.releaseBlocks();
     pool.returnSortArrays(sortArrays);
     if (!finished) {
-      SegmentFile.deleteFile(path);
+      Deletions.deleteTree(path);
       try {
         output.close();
       } catch (IOException e) {
-        throw SegmentFile.createWriteFailure(path, e);
+        throw DiskSpace.createWriteFailure(path, e);
       }
     }
   }
@@ -124,7 +125,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     try {
       runs.add(buffer.writeRun(geometry, output, partitionBytes));
     } catch (IOException e) {
-      throw SegmentFile.createWriteFailure(path, e);
+      throw DiskSpace.createWriteFailure(path, e);
     }
     shuffle
         .getTransferCost()

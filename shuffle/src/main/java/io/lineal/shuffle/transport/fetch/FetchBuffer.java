@@ -1,5 +1,6 @@
 package io.lineal.shuffle.transport.fetch;
 
+import io.lineal.core.DiskSpace;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.memory.BlockArena;
@@ -83,7 +84,7 @@ final class FetchBuffer implements AutoCloseable {
       }
       spillFile.writeBytes(spilledBytes, pages.bytes(), pages.offset(), pages.length());
     } catch (IOException e) {
-      throw SegmentFile.createWriteFailure(segments.getDirectory(), e);
+      throw DiskSpace.createWriteFailure(segments.getDirectory(), e);
     }
     spilledBytes += pages.length();
     return new Extent.OnDisk(spillFile, spilledBytes - pages.length(), pages.length());

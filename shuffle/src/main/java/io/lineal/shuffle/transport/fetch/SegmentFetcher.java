@@ -52,6 +52,12 @@ final class SegmentFetcher {
   /** Bounds the size of a heartbeat. */
   private static final int MAX_REPORTED_WAIT_COUNT = 8;
 
+  /**
+   * A local read is reported only after this many silent intervals, which a busy CPU does not
+   * cause.
+   */
+  private static final int LOCAL_SILENCE_INTERVALS = 4;
+
   private record FetchedSegment(TaskRange tasks, List<Slice> slices) {}
 
   private final ReadEnvironment environment;
@@ -114,7 +120,14 @@ final class SegmentFetcher {
    */
   List<BatchProgress.SourceWait> listWaits(int stageId, Duration interval) {
     long thresholdNanos = System.nanoTime() - interval.toNanos();
-    List<Transfer> current = List.copyOf(transfers);
+    long localThresholdNanos = System.nanoTime() - LOCAL_SILENCE_INTERVALS * interval.toNanos();
+    List<Transfer> current =
+        transfers.stream()
+            .filter(
+                transfer ->
+                    !transfer.source.equals(environment.self())
+                        || transfer.getArrivalNanos() - localThresholdNanos < 0)
+            .toList();
     return current.stream()
         .filter(
             transfer ->
@@ -211,7 +224,7 @@ final class SegmentFetcher {
         copyBroadcast(worker, ids, transfer);
         List<BatchId> copiedIds = ids.stream().filter(planner::hasUsableLocalFile).toList();
         copiedIds.forEach(remaining::remove);
-        copiedIds.forEach(this::readLocalFile);
+        copiedIds.forEach(id -> group.addStep(() -> readLocalFile(id)));
       }
       readRemoteFiles(transfer, remaining);
     } finally {
@@ -231,20 +244,51 @@ final class SegmentFetcher {
     }
   }
 
+  /**
+   * A file that is blocked, or unreadable without being damaged, is a wait for this worker like any
+   * other source's: it lasts until the leader lists another copy or gives the segment up.
+   */
   private void readLocalFile(BatchId id) {
+    WorkerAddress self = environment.self();
+    Transfer transfer = new Transfer(self, () -> isListed(self, List.of(id)));
+    transfers.add(transfer);
+    try {
+      while (!tryReadLocalFile(id, transfer)) {
+        transfer.recordFailure();
+        LockSupport.parkNanos(Transfer.CHECK_INTERVAL.toNanos());
+      }
+    } finally {
+      transfers.remove(transfer);
+    }
+  }
+
+  /** Returns false if the read failed and must be repeated, because no other copy is listed. */
+  private boolean tryReadLocalFile(BatchId id, Transfer transfer) {
     try (SliceReader reader = new SliceReader(selection)) {
       LocalSegment segment = environment.segments().findSegment(id);
       if (segment == null) {
         throw new NoSuchFileException(SegmentIndex.formatId(id));
       }
-      SliceCollector collector = createCollector();
+      SliceCollector collector =
+          new SliceCollector(
+              buffer,
+              byteCount -> {
+                group.checkFailure();
+                transfer.recordProgress(byteCount);
+              });
       segment.readSlices(reader, collector);
       addSegment(id, collector);
     } catch (IOException | CorruptFrameException e) {
-      FetchError error =
-          LocalSegment.isDamage(e) ? FetchError.SEGMENT_DAMAGED : FetchError.WORKER_UNREACHABLE;
+      boolean damaged = LocalSegment.isDamage(e);
+      if (!damaged
+          && transfer.isListed()
+          && findCurrentLocations(List.of(id)).stream().noneMatch(planner::hasUsableCheckpoint)) {
+        return false;
+      }
+      FetchError error = damaged ? FetchError.SEGMENT_DAMAGED : FetchError.WORKER_UNREACHABLE;
       handleFailure(id, environment.self(), error, e.toString());
     }
+    return true;
   }
 
   /** Leaves in {@code remaining} the segments that are now listed elsewhere. */
@@ -261,10 +305,11 @@ final class SegmentFetcher {
                     new ShuffleRequest.ReadSlices(
                         worker.workerId(), List.copyOf(remaining), selection),
                 transfer,
-                response -> receiveSegments(worker, remaining, response));
+                response -> receiveSegments(transfer, remaining, response));
       } catch (CorruptFrameException e) {
         handleFailure(remaining.remove(), worker, FetchError.SEGMENT_DAMAGED, e.toString());
       } catch (IOException e) {
+        transfer.recordFailure();
         if (transfer.isListed()) {
           if (!failureReported) {
             reportFailure(remaining.element(), worker, FetchError.WORKER_UNREACHABLE, e.toString());
@@ -295,7 +340,7 @@ final class SegmentFetcher {
   }
 
   private void receiveSegments(
-      WorkerAddress worker, Deque<BatchId> remaining, ShuffleResponse response) throws IOException {
+      Transfer transfer, Deque<BatchId> remaining, ShuffleResponse response) throws IOException {
     while (!remaining.isEmpty()) {
       SliceCollector collector = createCollector();
       if (response.readSlices(collector)) {
@@ -303,11 +348,12 @@ final class SegmentFetcher {
       } else {
         handleFailure(
             remaining.element(),
-            worker,
+            transfer.source,
             FetchError.SEGMENT_DAMAGED,
             "the file is missing or corrupt");
       }
       remaining.remove();
+      transfer.recordCompleteSegment();
     }
   }
 
@@ -347,7 +393,7 @@ final class SegmentFetcher {
   }
 
   private SliceCollector createCollector() {
-    return new SliceCollector(buffer, group::checkFailure);
+    return new SliceCollector(buffer, _ -> group.checkFailure());
   }
 
   private void addSegment(BatchId id, SliceCollector collector) {

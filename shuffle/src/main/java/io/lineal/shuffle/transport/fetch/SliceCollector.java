@@ -9,19 +9,21 @@ import io.lineal.shuffle.format.read.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Verifies and stores the slices of one copy of one segment. They count only once all have arrived.
  */
 final class SliceCollector implements SliceSink {
   private final FetchBuffer buffer;
-  private final Runnable cancellationCheck;
+  private final IntConsumer progressListener;
   private final List<Slice> slices = new ArrayList<>();
   private long missingRowCount;
 
-  SliceCollector(FetchBuffer buffer, Runnable cancellationCheck) {
+  /** {@code progressListener} gets the size of each range of pages, and may throw to cancel. */
+  SliceCollector(FetchBuffer buffer, IntConsumer progressListener) {
     this.buffer = buffer;
-    this.cancellationCheck = cancellationCheck;
+    this.progressListener = progressListener;
   }
 
   @Override
@@ -36,7 +38,7 @@ final class SliceCollector implements SliceSink {
 
   @Override
   public void addPages(ByteRange pages) {
-    cancellationCheck.run();
+    progressListener.accept(pages.length());
     missingRowCount -= PageFrames.verifyFrames(pages);
     slices.getLast().extents().add(buffer.storePages(pages));
   }

@@ -18,6 +18,12 @@ final class Transfer implements StallPolicy {
   private long checkNanos = startNanos;
   private volatile long arrivalNanos = startNanos;
 
+  /** The bytes of the current segment in the current try, and in the longest failed one. */
+  private long receivedBytes;
+
+  private long maxFailedBytes;
+  private int failureCount;
+
   /** {@code isListed} says whether the source is still listed for all segments yet to arrive. */
   Transfer(WorkerAddress source, BooleanSupplier isListed) {
     this(source, ShuffleClient.CONNECTION_TIMEOUT, isListed);
@@ -42,10 +48,39 @@ final class Transfer implements StallPolicy {
     return isListed() ? timeout : Duration.ZERO;
   }
 
+  /**
+   * A segment that fails at the same offset again and again delivers nothing, so from its third try
+   * on, only bytes beyond the earlier tries end a silence.
+   */
+  void recordProgress(int byteCount) {
+    receivedBytes += byteCount;
+    if (failureCount < 2 || receivedBytes > maxFailedBytes) {
+      arrivalNanos = System.nanoTime();
+    }
+  }
+
+  void recordFailure() {
+    failureCount++;
+    maxFailedBytes = Math.max(maxFailedBytes, receivedBytes);
+    receivedBytes = 0;
+  }
+
+  void recordCompleteSegment() {
+    failureCount = 0;
+    maxFailedBytes = 0;
+    receivedBytes = 0;
+    arrivalNanos = System.nanoTime();
+  }
+
   @Override
-  public void recordArrival() throws SocketTimeoutException {
+  public void recordRelayWait() {
+    arrivalNanos = System.nanoTime();
+  }
+
+  @Override
+  public void recordArrival(int byteCount) throws SocketTimeoutException {
+    recordProgress(byteCount);
     long nowNanos = System.nanoTime();
-    arrivalNanos = nowNanos;
     if (nowNanos - checkNanos >= CHECK_INTERVAL.toNanos()) {
       checkNanos = nowNanos;
       if (!isListed()) {

@@ -31,9 +31,12 @@ final class ConnectionPool<C> {
   /** Most recently used first. A peer stays listed while its connections are in use. */
   private final Map<WorkerAddress, Deque<Entry<C>>> entriesByPeer = new HashMap<>();
 
+  private long sweepNanos;
+
   ConnectionPool(LongSupplier clockNanos, Consumer<C> closer) {
     this.clockNanos = clockNanos;
     this.closer = closer;
+    sweepNanos = clockNanos.getAsLong();
   }
 
   /** Returns whether a request to {@code peer} has succeeded since the pool last forgot it. */
@@ -42,6 +45,10 @@ final class ConnectionPool<C> {
   }
 
   synchronized @Nullable C takeConnection(WorkerAddress peer) {
+    // Nothing asks for a dead peer, so other requests must expire its connections.
+    if (clockNanos.getAsLong() - sweepNanos > MAX_IDLE_TIME.toNanos()) {
+      closeExpired();
+    }
     Deque<Entry<C>> entries = entriesByPeer.get(peer);
     if (entries == null) {
       return null;
@@ -60,6 +67,7 @@ final class ConnectionPool<C> {
 
   /** Also forgets the peers that have no connection left, so that dead ones do not accumulate. */
   synchronized void closeExpired() {
+    sweepNanos = clockNanos.getAsLong();
     entriesByPeer.values().forEach(this::closeExpired);
     entriesByPeer.values().removeIf(Deque::isEmpty);
   }

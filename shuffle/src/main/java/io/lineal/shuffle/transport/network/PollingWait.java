@@ -20,7 +20,7 @@ record PollingWait(StallPolicy policy) {
   int awaitBytes(Poll<Integer> poll) throws IOException {
     int byteCount = awaitResult(poll);
     if (byteCount > 0) {
-      policy.recordArrival();
+      policy.recordArrival(byteCount);
     }
     return byteCount;
   }

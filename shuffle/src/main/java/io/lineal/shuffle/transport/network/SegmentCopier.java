@@ -6,6 +6,9 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.shuffle.transport.store.LocalSegments;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,17 +22,34 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentCopier {
   private static final System.Logger LOG = System.getLogger(SegmentCopier.class.getName());
 
+  /**
+   * A relay that is still downloading says so every 20 ms, and the owner is always an alternative.
+   */
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(2);
+
+  private record RelayPolicy(StallPolicy ownerPolicy) implements StallPolicy {
+    @Override
+    public Duration getTimeout() {
+      ownerPolicy.recordRelayWait();
+      return Collections.min(List.of(ownerPolicy.getTimeout(), RELAY_TIMEOUT));
+    }
+
+    @Override
+    public void recordArrival(int byteCount) throws SocketTimeoutException {
+      ownerPolicy.recordRelayWait();
+      ownerPolicy.recordArrival(byteCount);
+    }
+  }
+
   private final ShuffleClient client;
   private final LocalSegments segments;
-  private final StallPolicy policy;
   private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> pending =
       new LinkedHashMap<>();
   private @Nullable WorkerAddress redirectTarget;
 
-  private SegmentCopier(ShuffleClient client, LocalSegments segments, StallPolicy policy) {
+  private SegmentCopier(ShuffleClient client, LocalSegments segments) {
     this.client = client;
     this.segments = segments;
-    this.policy = policy;
   }
 
   /**
@@ -45,12 +65,12 @@ public final class SegmentCopier {
       List<BatchId> ids,
       @Nullable WorkerAddress self,
       StallPolicy policy) {
-    SegmentCopier copier = new SegmentCopier(client, segments, policy);
+    SegmentCopier copier = new SegmentCopier(client, segments);
     try {
       copier.beginCopies(ids);
-      copier.requestFiles(owner, self);
+      copier.requestFiles(owner, self, policy);
       if (copier.redirectTarget != null) {
-        copier.requestFiles(copier.redirectTarget, null);
+        copier.requestFiles(copier.redirectTarget, null, new RelayPolicy(policy));
       }
     } catch (IOException | CorruptFrameException e) {
       LOG.log(
@@ -71,7 +91,8 @@ public final class SegmentCopier {
     }
   }
 
-  private void requestFiles(WorkerAddress peer, @Nullable WorkerAddress self) throws IOException {
+  private void requestFiles(WorkerAddress peer, @Nullable WorkerAddress self, StallPolicy policy)
+      throws IOException {
     if (!pending.isEmpty()) {
       client.sendRequest(
           peer,

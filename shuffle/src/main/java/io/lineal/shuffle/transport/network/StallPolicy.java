@@ -16,9 +16,12 @@ public interface StallPolicy {
   Duration getTimeout();
 
   /**
-   * Is called when the peer has sent something.
+   * Is called when the peer has sent {@code byteCount} bytes.
    *
    * @throws SocketTimeoutException to abandon the transfer
    */
-  default void recordArrival() throws SocketTimeoutException {}
+  default void recordArrival(int byteCount) throws SocketTimeoutException {}
+
+  /** Is called while the reader waits for a relay, whose silence says nothing about the peer. */
+  default void recordRelayWait() {}
 }

@@ -5,21 +5,40 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Copies segments to the store in the background, urgent ones first. Thread-safe. */
+/**
+ * Copies segments to the store in the background, urgent ones first. An upload whose disk does not
+ * answer is reported as failed, because the leader waits for a holder that still uploads.
+ * Thread-safe.
+ */
 public final class CheckpointQueue {
-  private static final class Request {
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The timeout counts polls, so that a pause of this process is not blamed on the disk. */
+  private static final int POLLS_PER_TIMEOUT = 10;
+
+  private static final class Request implements UploadListener {
     final BatchId segment;
     final Checkpoints checkpoints;
     final Runnable storeCheck;
     final Consumer<WorkerMessage> reporter;
     volatile boolean cancelled;
+    volatile boolean readsDisk;
+
+    /** The polls since the current disk read began. */
+    final AtomicInteger pollCount = new AtomicInteger();
 
     Request(
         BatchId segment,
@@ -31,16 +50,41 @@ public final class CheckpointQueue {
       this.storeCheck = storeCheck;
       this.reporter = reporter;
     }
+
+    @Override
+    public void beforeDiskRead() {
+      beginStep(true);
+    }
+
+    @Override
+    public void beforeStoreRequest() {
+      beginStep(false);
+    }
+
+    private void beginStep(boolean isDiskRead) {
+      if (cancelled) {
+        throw new LinealException(ErrorCode.CANCELLED, "The checkpoint was cancelled");
+      }
+      readsDisk = isDiskRead;
+      pollCount.set(0);
+    }
   }
 
   private final int maxUploadCount;
   private final LocalSegments segments;
+  private final Duration diskTimeout;
 
   private final Deque<Request> urgentRequests = new ArrayDeque<>();
   private final Deque<Request> backgroundRequests = new ArrayDeque<>();
   private final Set<Request> uploads = new HashSet<>();
+  private boolean pollScheduled;
 
   public CheckpointQueue(int maxUploadCount, LocalSegments segments) {
+    this(maxUploadCount, segments, DISK_TIMEOUT);
+  }
+
+  public CheckpointQueue(int maxUploadCount, LocalSegments segments, Duration diskTimeout) {
+    this.diskTimeout = diskTimeout;
     this.maxUploadCount = maxUploadCount;
     this.segments = segments;
   }
@@ -73,6 +117,49 @@ public final class CheckpointQueue {
       uploads.add(request);
       Thread.ofPlatform().name("checkpoint").daemon().start(() -> runUpload(request));
     }
+    schedulePoll();
+  }
+
+  private void schedulePoll() {
+    if (!pollScheduled && !uploads.isEmpty()) {
+      pollScheduled = true;
+      CompletableFuture.delayedExecutor(
+              diskTimeout.toNanos() / POLLS_PER_TIMEOUT, TimeUnit.NANOSECONDS)
+          .execute(() -> pollUploads().forEach(this::reportTimeout));
+    }
+  }
+
+  /**
+   * Returns the requests that have just timed out. A blocked upload keeps its thread and still
+   * counts against the limit, so the queued requests fail too once all uploads are blocked.
+   */
+  private synchronized List<Request> pollUploads() {
+    List<Request> failed = new ArrayList<>();
+    for (Request upload : uploads) {
+      if (upload.readsDisk && upload.pollCount.incrementAndGet() == POLLS_PER_TIMEOUT) {
+        failed.add(upload);
+      }
+    }
+    if (uploads.stream().allMatch(upload -> upload.pollCount.get() >= POLLS_PER_TIMEOUT)) {
+      failed.addAll(urgentRequests);
+      failed.addAll(backgroundRequests);
+      urgentRequests.clear();
+      backgroundRequests.clear();
+    }
+    pollScheduled = false;
+    schedulePoll();
+    return failed;
+  }
+
+  private void reportTimeout(Request request) {
+    if (!request.cancelled) {
+      request.reporter.accept(
+          new WorkerMessage.CheckpointFailed(
+              request.segment,
+              ErrorCode.DISK_FAILED,
+              "A read in %s has been blocked for %d ms"
+                  .formatted(segments.getDirectory(), diskTimeout.toMillis())));
+    }
   }
 
   private void runUpload(Request request) {
@@ -96,19 +183,13 @@ public final class CheckpointQueue {
             ErrorCode.SEGMENT_UNAVAILABLE, "The worker has no segment " + request.segment);
       }
       request.storeCheck.run();
-      request.checkpoints.writeCheckpoint(segment, () -> checkCancelled(request));
+      request.checkpoints.writeCheckpoint(segment, request);
       return new WorkerMessage.CheckpointSucceeded(request.segment);
     } catch (LinealException e) {
       return new WorkerMessage.CheckpointFailed(
           request.segment, e.getCode(), String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
       return new WorkerMessage.CheckpointFailed(request.segment, ErrorCode.INTERNAL, e.toString());
-    }
-  }
-
-  private static void checkCancelled(Request request) {
-    if (request.cancelled) {
-      throw new LinealException(ErrorCode.CANCELLED, "The checkpoint was cancelled");
     }
   }
 }

@@ -16,6 +16,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,24 @@ public final class Checkpoints {
   private static final int DEFAULT_OBJECT_BYTES = 32 << 20;
   private static final int DOWNLOAD_BYTES = 8 << 20;
   private static final int READ_BYTES = 2 << 20;
+
+  /** Reads in short steps, so that the listener can tell a slow disk from a blocked one. */
+  private record ObservedFile(SegmentFile file, UploadListener listener) implements SegmentBytes {
+    @Override
+    public void readBytes(long offset, ByteBuffer target) throws IOException {
+      for (long position = offset; target.hasRemaining(); position += READ_BYTES) {
+        listener.beforeDiskRead();
+        int length = Math.min(READ_BYTES, target.remaining());
+        file.readBytes(position, target.slice(target.position(), length));
+        target.position(target.position() + length);
+      }
+    }
+
+    @Override
+    public int getPreferredReadBytes() {
+      return file.getPreferredReadBytes();
+    }
+  }
 
   private final Store store;
   private final List<String> directories;
@@ -42,33 +61,53 @@ public final class Checkpoints {
   }
 
   /**
-   * Makes a durable copy of a segment. After an exception the copy must not be used.
+   * Makes a durable copy of a segment. After an exception the copy must not be used. It uploads
+   * only verified bytes, because another holder may already have written the same objects.
    *
-   * @param cancellationCheck runs before each object
    * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt, and
    *     DISK_FAILED if it cannot be read for another reason
    */
-  public void writeCheckpoint(LocalSegment segment, Runnable cancellationCheck) {
+  public void writeCheckpoint(LocalSegment segment, UploadListener listener) {
+    listener.beforeDiskRead();
     try (SegmentFile file = segment.openFile();
         Arena arena = Arena.ofShared()) {
+      SegmentBytes source = new ObservedFile(file, listener);
       // A mapping would save a copy, but turns a disk fault into an InternalError in the store's
       // client.
       long byteCount = segment.getByteCount();
       ByteBuffer part = arena.allocate(Math.min(objectBytes, byteCount)).asByteBuffer();
-      for (long offset = 0; offset < byteCount; offset += objectBytes) {
-        cancellationCheck.run();
-        file.readBytes(offset, part.clear().limit((int) Math.min(objectBytes, byteCount - offset)));
-        part.flip();
-        store.putObject(getObjectUri(segment.getId(), offset), List.of(part));
+      // The checksums precede the verification, so they also reveal damage that follows it.
+      long[] checksums = new long[Math.toIntExact(Math.ceilDiv(byteCount, objectBytes))];
+      for (int index = 0; index < checksums.length; index++) {
+        checksums[index] = readPart(source, byteCount, index, part);
       }
-      // A check before the upload would miss damage that occurs during it.
-      SliceReader.verifySegment(file, segment.getId());
+      SliceReader.verifySegment(source, segment.getId());
+      for (int index = 0; index < checksums.length; index++) {
+        // A single part is still in the buffer.
+        if (checksums.length > 1 && readPart(source, byteCount, index, part) != checksums[index]) {
+          SliceReader.verifySegment(source, segment.getId());
+          throw new IOException("Two reads of part " + index + " returned different bytes");
+        }
+        listener.beforeStoreRequest();
+        store.putEquivalentObject(
+            List.of(getObjectUri(segment.getId(), (long) index * objectBytes)), List.of(part));
+      }
     } catch (IOException | CorruptFrameException e) {
       throw new LinealException(
           LocalSegment.isDamage(e) ? ErrorCode.SEGMENT_UNAVAILABLE : ErrorCode.DISK_FAILED,
           "Cannot checkpoint segment " + SegmentIndex.formatId(segment.getId()) + ": " + e,
           e);
     }
+  }
+
+  /** Fills {@code part} with the content of one object, and returns its checksum. */
+  private long readPart(SegmentBytes source, long byteCount, int index, ByteBuffer part)
+      throws IOException {
+    long offset = (long) index * objectBytes;
+    source.readBytes(offset, part.clear().limit((int) Math.min(objectBytes, byteCount - offset)));
+    CRC32C checksum = new CRC32C();
+    checksum.update(part.flip().duplicate());
+    return checksum.getValue();
   }
 
   /**

@@ -4,6 +4,8 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SliceReader;
+import io.lineal.storage.file.Deletions;
+import io.lineal.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +49,7 @@ public final class LocalSegments {
   /** Returns an unused path in the data directory, which is created again if it has vanished. */
   public Path allocatePath(String extension) throws IOException {
     if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
+      Directories.createPrivateDirectory(directory);
     }
     return directory.resolve(nextFileNumber.incrementAndGet() + extension);
   }
@@ -76,7 +78,7 @@ public final class LocalSegments {
       long byteCount = download.writeFile(file);
       return new LocalSegment(id, path, byteCount, SliceReader.verifySegment(file, id));
     } catch (IOException | RuntimeException e) {
-      SegmentFile.deleteFile(path);
+      Deletions.deleteTree(path);
       throw e;
     }
   }
@@ -143,7 +145,7 @@ public final class LocalSegments {
   private static void deleteInBackground(@Nullable LocalSegment segment) {
     if (segment != null) {
       segment.releaseMemory();
-      DELETER.execute(() -> SegmentFile.deleteFile(segment.getFile()));
+      DELETER.execute(() -> Deletions.deleteTree(segment.getFile()));
     }
   }
 }

@@ -47,4 +47,14 @@ class ConnectionPoolTest {
 
     assertThat(closed).containsExactly(0);
   }
+
+  @Test
+  void aRequestToOnePeerExpiresTheConnectionsOfOthers() {
+    pool.returnConnection(DEAD_PEER, 1);
+    clockNanos.addAndGet(ConnectionPool.MAX_IDLE_TIME.toNanos() + 1);
+
+    assertThat(pool.takeConnection(PEER)).isNull();
+
+    assertThat(closed).containsExactly(1);
+  }
 }

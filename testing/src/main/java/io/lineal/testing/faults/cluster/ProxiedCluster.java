@@ -8,6 +8,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.protocol.Secret;
+import io.lineal.storage.file.LockedDirectory;
 import io.lineal.testing.faults.cluster.Node.Link;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
@@ -87,6 +88,7 @@ public final class ProxiedCluster implements AutoCloseable {
   public List<String> listWorkerFiles() {
     return workers.stream()
         .flatMap(worker -> Disks.listFiles(worker.getDataDirectory()).stream())
+        .filter(file -> !file.endsWith(LockedDirectory.LOCK_FILE))
         .map(Path::toString)
         .toList();
   }
