@@ -1,11 +1,14 @@
 package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +56,18 @@ class SharedViewTest {
 
       assertThat(runQuery(view, query)).as(query).containsExactlyInAnyOrderElementsOf(expectedRows);
     }
+  }
+
+  /**
+   * An aggregation that depends on the row order is evaluated once, for the rows of all readers.
+   */
+  @Test
+  void castBelowAnUnrepeatableAggregateIsExpectedToFail() {
+    String view = "SELECT id, kind, first(int(value)) n FROM r GROUP BY 1, 2";
+
+    assertThat(runQuery(view, READERS.getFirst())).hasSize(20);
+    assertThatThrownBy(() -> runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_CAST);
   }
 
   private List<String> runQuery(String view, String query) {
