@@ -12,3 +12,6 @@ inode and creation time. Syncing the whole path for each write would slow every 
 no creation times.
 
 **Test.** `DurableDirectoriesTest` records the syncs. No power loss was tested.
+
+The first version of `DurableDirectories` went on above the directory's own file system, where a sync can fail with `EINVAL`. Every write below
+such a mount then failed, which `MissingMountTest` showed. It now stops at the mount point.

@@ -39,7 +39,11 @@ final class DurableDirectories {
     if (parent == null || (identity != null && identity.equals(syncedIdentities.get(directory)))) {
       return;
     }
-    createDirectories(parent, isPrivate);
+    // No writer like this one has created the path above another parent, which may refuse a sync.
+    boolean needsSync = identity == null || isSyncable(parent, directory);
+    if (needsSync) {
+      createDirectories(parent, isPrivate);
+    }
     if (identity == null) {
       try {
         Files.createDirectory(
@@ -51,8 +55,7 @@ final class DurableDirectories {
       }
     }
     Identity syncedIdentity = identity == null ? findIdentity(directory) : identity;
-    // No writer like this one creates entries in another parent, which may refuse the request.
-    if (identity == null || isSyncable(parent, directory)) {
+    if (needsSync) {
       syncer.syncDirectory(parent);
     }
     if (syncedIdentities.size() >= MAX_CACHED_COUNT) {

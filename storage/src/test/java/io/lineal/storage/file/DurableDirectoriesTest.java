@@ -29,4 +29,15 @@ class DurableDirectoriesTest {
     directories.createDirectories(directory, _ -> false);
     assertThat(syncedPaths).endsWith(root.resolve("table"));
   }
+
+  /** The file system of {@code /proc} refuses to sync a directory, as an automounter's does. */
+  @Test
+  void syncsNothingAboveTheDirectorysOwnFileSystem() throws IOException {
+    List<Path> syncedPaths = new ArrayList<>();
+
+    new DurableDirectories(syncedPaths::add)
+        .createDirectories(Path.of("/proc/self/cwd"), _ -> false);
+
+    assertThat(syncedPaths).isEmpty();
+  }
 }
