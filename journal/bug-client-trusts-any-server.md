@@ -10,7 +10,8 @@
   answer a challenge (`TokenProof`) that names that URL. It then gets a token that only its process accepts, because a port can
   change hands after the probe. Each POST follows a new probe.
 - **Rejected:** An unsigned challenge would let anyone test guessed tokens offline. A proof without the URL could be relayed from
-  a live standby.
+  a live standby. Reading the token file at each probe lost the token when the first coordinator stopped
+  (`ClosedDefaultsTest.clientKeepsAGeneratedTokenWhenItsCoordinatorStops`).
 - **Cost:** One object in the state directory, and four fields in `/ready`. A new client uses a coordinator of an earlier release
   only by a named URL with a given token. A copy of a state directory has the same cluster id.
 - **Test:** `LinealClientTest.resendsASubmitToNoOtherCluster` and `sendsNothingToAServerThatNeitherWasNamedNorHasTheToken`,

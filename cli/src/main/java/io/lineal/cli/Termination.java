@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import io.lineal.coordinator.common.Futures;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.lang.reflect.InvocationHandler;
@@ -8,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Lets a command react to SIGINT, SIGTERM and SIGHUP, and still exit with its own code. */
@@ -23,18 +23,42 @@ public final class Termination {
   private static final CompletableFuture<Integer> EXIT_CODE = new CompletableFuture<>();
   private static final List<Runnable> ACTIONS = new ArrayList<>();
 
-  private static boolean isHookAdded;
+  private static boolean isHandlerInstalled;
+  private static boolean detachesOnHangup;
   private static Duration exitTimeout = IDLE_EXIT_TIMEOUT;
   private static volatile boolean isSignalled;
   private static volatile Consumer<LinealException> abortListener = _ -> {};
 
   private Termination() {}
 
-  /** From now on a signal makes {@link #checkSignal} throw, and ends the process as cancelled. */
+  /**
+   * From now on a signal makes {@link #checkSignal} throw, and ends the process as cancelled. A
+   * shutdown hook could neither tell signals apart nor keep the exit code. {@code sun.misc.Signal}
+   * is called by reflection, because the compiler's warning about it cannot be suppressed.
+   */
   static synchronized void catchSignals() {
-    if (!isHookAdded) {
-      isHookAdded = true;
-      Runtime.getRuntime().addShutdownHook(new Thread(Termination::handleSignal));
+    if (isHandlerInstalled) {
+      return;
+    }
+    isHandlerInstalled = true;
+    InvocationHandler invocationHandler =
+        (_, _, arguments) -> {
+          handleSignal(arguments[0].toString().equals("SIGHUP"));
+          return null;
+        };
+    try {
+      Class<?> signal = Class.forName("sun.misc.Signal");
+      Class<?> handlerType = Class.forName("sun.misc.SignalHandler");
+      Object handler =
+          Proxy.newProxyInstance(
+              Termination.class.getClassLoader(), new Class<?>[] {handlerType}, invocationHandler);
+      for (String name : List.of("TERM", "INT", "HUP")) {
+        signal
+            .getMethod("handle", signal, handlerType)
+            .invoke(null, signal.getConstructor(String.class).newInstance(name), handler);
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot handle signals; remove the JVM option -Xrs", e);
     }
   }
 
@@ -63,73 +87,47 @@ public final class Termination {
     abortListener = listener;
   }
 
-  /**
-   * Makes SIGHUP end the process without running the signal actions. Only {@code sun.misc.Signal}
-   * tells signals apart, and the compiler's warning about it cannot be suppressed.
-   */
-  public static void detachOnHangup() {
-    InvocationHandler handler =
-        (_, _, _) -> {
-          abortProcess(
-              new LinealException(
-                  ErrorCode.OUTCOME_UNKNOWN,
-                  "The terminal was closed. A submitted job continues; see: lineal job list"));
-          return null;
-        };
-    try {
-      Class<?> signal = Class.forName("sun.misc.Signal");
-      Class<?> handlerType = Class.forName("sun.misc.SignalHandler");
-      signal
-          .getMethod("handle", signal, handlerType)
-          .invoke(
-              null,
-              signal.getConstructor(String.class).newInstance("HUP"),
-              Proxy.newProxyInstance(
-                  Termination.class.getClassLoader(), new Class<?>[] {handlerType}, handler));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Cannot handle SIGHUP", e);
-    }
+  /** Makes SIGHUP end the process without running the signal actions. */
+  public static synchronized void detachOnHangup() {
+    detachesOnHangup = true;
   }
 
   static void exitProcess(int exitCode) {
     System.out.flush();
     EXIT_CODE.complete(exitCode);
-    System.exit(exitCode);
+    System.exit(EXIT_CODE.join());
   }
 
-  /** It also runs at a normal exit, whose code a signal could otherwise replace. */
-  private static void handleSignal() {
-    if (!EXIT_CODE.isDone()) {
-      LinealException reason;
-      Duration timeout;
-      synchronized (Termination.class) {
-        isSignalled = true;
-        ACTIONS.forEach(Thread::startVirtualThread);
-        timeout = exitTimeout;
-        reason =
-            ACTIONS.isEmpty()
-                ? createCancellation()
-                : new LinealException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "The command did not end within %d s of the signal"
-                        .formatted(timeout.toSeconds()));
+  private static void handleSignal(boolean isHangup) {
+    LinealException reason;
+    Duration timeout;
+    synchronized (Termination.class) {
+      if (isSignalled) {
+        return;
       }
-      if (EXIT_CODE
-          .thenApply(_ -> false)
-          .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS)
-          .join()) {
-        abortProcess(reason);
+      isSignalled = true;
+      timeout = exitTimeout;
+      if (ACTIONS.isEmpty()) {
+        reason = createCancellation();
+      } else if (isHangup && detachesOnHangup) {
+        timeout = Duration.ZERO;
+        reason =
+            new LinealException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The terminal was closed. A submitted job continues; see: lineal job list");
+      } else {
+        ACTIONS.forEach(Thread::startVirtualThread);
+        reason =
+            new LinealException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The command did not end within %d s of the signal".formatted(timeout.toSeconds()));
       }
     }
-    Runtime.getRuntime().halt(EXIT_CODE.join());
-  }
-
-  private static void abortProcess(LinealException reason) {
-    if (!EXIT_CODE.isDone()) {
+    if (!Futures.awaitCompletion(EXIT_CODE, timeout)) {
       abortListener.accept(reason);
       EXIT_CODE.complete(ExitCodes.reportFailure(reason));
     }
-    Runtime.getRuntime().halt(EXIT_CODE.join());
+    System.exit(EXIT_CODE.join());
   }
 
   private static LinealException createCancellation() {

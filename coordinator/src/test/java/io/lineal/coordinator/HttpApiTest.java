@@ -186,6 +186,10 @@ class HttpApiTest {
       textBlock =
           """
       POST   | /api/v1/jobs             | {                                  | 400 | not a valid JobRequest
+      POST   | /api/v1/jobs             | {"sql":"SELECT 1","jars":["a"]}    | 400 | is relative
+      POST   | /api/v1/jobs             | {"sql":"SELECT 1","warehouse":"w"} | 400 | is relative
+      POST   | /api/v1/explain          | {"sql":"a","tables":{"t":"t.csv"}} | 400 | is relative
+      POST   | /api/v1/jobs?wait_millis=1 | {"sql":"SELECT 1"}               | 400 | needs a submission_key
       POST   | /api/v1/jobs             | null                               | 400 | it is null
       POST   | /api/v1/jobs             | {}                                 | 400 | sql is required
       POST   | /api/v1/jobs             | {"sql":"SELECT 1","setings":{}}    | 400 | setings

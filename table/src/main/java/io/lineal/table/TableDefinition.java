@@ -84,13 +84,15 @@ public record TableDefinition(String path, Map<String, String> options) {
       locations.addAll(isCatalogUrl(text) ? List.of() : definition.splitPath());
       locations.add(definition.options.getOrDefault("data_directory", ""));
     }
-    for (String location : locations) {
-      if (isRelative(location)) {
-        throw new LinealException(
-            ErrorCode.INVALID_ARGUMENT,
-            "The location '%s' of a submitted job is relative; use an absolute path or a URI"
-                .formatted(location));
-      }
+    locations.forEach(TableDefinition::checkAbsoluteLocation);
+  }
+
+  public static void checkAbsoluteLocation(String location) {
+    if (isRelative(location)) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The location '%s' of a submitted job is relative; use an absolute path or a URI"
+              .formatted(location));
     }
   }
 

@@ -16,7 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -79,14 +82,21 @@ public final class ClientOptions {
     if (token != null) {
       return new LinealClient(coordinatorUrls, token.revealText(), tls, retryTimeout);
     }
+    AtomicReference<@Nullable LocalCredentials> credentials = new AtomicReference<>();
+    // A coordinator that is still starting saves its token later. One that stops deletes it, while
+    // its successor still needs it.
+    Supplier<@Nullable LocalCredentials> finder =
+        () ->
+            credentials.updateAndGet(
+                known ->
+                    known != null
+                        ? known
+                        : LocalCredentials.findAnyCredentials(coordinatorUrls).orElse(null));
     List<String> allUrls = new ArrayList<>(coordinatorUrls);
-    LocalCredentials.findAnyCredentials(coordinatorUrls)
-        .ifPresent(local -> allUrls.addAll(local.urls()));
-    // A coordinator that is still starting saves its token later.
+    Optional.ofNullable(finder.get()).ifPresent(local -> allUrls.addAll(local.urls()));
     return LinealClient.createWithTokenSupplier(
         allUrls,
-        () ->
-            LocalCredentials.findAnyCredentials(allUrls).map(LocalCredentials::token).orElse(null),
+        () -> Optional.ofNullable(finder.get()).map(LocalCredentials::token).orElse(null),
         tls,
         retryTimeout);
   }

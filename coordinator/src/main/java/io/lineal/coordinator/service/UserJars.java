@@ -6,6 +6,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
@@ -20,6 +21,7 @@ public final class UserJars {
   private UserJars() {}
 
   public static Store.ObjectInfo getJar(Store store, String location) {
+    TableDefinition.checkAbsoluteLocation(location);
     String uri = Uris.normalizeUri(location);
     Store.ObjectInfo info = store.findObject(uri);
     if (info == null || info.size() > MAX_SIZE) {

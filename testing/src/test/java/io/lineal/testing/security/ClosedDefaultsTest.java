@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -82,6 +84,52 @@ class ClosedDefaultsTest {
         .contains("LINEAL_TOKEN")
         .doesNotContain(token);
     assertThat(directory.resolve("owner/lineal")).isDirectoryNotContaining("glob:**/http*");
+  }
+
+  @Test
+  void clientKeepsAGeneratedTokenWhenItsCoordinatorStops() throws Exception {
+    List<String> urls = new ArrayList<>();
+    List<String> controlAddresses = List.of(findFreeAddress(), findFreeAddress());
+    List<Process> coordinators = new ArrayList<>();
+    for (String controlAddress : controlAddresses) {
+      String httpAddress = findFreeAddress();
+      urls.add("--coordinator=http://" + httpAddress);
+      coordinators.add(
+          startAs(
+                  "owner",
+                  "coordinator",
+                  "--state=" + directory.resolve("state"),
+                  "--http-address=" + httpAddress,
+                  "--control-address=" + controlAddress)
+              .process());
+      runAsOwner("job", "list", urls.getLast());
+    }
+    // The leader advertises the standby after its next poll.
+    while (!fetchReadiness(urls.getFirst()).contains(urls.getLast().split("=", -1)[1])) {
+      Thread.sleep(20);
+    }
+    LinealCommand.Execution query = startAs("owner", "query", QUERY, urls.getFirst());
+    while (!runAsOwner("job", "list", urls.getFirst()).contains("RUNNING")) {
+      Thread.sleep(20);
+    }
+
+    coordinators.getFirst().toHandle().destroy();
+    coordinators.getFirst().waitFor();
+    startAs(
+        "owner",
+        "worker",
+        "--cores=1",
+        "--coordinator-address=" + controlAddresses.getLast(),
+        "--data-directory=" + directory.resolve("disk"));
+
+    assertThat(query.waitForExit().getCheckedOutput()).contains("42");
+  }
+
+  private static String fetchReadiness(String coordinatorOption) throws IOException {
+    try (InputStream body =
+        URI.create(coordinatorOption.split("=", -1)[1] + "/ready").toURL().openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   @Test
