@@ -86,7 +86,7 @@ class DataFileWriterTest {
                     getValue(metrics.upperBound())))
         .containsExactly(
             createRow(1L, 0L, new BigDecimal("-1.5"), new BigDecimal("10.0")),
-            createRow(0L, 1L, -0.0, 2.0),
+            createRow(0L, 1L, 0.0, 2.0),
             createRow(1L, 0L, "a", "z".repeat(62) + "{"),
             createRow(1L, 0L, null, null));
     assertThat(

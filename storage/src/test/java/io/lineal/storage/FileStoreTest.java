@@ -33,6 +33,14 @@ class FileStoreTest extends StoreContract {
   }
 
   @Test
+  void reportsALinkLoopAsAPathError() throws IOException {
+    Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+
+    assertThatThrownBy(() -> store.readObject(root + "/loop"))
+        .hasMessageContaining("check the path");
+  }
+
+  @Test
   void deletesOnlyEmptyDirectoriesBelowTheGivenOne() throws IOException {
     Files.createDirectories(directory.resolve("job/empty/nested"));
     Files.createDirectories(directory.resolve("other"));

@@ -16,10 +16,13 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileTableTest {
   private final Store store = new MemoryStore();
@@ -55,6 +58,24 @@ class FileTableTest {
 
     assertThat(TableRows.readRows(store, openTable("s3://bucket/t"), null))
         .containsExactly(List.of(1L, "007"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-07 10%3A00%3A00",
+        "2027-01-07%2010%3A00%3A00%2B00",
+        "2027-01-07 11%3A00%3A00.000000%2B01%3A00",
+        "2027-01-07 15%3A30%3A00+0530",
+        "2027-01-07 02%3A00%3A00-08",
+        "2027-01-07T10%3A00%3A00Z"
+      })
+  void timestampPartitionMayHaveAnOffset(String text) {
+    writeFile("hour=" + text + "/x.parquet", 1);
+    Catalog.Table table = openTable("s3://bucket/t?schema=id BIGINT, hour TIMESTAMP");
+
+    assertThat(TableRows.readRows(store, table, null))
+        .containsExactly(List.of(1L, Instant.parse("2027-01-07T10:00:00Z")));
   }
 
   @Test

@@ -10,6 +10,7 @@ final class StrictGzipInputStream extends GZIPInputStream {
   private static final int TRAILER_BYTES = 8;
 
   private int availableAfterFill;
+  private boolean isReading;
 
   StrictGzipInputStream(StoreInputStream source) throws IOException {
     super(source, BUFFER_BYTES);
@@ -23,7 +24,19 @@ final class StrictGzipInputStream extends GZIPInputStream {
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    int count = super.read(target, offset, length);
+    // The superclass calls this method again after each member, so empty members would fill the stack.
+    if (isReading) {
+      return 0;
+    }
+    int count;
+    isReading = true;
+    try {
+      do {
+        count = super.read(target, offset, length);
+      } while (count == 0 && length > 0);
+    } finally {
+      isReading = false;
+    }
     if (count < 0 && (long) inf.getRemaining() + availableAfterFill > TRAILER_BYTES) {
       throw new ZipException("bytes that are not a gzip member follow the compressed data");
     }

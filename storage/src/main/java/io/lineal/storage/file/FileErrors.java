@@ -23,6 +23,7 @@ final class FileErrors {
     if (cause instanceof FileAlreadyExistsException
         || cause instanceof FileSystemLoopException
         || isNotDirectory(cause)
+        || reason.contains("Too many levels of symbolic links")
         || reason.contains("File name too long")) {
       return new LinealException(ErrorCode.INVALID_ARGUMENT, message + "; check the path", cause);
     }

@@ -11,9 +11,13 @@ import io.lineal.table.TableDefinition;
 import io.lineal.table.files.FileLister.ListedFile;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +40,16 @@ final class HivePartitions {
   private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
   private static final List<DataType> INFERRED_TYPES =
       List.of(DataType.INT, DataType.BIGINT, DataType.DATE);
+
+  /** A lenient offset may have minutes and seconds, with or without colons. */
+  private static final DateTimeFormatter TIMESTAMP_FORMAT =
+      new DateTimeFormatterBuilder()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .optionalStart()
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   private final Mode mode;
   private final ZoneId timeZone;
@@ -77,7 +91,7 @@ final class HivePartitions {
             if (value == null) {
               throw new LinealException(
                   ErrorCode.CORRUPT_INPUT,
-                  "Partition value '%s' in the path of %s is not a valid %s for column %s"
+                  "Partition value '%s' in the path of %s is not a valid %s for column %s; to disregard the directory names, add the table option partitions=ignore"
                       .formatted(texts.get(i), file.object().uri(), field.type(), field.name()));
             }
             values.put(field.name(), value);
@@ -149,7 +163,7 @@ final class HivePartitions {
             case DATE -> LocalDate.parse(text);
             case TIMESTAMP_NTZ -> LocalDateTime.parse(text.replace(' ', 'T'));
             case TIMESTAMP ->
-                LocalDateTime.parse(text.replace(' ', 'T')).atZone(timeZone).toInstant();
+                TIMESTAMP_FORMAT.withZone(timeZone).parse(text.replace(' ', 'T'), Instant::from);
             default -> null;
           };
       return value == null ? null : JavaValues.createLiteral(type, value);

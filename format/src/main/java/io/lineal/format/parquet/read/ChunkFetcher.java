@@ -2,8 +2,10 @@ package io.lineal.format.parquet.read;
 
 import io.lineal.core.BufferPool;
 import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.format.parquet.encoding.MetadataChecksums;
 import io.lineal.format.scan.FileRange;
 import io.lineal.format.scan.PinnedFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -129,13 +131,21 @@ final class ChunkFetcher implements AutoCloseable {
           rows.isPartial() && isIndexed(chunk)
               ? selectPages(
                   range,
-                  Util.readOffsetIndex(indexes.apply(getIndexRange(chunk))).getPage_locations(),
+                  readPageLocations(indexes.apply(getIndexRange(chunk))),
                   rows.rowGroup().getNum_rows(),
                   rows.startRow(),
                   rows.endRow())
               : new Selection(List.of(range), 0));
     }
     return selections;
+  }
+
+  private static List<PageLocation> readPageLocations(ChunkInput input) throws IOException {
+    byte[] bytes = input.readNBytes(Math.toIntExact(input.getRemaining()));
+    MetadataChecksums.verifyStructure("an offset index", ByteBuffer.wrap(bytes));
+    int offset = MetadataChecksums.PREFIX_BYTES;
+    return Util.readOffsetIndex(new ByteArrayInputStream(bytes, offset, bytes.length - offset))
+        .getPage_locations();
   }
 
   private static List<FileRange> listRanges(List<Selection> selections) {
@@ -178,9 +188,10 @@ final class ChunkFetcher implements AutoCloseable {
         && chunk.getMeta_data().getTotal_compressed_size() >= MIN_INDEXED_BYTES;
   }
 
+  /** Includes the bytes that may hold the checksum of the index. */
   private static FileRange getIndexRange(ColumnChunk chunk) {
     return new FileRange(
-        chunk.getOffset_index_offset(),
+        chunk.getOffset_index_offset() - MetadataChecksums.PREFIX_BYTES,
         chunk.getOffset_index_offset() + chunk.getOffset_index_length());
   }
 

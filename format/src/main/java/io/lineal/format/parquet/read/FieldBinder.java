@@ -9,11 +9,13 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
+import io.lineal.format.parquet.read.ArrowDurations.DurationLeaf;
 import io.lineal.format.schema.FieldNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -87,8 +89,29 @@ final class FieldBinder {
       if (isWholeSchema || FieldNames.findField(columns, stored.getName()) >= 0) {
         checkSampledField(new Field(stored.getName(), stored.type()), columns, "");
         stored.streamLeaves().forEach(this::checkAnnotation);
+        stored.streamLeaves().forEach(this::checkDurationUnit);
         checkCollation(stored);
       }
+    }
+  }
+
+  /** Returns the unit from which a duration converts to {@code type}, or null if none applies. */
+  @Nullable TimeUnit findDurationUnit(FileField stored, DataType type) {
+    DurationLeaf duration = file.getDurations().findDuration(stored);
+    return duration != null && type.kind() == TypeKind.INTERVAL_DAY_TIME ? duration.unit() : null;
+  }
+
+  private void checkDurationUnit(FileField leaf) {
+    DurationLeaf duration = file.getDurations().findDuration(leaf);
+    if (duration == null) {
+      return;
+    }
+    String sampledUnit = scan.options().get(ArrowDurations.OPTION_PREFIX + duration.path());
+    if (sampledUnit != null && !sampledUnit.equals(duration.unit().name())) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "Column '%s' of %s is a duration in %s, but other files have it in %s. Declare it as INTERVAL DAY TO SECOND in the option schema"
+              .formatted(duration.path(), file.getUri(), duration.unit(), sampledUnit));
     }
   }
 
@@ -173,22 +196,56 @@ final class FieldBinder {
     } else if (stored.type().getLayout() != type.getLayout()) {
       throw createTypeError(stored, type, path);
     } else if (type.getLayout() == Layout.ARRAY) {
-      // The paths of a key and a value do not name the entry.
-      String elementPath = type.kind() == TypeKind.MAP ? path : path + ".element";
-      return new FieldReader.ListReader(
-          stored,
-          bindField(stored.children().getFirst(), type.getElementType(), elementPath, true));
+      return new FieldReader.ListReader(stored, bindElement(stored, type, path));
     }
-    return bindStruct(stored, type, path);
+    return bindStruct(stored, type, path, findChildren(stored, type, path));
   }
 
-  private FieldReader bindStruct(FileField stored, DataType type, String path) {
+  /** A map's entry cannot gain fields as a struct can, so a field without a match is an error. */
+  private FieldReader bindElement(FileField list, DataType type, String path) {
+    FileField element = list.children().getFirst();
+    DataType elementType = type.getElementType();
+    boolean isMap = type.kind() == TypeKind.MAP;
+    // The paths of a key and a value do not name the entry.
+    String elementPath = isMap ? path : path + ".element";
+    boolean isStoredMap = SchemaConverter.isMap(list.element());
+    if (!(isMap || isStoredMap)
+        || element.type().kind() != TypeKind.STRUCT
+        || elementType.kind() != TypeKind.STRUCT) {
+      return bindField(element, elementType, elementPath, true);
+    }
+    List<@Nullable FileField> children = new ArrayList<>();
+    for (Field child : elementType.children()) {
+      children.add(findField(element.children(), child.name(), elementPath + "." + child.name()));
+    }
+    if (children.contains(null)) {
+      if (!isMap || !isStoredMap || element.children().size() > children.size()) {
+        throw createTypeError(list, type, path);
+      }
+      // The format identifies a map's key and value by position, and allows a map without values.
+      children.set(0, element.children().getFirst());
+      children.set(1, element.children().size() == 2 ? element.children().getLast() : null);
+    }
+    return bindStruct(element, elementType, elementPath, children);
+  }
+
+  private List<@Nullable FileField> findChildren(FileField stored, DataType type, String path) {
+    List<@Nullable FileField> children = new ArrayList<>();
+    for (Field child : type.children()) {
+      children.add(findFieldToRead(stored.children(), child.name(), path + "." + child.name()));
+    }
+    return children;
+  }
+
+  /** {@code storedChildren} has the stored field for each field of {@code type}, or null. */
+  private FieldReader bindStruct(
+      FileField stored, DataType type, String path, List<@Nullable FileField> storedChildren) {
     List<FieldReader> readers = new ArrayList<>();
     int[] storedIndexes = new int[type.children().size()];
     for (int i = 0; i < storedIndexes.length; i++) {
       Field child = type.children().get(i);
       String childPath = path + "." + child.name();
-      FileField storedChild = findFieldToRead(stored.children(), child.name(), childPath);
+      FileField storedChild = storedChildren.get(i);
       storedIndexes[i] = storedChild == null ? -1 : readers.size();
       if (storedChild != null) {
         readers.add(bindField(storedChild, child.type(), childPath, true));
@@ -202,13 +259,16 @@ final class FieldBinder {
   }
 
   private LeafReader bindLeaf(FileField stored, DataType type, String path, boolean isNested) {
+    TimeUnit durationUnit = findDurationUnit(stored, type);
     UnaryOperator<FlatColumn> conversion =
-        ValueConversions.findConversion(stored.element(), type, rebase);
+        durationUnit != null
+            ? ValueConversions.convertToMicros(durationUnit)
+            : ValueConversions.findConversion(stored.element(), type, rebase);
     if (conversion == null) {
       throw createTypeError(stored, type, path);
     }
     boolean checksNanoseconds =
-        !truncatesNanoseconds && StoredType.hasNanosecondUnit(stored.element());
+        !truncatesNanoseconds && (durationUnit == TimeUnit.NANOSECONDS || StoredType.hasNanosecondUnit(stored.element()));
     UnaryOperator<FlatColumn> checkedConversion =
         values -> {
           if (checksNanoseconds && !ValueConversions.areWholeMicros(values)) {

@@ -1,6 +1,8 @@
 package io.lineal.format.parquet.read;
 
 import io.lineal.format.scan.PinnedFile;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.apache.parquet.format.FileMetaData;
@@ -16,21 +18,38 @@ final class FooterCache {
   /** A parsed footer takes about ten times its stored size. */
   private static final int MAX_TOTAL_BYTES = 4 << 20;
 
-  private record Footer(FileMetaData metadata, int storedBytes) {}
+  private static final int COMPARED_BYTES = 4 << 10;
+
+  private record Footer(FileMetaData metadata, int storedBytes, ByteBuffer fileEnd) {}
 
   private final SequencedMap<PinnedFile.Identity, Footer> footers =
       new LinkedHashMap<>(16, 0.75f, true);
   private long totalBytes;
 
-  synchronized @Nullable FileMetaData findFooter(PinnedFile file) {
-    Footer footer = footers.get(file.getIdentity());
-    return footer == null ? null : footer.metadata();
+  /**
+   * Compares the file's last bytes with the cached ones. A scan without columns reads nothing else,
+   * and must also notice a deleted or replaced file.
+   */
+  @Nullable FileMetaData findFooter(PinnedFile file) {
+    Footer footer;
+    synchronized (this) {
+      footer = footers.get(file.getIdentity());
+    }
+    if (footer == null) {
+      return null;
+    }
+    ByteBuffer fileEnd = ByteBuffer.allocate(COMPARED_BYTES);
+    file.readRange(file.getSize() - COMPARED_BYTES, fileEnd);
+    return fileEnd.equals(footer.fileEnd()) ? footer.metadata() : null;
   }
 
-  synchronized void addFooter(PinnedFile file, FileMetaData metadata, int storedBytes) {
-    if (storedBytes >= MIN_FOOTER_BYTES
-        && footers.putIfAbsent(file.getIdentity(), new Footer(metadata, storedBytes)) == null) {
-      totalBytes += storedBytes;
+  /** {@code tail} has at least the file's last {@code storedBytes} bytes. */
+  synchronized void addFooter(PinnedFile file, FileMetaData metadata, int storedBytes, byte[] tail) {
+    if (storedBytes >= MIN_FOOTER_BYTES) {
+      ByteBuffer fileEnd =
+          ByteBuffer.wrap(Arrays.copyOfRange(tail, tail.length - COMPARED_BYTES, tail.length));
+      Footer replaced = footers.put(file.getIdentity(), new Footer(metadata, storedBytes, fileEnd));
+      totalBytes += storedBytes - (replaced == null ? 0 : replaced.storedBytes());
       while (totalBytes > MAX_TOTAL_BYTES && footers.size() > 1) {
         totalBytes -= footers.pollFirstEntry().getValue().storedBytes();
       }

@@ -1,8 +1,10 @@
 package io.lineal.format.parquet.read;
 
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.parquet.encoding.MalformedDataException;
+import io.lineal.format.parquet.encoding.MetadataChecksums;
 import io.lineal.format.scan.DecodingErrors;
 import io.lineal.format.scan.PinnedFile;
 import java.io.ByteArrayInputStream;
@@ -33,6 +35,7 @@ final class ParquetFile {
   private final FileMetaData metadata;
   private final List<FileField> fields;
   private final SparkSchema sparkSchema;
+  private final ArrowDurations durations;
 
   ParquetFile(PinnedFile file) {
     this.file = file;
@@ -41,6 +44,7 @@ final class ParquetFile {
       metadata = cached != null ? cached : readFooter();
       fields = SchemaConverter.convertSchema(metadata.getSchema());
       sparkSchema = SparkSchema.parse(getProperties());
+      durations = new ArrowDurations(getProperties(), fields);
       checkRowGroups();
     } catch (IOException | RuntimeException e) {
       throw createReadError("footer", e);
@@ -59,6 +63,10 @@ final class ParquetFile {
     return sparkSchema;
   }
 
+  ArrowDurations getDurations() {
+    return durations;
+  }
+
   WriterTrust getWriterTrust() {
     return WriterTrust.classifyWriter(metadata.getCreated_by());
   }
@@ -72,7 +80,11 @@ final class ParquetFile {
     try {
       return CalendarRebase.create(getProperties(), defaultZone);
     } catch (DateTimeException e) {
-      throw createReadError("footer", e);
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "The footer of %s names a time zone that this Java runtime does not know: %s"
+              .formatted(file.getUri(), e.getMessage()),
+          e);
     }
   }
 
@@ -129,13 +141,20 @@ final class ParquetFile {
     if (footerBytes < 0 || footerBytes > file.getSize() - MIN_FILE_BYTES) {
       throw new MalformedDataException("the footer length " + footerBytes + " is outside the file");
     }
-    if (footerBytes > tail.length - TRAILER_BYTES) {
-      tail = readTail(footerBytes + TRAILER_BYTES);
+    int prefixedBytes = Math.addExact(footerBytes, MetadataChecksums.PREFIX_BYTES);
+    int tailBytes = (int) Math.min(file.getSize(), Math.addExact(prefixedBytes, TRAILER_BYTES));
+    if (tailBytes > tail.length) {
+      tail = readTail(tailBytes);
+    }
+    int prefixOffset = tail.length - TRAILER_BYTES - prefixedBytes;
+    if (prefixOffset >= 0) {
+      MetadataChecksums.verifyStructure(
+          "the footer", ByteBuffer.wrap(tail, prefixOffset, prefixedBytes));
     }
     FileMetaData footer =
         Util.readFileMetaData(
             new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - footerBytes, footerBytes));
-    FOOTERS.addFooter(file, footer, footerBytes);
+    FOOTERS.addFooter(file, footer, footerBytes, tail);
     return footer;
   }
 

@@ -361,6 +361,9 @@ public final class ParquetReader implements FileReader {
       return ColumnBounds.UNKNOWN;
     }
     FileField field = binder.findColumn(column);
+    if (field != null && binder.findDurationUnit(field, column.type()) != null) {
+      return ColumnBounds.UNKNOWN;
+    }
     return field == null
         ? ColumnBounds.createConstant(new Expression.Literal(null, column.type()))
         : statistics.readTrustedBounds(rowGroup, field, column.type());

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.type.Field;
+import io.lineal.format.parquet.read.ArrowDurations.DurationLeaf;
 import io.lineal.format.pruning.ColumnBounds;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
@@ -17,9 +18,9 @@ import io.lineal.format.schema.TableSample;
 import io.lineal.format.schema.TypeWidening;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 
@@ -31,25 +32,37 @@ public final class ParquetSampler {
    */
   private static final int ROW_GROUP_COUNT = 4;
 
+  private record SampledFile(FileSummary summary, List<DurationLeaf> durations) {}
+
   private ParquetSampler() {}
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
     List<Field> declaredSchema = options.findSchema();
-    List<FileSummary> summaries =
-        ParallelReads.readFiles(
-            store,
-            files,
-            declaredSchema == null ? ParquetSampler::summarizeFile : ParquetSampler::estimateFile);
-    return new TableSample(
-        Objects.requireNonNullElseGet(declaredSchema, () -> mergeSchemas(summaries)),
-        Map.of(),
-        summaries);
+    if (declaredSchema != null) {
+      return new TableSample(
+          declaredSchema, Map.of(), ParallelReads.readFiles(store, files, ParquetSampler::estimateFile));
+    }
+    List<SampledFile> sampled = ParallelReads.readFiles(store, files, ParquetSampler::sampleFile);
+    List<FileSummary> summaries = sampled.stream().map(SampledFile::summary).toList();
+    // A scan compares each file's units with these, also outside the sample.
+    Map<String, String> units = new HashMap<>();
+    for (SampledFile file : sampled) {
+      for (DurationLeaf duration : file.durations()) {
+        units.putIfAbsent(ArrowDurations.OPTION_PREFIX + duration.path(), duration.unit().name());
+      }
+    }
+    return new TableSample(mergeSchemas(summaries), units, summaries);
+  }
+
+  private static SampledFile sampleFile(PinnedFile input) {
+    ParquetFile file = new ParquetFile(input);
+    return new SampledFile(summarizeFile(input, file), file.getDurations().listDurations());
   }
 
   /** A corrupt file adds nothing to the estimates, and fails only a scan that reads it. */
   private static FileSummary estimateFile(PinnedFile input) {
     try {
-      return summarizeFile(input);
+      return sampleFile(input).summary();
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
         throw e;
@@ -83,8 +96,7 @@ public final class ParquetSampler {
     return schema;
   }
 
-  private static FileSummary summarizeFile(PinnedFile input) {
-    ParquetFile file = new ParquetFile(input);
+  private static FileSummary summarizeFile(PinnedFile input, ParquetFile file) {
     List<FileField> stored =
         file.getFields().stream()
             .filter(field -> field.streamLeaves().findAny().isPresent())

@@ -57,7 +57,8 @@ public final class SchemaConverter {
       Node node, int slotLevel, int parentLevel, int repetitionLevel) {
     if (node.isRepeated()) {
       FileField element = convertValue(node, parentLevel + 1, parentLevel + 1, repetitionLevel + 1);
-      return createList(node, element, slotLevel, parentLevel, repetitionLevel);
+      // An annotation of the node describes the element, not this list.
+      return createList(node, element, false, slotLevel, parentLevel, repetitionLevel);
     }
     boolean isOptional = node.element().getRepetition_type() == FieldRepetitionType.OPTIONAL;
     return convertValue(node, slotLevel, parentLevel + (isOptional ? 1 : 0), repetitionLevel);
@@ -79,7 +80,7 @@ public final class SchemaConverter {
               ? convertValue(repeated, level + 1, level + 1, repetitionLevel + 1)
               : convertField(
                   repeated.children().getFirst(), level + 1, level + 1, repetitionLevel + 1);
-      return createList(node, element, slotLevel, level, repetitionLevel);
+      return createList(node, element, isMap(node.element()), slotLevel, level, repetitionLevel);
     }
     List<FileField> children = convertChildren(node, slotLevel, level, repetitionLevel);
     DataType type =
@@ -89,11 +90,10 @@ public final class SchemaConverter {
   }
 
   private static FileField createList(
-      Node node, FileField element, int slotLevel, int level, int repetitionLevel) {
+      Node node, FileField element, boolean isMap, int slotLevel, int level, int repetitionLevel) {
     List<Field> fields = element.type().children();
     DataType type =
-        isMap(node.element())
-                && !node.isRepeated()
+        isMap
                 && fields.stream().map(Field::name).toList().equals(List.of("key", "value"))
             ? DataType.createMap(fields.get(0).type(), fields.get(1).type())
             : DataType.createArray(element.type());
@@ -115,7 +115,7 @@ public final class SchemaConverter {
         || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
   }
 
-  private static boolean isMap(SchemaElement element) {
+  static boolean isMap(SchemaElement element) {
     return element.getConverted_type() == ConvertedType.MAP
         || element.getConverted_type() == ConvertedType.MAP_KEY_VALUE
         || (element.isSetLogicalType() && element.getLogicalType().isSetMAP());

@@ -15,6 +15,7 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.format.SchemaElement;
@@ -103,6 +104,12 @@ final class ValueConversions {
 
   static UnaryOperator<FlatColumn> multiplyLongs(long factor) {
     return mapLongs(value -> Math.multiplyExact(value, factor));
+  }
+
+  static UnaryOperator<FlatColumn> convertToMicros(TimeUnit unit) {
+    return unit == TimeUnit.NANOSECONDS
+        ? mapLongs(nanos -> Math.floorDiv(nanos, 1000))
+        : multiplyLongs(unit.toMicros(1));
   }
 
   static FlatColumn convertUnsignedLongs(FlatColumn column) {

@@ -62,11 +62,10 @@ final class NumberBounds {
       return new ValueBounds(false, null, null, nanCount);
     }
     if (type.isFloatingPoint()) {
-      // The format requires that a bound of zero covers both of its signs.
       return new ValueBounds(
           true,
-          JavaValues.createLiteral(type, minimumDouble == 0 ? -0.0 : minimumDouble),
-          JavaValues.createLiteral(type, maximumDouble == 0 ? 0.0 : maximumDouble),
+          JavaValues.createLiteral(type, minimumDouble),
+          JavaValues.createLiteral(type, maximumDouble),
           nanCount);
     }
     return new ValueBounds(
@@ -76,13 +75,12 @@ final class NumberBounds {
   private void addDoubles(long[] values, int count) {
     for (int i = 0; i < count; i++) {
       double value = Double.longBitsToDouble(values[i]);
-      if (value < minimumDouble) {
-        minimumDouble = value;
+      if (Double.isNaN(value)) {
+        nanCount++;
+      } else {
+        minimumDouble = Math.min(minimumDouble, value);
+        maximumDouble = Math.max(maximumDouble, value);
       }
-      if (value > maximumDouble) {
-        maximumDouble = value;
-      }
-      nanCount += Double.isNaN(value) ? 1 : 0;
     }
   }
 

@@ -3,6 +3,7 @@ package io.lineal.format.parquet.write;
 import io.lineal.core.Release;
 import io.lineal.core.column.Page;
 import io.lineal.core.table.DataFile;
+import io.lineal.format.parquet.encoding.MetadataChecksums;
 import io.lineal.format.parquet.write.ChunkWriter.WrittenChunk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -104,7 +105,7 @@ public final class ParquetWriter {
                 Collections.nCopies(
                     schema.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
     byte[] footer = Thrift.serializeStructure(output -> Util.writeFileMetaData(metadata, output));
-    content.appendBytes(footer);
+    appendStructure(footer);
     content.appendBytes(
         ByteBuffer.allocate(8)
             .order(ByteOrder.LITTLE_ENDIAN)
@@ -130,7 +131,12 @@ public final class ParquetWriter {
       }
     }
     return new DataFile.ColumnMetrics(
-        column, size, nullCounts[column], bounds.nanCount(), bounds.lower(), bounds.upper());
+        column,
+        size,
+        nullCounts[column],
+        bounds.nanCount(),
+        bounds.lower(),
+        bounds.findManifestUpperBound());
   }
 
   private void finishRowGroup() {
@@ -158,7 +164,13 @@ public final class ParquetWriter {
         Thrift.serializeStructure(output -> Util.writeOffsetIndex(chunk.offsetIndex(), output));
     chunk
         .metadata()
-        .setOffset_index_offset(content.appendBytes(index))
+        .setOffset_index_offset(appendStructure(index))
         .setOffset_index_length(index.length);
+  }
+
+  /** Appends a checksum and {@code structure}, and returns the offset of the latter. */
+  private long appendStructure(byte[] structure) {
+    content.appendBytes(MetadataChecksums.createPrefix(ByteBuffer.wrap(structure)));
+    return content.appendBytes(structure);
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
@@ -16,7 +17,7 @@ import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds of the values other than NULL and NaN.
+ * Bounds of the values other than NULL and NaN, where -0.0 is less than 0.0.
  *
  * @param lower null if there is no such value or the bound is unknown
  */
@@ -41,13 +42,36 @@ record ValueBounds(
     Statistics statistics = new Statistics().setNull_count(nullCount);
     // Some readers would prune the rows of NaN, which SQL orders above the maximum.
     if (lower != null && upper != null && nanCount == 0) {
+      // The format requires that a bound of zero covers both of its signs.
       statistics
-          .setMin_value(encodeBound(element, lower))
-          .setMax_value(encodeBound(element, upper));
+          .setMin_value(encodeBound(element, replaceZero(lower, -0.0)))
+          .setMax_value(encodeBound(element, replaceZero(upper, 0.0)));
       boolean isExact = lower.type().getLayout() != Layout.BYTES && !lower.type().isFloatingPoint();
       statistics.setIs_min_value_exact(isExact).setIs_max_value_exact(isExact);
     }
     return statistics;
+  }
+
+  /**
+   * Returns null for -0.0. Spark answers {@code max} from a manifest's bound, so 0.0 would be a
+   * wrong value, and with -0.0 it would skip the file for {@code x = 0}.
+   */
+  @Nullable Literal findManifestUpperBound() {
+    boolean isNegativeZero =
+        upper != null
+            && upper.type().isFloatingPoint()
+            && Double.compare(getDouble(upper), -0.0) == 0;
+    return isNegativeZero ? null : upper;
+  }
+
+  private static Literal replaceZero(Literal bound, double zero) {
+    return bound.type().isFloatingPoint() && getDouble(bound) == 0
+        ? JavaValues.createLiteral(bound.type(), zero)
+        : bound;
+  }
+
+  private static double getDouble(Literal bound) {
+    return Double.longBitsToDouble(Long.parseLong(Objects.requireNonNull(bound.value())));
   }
 
   private static @Nullable Literal selectBound(
@@ -55,7 +79,11 @@ record ValueBounds(
     if (left == null || right == null) {
       return null;
     }
-    return Integer.signum(Literals.compareValues(left, right)) == sign ? left : right;
+    int order =
+        left.type().isFloatingPoint()
+            ? Double.compare(getDouble(left), getDouble(right))
+            : Literals.compareValues(left, right);
+    return Integer.signum(order) == sign ? left : right;
   }
 
   private static byte[] encodeBound(SchemaElement element, Literal bound) {
@@ -66,7 +94,7 @@ record ValueBounds(
       case INT32 -> Arrays.copyOf(bytes.putInt(Integer.parseInt(text)).array(), Integer.BYTES);
       case FLOAT ->
           Arrays.copyOf(
-              bytes.putFloat((float) Double.longBitsToDouble(Long.parseLong(text))).array(),
+              bytes.putFloat((float) getDouble(bound)).array(),
               Float.BYTES);
       case INT64, DOUBLE -> Arrays.copyOf(bytes.putLong(Long.parseLong(text)).array(), Long.BYTES);
       case BYTE_ARRAY ->

@@ -61,6 +61,18 @@ class SchemaConverterTest {
         createInt("array", OPTIONAL));
   }
 
+  @Test
+  void convertsMapInListOfTwoLevels() {
+    assertColumn(
+        "ARRAY<MAP<INT, INT>>",
+        3,
+        createList("a", OPTIONAL),
+        createGroup("array", REPEATED, 1).setConverted_type(ConvertedType.MAP),
+        createGroup("key_value", REPEATED, 2),
+        createInt("key", REQUIRED),
+        createInt("value", REQUIRED));
+  }
+
   private static void assertColumn(
       String expectedType, int expectedLeafLevel, SchemaElement... elements) {
     FileField field =
