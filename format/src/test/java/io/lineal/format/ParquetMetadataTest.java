@@ -13,9 +13,9 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
+import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
-import io.lineal.core.text.TypeParser;
 import io.lineal.storage.Uris;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -148,7 +148,9 @@ class ParquetMetadataTest {
         .isEqualTo(JavaValues.createLiteral(DataType.DOUBLE, expectedLower));
     assertThat(file.metrics().getFirst().upperBound())
         .isEqualTo(
-            expectedUpper == null ? null : JavaValues.createLiteral(DataType.DOUBLE, expectedUpper));
+            expectedUpper == null
+                ? null
+                : JavaValues.createLiteral(DataType.DOUBLE, expectedUpper));
     rewriteFooter(
         getPath(file),
         footer -> {

@@ -24,7 +24,8 @@ final class StrictGzipInputStream extends GZIPInputStream {
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    // The superclass calls this method again after each member, so empty members would fill the stack.
+    // The superclass calls this method again after each member, so empty members would fill the
+    // stack.
     if (isReading) {
       return 0;
     }

@@ -33,8 +33,8 @@ public final class MetadataChecksums {
   }
 
   /**
-   * Verifies the structure that follows the first {@link #PREFIX_BYTES} of {@code bytes}. It has
-   * no checksum if those lack the marker or have another length, as in a file of another writer, or
+   * Verifies the structure that follows the first {@link #PREFIX_BYTES} of {@code bytes}. It has no
+   * checksum if those lack the marker or have another length, as in a file of another writer, or
    * after a tool has replaced the footer in place.
    *
    * @throws MalformedDataException if the checksum differs

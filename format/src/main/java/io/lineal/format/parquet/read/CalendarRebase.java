@@ -69,8 +69,7 @@ record CalendarRebase(
 
   /** Spark also accepts an offset whose hour or minute has one digit, as in {@code GMT+8:00}. */
   private static ZoneId parseZone(String zoneId) {
-    return ZoneId.of(
-        zoneId.replaceAll("(?<=[+-])\\d(?=:)|(?<=:)\\d$", "0$0"), ZoneId.SHORT_IDS);
+    return ZoneId.of(zoneId.replaceAll("(?<=[+-])\\d(?=:)|(?<=:)\\d$", "0$0"), ZoneId.SHORT_IDS);
   }
 
   /** Returns the conversion of values that already have their stored SQL type, {@code type}. */

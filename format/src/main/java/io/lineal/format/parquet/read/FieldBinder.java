@@ -268,7 +268,9 @@ final class FieldBinder {
       throw createTypeError(stored, type, path);
     }
     boolean checksNanoseconds =
-        !truncatesNanoseconds && (durationUnit == TimeUnit.NANOSECONDS || StoredType.hasNanosecondUnit(stored.element()));
+        !truncatesNanoseconds
+            && (durationUnit == TimeUnit.NANOSECONDS
+                || StoredType.hasNanosecondUnit(stored.element()));
     UnaryOperator<FlatColumn> checkedConversion =
         values -> {
           if (checksNanoseconds && !ValueConversions.areWholeMicros(values)) {

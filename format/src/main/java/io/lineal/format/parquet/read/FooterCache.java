@@ -44,7 +44,8 @@ final class FooterCache {
   }
 
   /** {@code tail} has at least the file's last {@code storedBytes} bytes. */
-  synchronized void addFooter(PinnedFile file, FileMetaData metadata, int storedBytes, byte[] tail) {
+  synchronized void addFooter(
+      PinnedFile file, FileMetaData metadata, int storedBytes, byte[] tail) {
     if (storedBytes >= MIN_FOOTER_BYTES) {
       ByteBuffer fileEnd =
           ByteBuffer.wrap(Arrays.copyOfRange(tail, tail.length - COMPARED_BYTES, tail.length));

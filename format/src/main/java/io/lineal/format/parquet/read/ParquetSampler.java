@@ -40,7 +40,9 @@ public final class ParquetSampler {
     List<Field> declaredSchema = options.findSchema();
     if (declaredSchema != null) {
       return new TableSample(
-          declaredSchema, Map.of(), ParallelReads.readFiles(store, files, ParquetSampler::estimateFile));
+          declaredSchema,
+          Map.of(),
+          ParallelReads.readFiles(store, files, ParquetSampler::estimateFile));
     }
     List<SampledFile> sampled = ParallelReads.readFiles(store, files, ParquetSampler::sampleFile);
     List<FileSummary> summaries = sampled.stream().map(SampledFile::summary).toList();

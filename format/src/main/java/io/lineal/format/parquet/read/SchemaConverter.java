@@ -93,8 +93,7 @@ public final class SchemaConverter {
       Node node, FileField element, boolean isMap, int slotLevel, int level, int repetitionLevel) {
     List<Field> fields = element.type().children();
     DataType type =
-        isMap
-                && fields.stream().map(Field::name).toList().equals(List.of("key", "value"))
+        isMap && fields.stream().map(Field::name).toList().equals(List.of("key", "value"))
             ? DataType.createMap(fields.get(0).type(), fields.get(1).type())
             : DataType.createArray(element.type());
     return new FileField(

@@ -92,10 +92,7 @@ record ValueBounds(
     return switch (element.getType()) {
       case BOOLEAN -> new byte[] {Byte.parseByte(text)};
       case INT32 -> Arrays.copyOf(bytes.putInt(Integer.parseInt(text)).array(), Integer.BYTES);
-      case FLOAT ->
-          Arrays.copyOf(
-              bytes.putFloat((float) getDouble(bound)).array(),
-              Float.BYTES);
+      case FLOAT -> Arrays.copyOf(bytes.putFloat((float) getDouble(bound)).array(), Float.BYTES);
       case INT64, DOUBLE -> Arrays.copyOf(bytes.putLong(Long.parseLong(text)).array(), Long.BYTES);
       case BYTE_ARRAY ->
           bound.type().kind() == TypeKind.STRING
