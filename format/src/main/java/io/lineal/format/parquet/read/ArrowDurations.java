@@ -76,8 +76,9 @@ final class ArrowDurations {
         return "";
       }
       int start = followOffset(findField(index));
-      return new String(
-          bytes.array(), start + Integer.BYTES, bytes.getInt(start), StandardCharsets.UTF_8);
+      return StandardCharsets.UTF_8
+          .decode(bytes.slice(start + Integer.BYTES, bytes.getInt(start)))
+          .toString();
     }
   }
 
