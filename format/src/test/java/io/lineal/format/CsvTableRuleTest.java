@@ -175,6 +175,7 @@ class CsvTableRuleTest {
     assertRefused("", "skip_empty_rows=true", text);
     assertThat(readTexts("skip_empty_rows=false", text)).hasSize(3);
     assertThat(readTexts("skip_empty_rows=true", text)).hasSize(2);
+    assertThat(readTexts("skip_empty_rows=false", text, "\n")).hasSize(3);
   }
 
   @ParameterizedTest

@@ -170,8 +170,7 @@ final class CsvRecords implements RecordSource {
 
   private boolean isSkipped(byte[] bytes, int firstField) {
     return tokenizer.areBlank(bytes, firstField)
-        && (!Boolean.FALSE.equals(skipsEmptyRows)
-            || tokenizer.getFieldCount() - firstField < columnCount);
+        && !(Boolean.FALSE.equals(skipsEmptyRows) && mayBeNullRow(bytes, firstField));
   }
 
   private boolean mayBeNullRow(byte[] bytes, int firstField) {
