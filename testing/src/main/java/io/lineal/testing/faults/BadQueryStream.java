@@ -27,6 +27,7 @@ final class BadQueryStream {
   /** An endless query is cancelled after this time. */
   private static final Duration CANCEL_DELAY = Duration.ofSeconds(5);
 
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration ABANDON_DELAY = Duration.ofSeconds(1);
   private static final Duration END_TIMEOUT = Duration.ofMinutes(2);
 
@@ -107,7 +108,7 @@ final class BadQueryStream {
         service.waitForJob(jobId, CANCEL_DELAY);
         service.cancelJob(jobId);
       }
-      JobStatus status = service.waitForJob(jobId, END_TIMEOUT);
+      JobStatus status = service.waitForJob(jobId, isEndless ? CANCEL_TIMEOUT : END_TIMEOUT);
       outcome = status.errorCode() == null ? status.state() : status.errorCode();
     } catch (LinealException e) {
       outcome = e.getCode();

@@ -13,6 +13,7 @@ import io.lineal.storage.Uris;
 import io.lineal.testing.faults.cluster.FaultInjector;
 import io.lineal.testing.faults.cluster.ProxiedCluster;
 import io.lineal.testing.faults.cluster.TcpProxy;
+import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
 import io.lineal.testing.faults.workload.WorkloadData;
@@ -60,6 +61,7 @@ final class FaultTestRun {
   }
 
   private void runOnExistingCluster(List<String> urls) throws Exception {
+    history.recordEvent(new HistoryEvent.ClusterStart(null));
     String rootUri =
         Uris.resolveUri(
             Uris.normalizeUri(Objects.requireNonNull(options.warehouse)),
@@ -116,6 +118,7 @@ final class FaultTestRun {
       @Nullable MinioServer minio,
       @Nullable FaultyProxy catalogProxy)
       throws Exception {
+    history.recordEvent(new HistoryEvent.ClusterStart(options.workerCount));
     String stateUri = Uris.resolveUri(rootUri, "state");
     String checkpointUri = getCheckpointUri(stateUri);
     try (ProxiedCluster cluster =

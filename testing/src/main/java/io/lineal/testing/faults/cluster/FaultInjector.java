@@ -116,6 +116,7 @@ public final class FaultInjector implements AutoCloseable {
       for (Node node : targets) {
         node.startIfStopped();
       }
+      history.recordEvent(new HistoryEvent.FaultEnd(history.getTimeMillis(), kind.name()));
     } finally {
       targets.forEach(Node::releaseReservation);
     }
@@ -205,7 +206,6 @@ public final class FaultInjector implements AutoCloseable {
         try (var _ = BrokenWorker.breakWorker(kind, node)) {
           waitForOutage(random);
         }
-        history.recordEvent(new HistoryEvent.FaultEnd(history.getTimeMillis(), kind.name()));
       }
       case RESET_CONNECTIONS -> node.getProxies(Link.values()).forEach(TcpProxy::resetConnections);
     }

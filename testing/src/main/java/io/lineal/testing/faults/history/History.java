@@ -1,6 +1,7 @@
 package io.lineal.testing.faults.history;
 
 import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,13 @@ public final class History {
 
   @Nullable RunExit findRunExit(long marker) {
     return runExits.get(marker);
+  }
+
+  /** Returns the faults of a standalone run, which affect no other job. */
+  List<Fault> getRunFaults(long marker) {
+    return getEvents(Fault.class).stream()
+        .filter(fault -> fault.targets().contains("run-" + marker))
+        .toList();
   }
 
   @Nullable ExpectedOutput findExpectedOutput(long marker, String table) {

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.lineal.cli.ExitCodes;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.testing.faults.cluster.FaultKind;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.workload.Workload;
@@ -22,16 +21,7 @@ public final class HistoryChecker {
   /** The time from the end of a job until its unpublished files must be gone. */
   public static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final long MAX_FAULT_DELAY_MILLIS = 1000;
   private static final int SIGTERM_EXIT_CODE = 143;
-
-  /** The workloads are valid, so any other code blames the wrong cause. */
-  private static final Set<ErrorCode> FAULT_ERROR_CODES =
-      Set.of(
-          ErrorCode.CONSUMER_ALREADY_COMMITTED,
-          ErrorCode.ROLLBACK_LIMIT_EXCEEDED,
-          ErrorCode.TASK_RETRY_LIMIT_EXCEEDED,
-          ErrorCode.NO_PROGRESS);
 
   private final History history;
   private final List<TableRead> reads;
@@ -79,7 +69,7 @@ public final class HistoryChecker {
     }
     Outcome outcome = history.findOutcome(marker);
     RunExit exit = history.findRunExit(marker);
-    if (exit != null && !isValidExitCode(exit.exitCode(), outcome)) {
+    if (exit != null && !isValidExitCode(exit, outcome)) {
       addViolation(
           "P4: job %d exited with code %d, and reported state %s",
           marker, exit.exitCode(), outcome == null ? null : outcome.state());
@@ -113,17 +103,24 @@ public final class HistoryChecker {
     }
   }
 
-  /** SIGTERM before the submit ends the JVM, which has published nothing. */
-  private static boolean isValidExitCode(int exitCode, @Nullable Outcome outcome) {
-    int expected =
-        outcome == null
-            ? SIGTERM_EXIT_CODE
-            : switch (outcome.state()) {
-              case SUCCEEDED -> ExitCodes.SUCCESS;
-              case CANCELLED -> ExitCodes.CANCELLED;
-              default -> ExitCodes.FAILED;
-            };
-    return exitCode == expected || exitCode == History.SIGKILL_EXIT_CODE;
+  /** SIGTERM before the submit cancels the run, or ends a JVM that has no signal handler yet. */
+  private boolean isValidExitCode(RunExit exit, @Nullable Outcome outcome) {
+    List<String> faultKinds =
+        history.getRunFaults(exit.marker()).stream().map(Fault::kind).toList();
+    int exitCode = exit.exitCode();
+    if (exitCode == History.SIGKILL_EXIT_CODE) {
+      return faultKinds.contains("KILL_RUN") || faultKinds.contains("KILL_WORKER");
+    }
+    if (outcome == null) {
+      return faultKinds.contains("TERMINATE_RUN")
+          && (exitCode == ExitCodes.CANCELLED || exitCode == SIGTERM_EXIT_CODE);
+    }
+    return exitCode
+        == switch (outcome.state()) {
+          case SUCCEEDED -> ExitCodes.SUCCESS;
+          case CANCELLED -> ExitCodes.CANCELLED;
+          default -> ExitCodes.FAILED;
+        };
   }
 
   /** The pages of a successful query are its whole result; any other query has no rows. */
@@ -174,12 +171,7 @@ public final class HistoryChecker {
     if (outcome.errorCode() == ErrorCode.COMMIT_CONFLICT) {
       return hasConcurrentRowChange(outcome);
     }
-    if (outcome.errorCode() == ErrorCode.ACCESS_DENIED) {
-      // Other faults can leave the workers with bad credentials as the majority.
-      return hasLastingFault(outcome, FaultKind.BAD_CREDENTIALS);
-    }
-    return outcome.errorCode() != null
-        && FAULT_ERROR_CODES.contains(outcome.errorCode())
+    return new JobFaults(history, getSubmission(outcome), outcome).explainsError()
         && outcome.errorMessage() != null
         && !outcome.errorMessage().isBlank();
   }
@@ -216,51 +208,18 @@ public final class HistoryChecker {
     if (outcome == null) {
       return;
     }
-    boolean isMislabelled = job.workload().equals(Workload.MISLABELLED_FUNCTION.name());
-    boolean mayRollBack =
-        isMislabelled
-            || !"always".equals(job.settings().get("checkpoint"))
-            || "peer".equals(job.settings().get("checkpoint.target"))
-            || hasFault(job, outcome, FaultKind.DAMAGE_CHECKPOINTS);
+    JobFaults faults = new JobFaults(history, job, outcome);
     for (String entry : outcome.timeline()) {
-      if (entry.contains("has another fingerprint") && !isMislabelled) {
+      if (entry.contains("has another fingerprint") && !faults.isMislabelled()) {
         addViolation("P2: a deterministic task of job %d changed: %s", job.marker(), entry);
-      } else if (entry.startsWith("ROLLBACK") && !mayRollBack) {
-        addViolation("P1: job %d lost a checkpointed segment: %s", job.marker(), entry);
-      } else if (entry.contains("with DISK_FAILED")
-          && !hasFault(job, outcome, FaultKind.DAMAGE_WORKER_FILES)
-          && !hasLastingFault(outcome, FaultKind.EXHAUSTED_DESCRIPTORS)) {
+      } else if (entry.startsWith("ROLLBACK") && !faults.explainsRollback()) {
+        addViolation("P1: no fault explains a rollback of job %d: %s", job.marker(), entry);
+      } else if (entry.contains("with DISK_FAILED") && !faults.explainsDiskFailure()) {
         addViolation("P4: job %d blamed an undamaged disk: %s", job.marker(), entry);
       } else if (entry.contains("with INTERNAL")) {
         addViolation("P4: job %d had an internal error: %s", job.marker(), entry);
       }
     }
-  }
-
-  /** Returns whether a fault that lasts until its recorded end overlaps the job. */
-  private boolean hasLastingFault(Outcome outcome, FaultKind kind) {
-    long submitMillis = getSubmission(outcome).timeMillis();
-    long startCount =
-        history.getEvents(Fault.class).stream()
-            .filter(
-                fault ->
-                    fault.kind().equals(kind.name()) && fault.timeMillis() < outcome.timeMillis())
-            .count();
-    long endCount =
-        history.getEvents(HistoryEvent.FaultEnd.class).stream()
-            .filter(end -> end.kind().equals(kind.name()) && end.timeMillis() < submitMillis)
-            .count();
-    return startCount > endCount;
-  }
-
-  /** A fault is recorded before it acts. */
-  private boolean hasFault(Submission job, Outcome outcome, FaultKind kind) {
-    return history.getEvents(Fault.class).stream()
-        .anyMatch(
-            fault ->
-                fault.kind().equals(kind.name())
-                    && fault.timeMillis() > job.timeMillis() - MAX_FAULT_DELAY_MILLIS
-                    && fault.timeMillis() < outcome.timeMillis());
   }
 
   /** All reads of all outputs of a job must show the same attempt and the same random values. */

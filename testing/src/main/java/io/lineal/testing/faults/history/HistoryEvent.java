@@ -97,9 +97,18 @@ public sealed interface HistoryEvent {
   /** A published version could not be read, although the store was available. */
   record ReadFailure(long timeMillis, String table, String message) implements HistoryEvent {}
 
+  /**
+   * Precedes the first job of a cluster.
+   *
+   * @param workerCount null for an existing cluster, whose workers and faults are not recorded
+   */
+  record ClusterStart(@Nullable Integer workerCount) implements HistoryEvent {}
+
   record Fault(long timeMillis, String kind, List<String> targets) implements HistoryEvent {}
 
-  /** A worker that a {@link Fault} of this kind broke works again. */
+  /**
+   * A {@link Fault} of this kind is undone. A fault without one lasts to the end of the history.
+   */
   record FaultEnd(long timeMillis, String kind) implements HistoryEvent {}
 
   /**

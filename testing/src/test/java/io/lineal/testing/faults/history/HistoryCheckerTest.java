@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
+import io.lineal.testing.faults.history.HistoryEvent.FaultEnd;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,7 +52,10 @@ class HistoryCheckerTest {
 
   @Test
   void acceptsValidHistoryAfterFileRoundTrip(@TempDir Path directory) throws IOException {
+    events.add(new ClusterStart(3));
     addJob(3, JobState.FAILED, ErrorCode.ROLLBACK_LIMIT_EXCEEDED);
+    events.add(new Fault(305, "KILL_WORKER", List.of("worker-0")));
+    events.add(new FaultEnd(306, "KILL_WORKER"));
     addJob(4, JobState.CANCELLED, ErrorCode.CANCELLED);
     events.add(new CancelRequest(405, 4));
     events.add(new FileScan(1000, false, List.of("checkpoints/job-1/0")));
@@ -184,6 +189,81 @@ class HistoryCheckerTest {
     assertViolation("P4: job 3 is " + state + " without a valid cause");
   }
 
+  /** The job runs from 100 s for {@code jobSeconds}, and each fault lasts 5 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "ACCESS_DENIED, auto, 3, 10, BAD_CREDENTIALS, 1, 101, false",
+    "ACCESS_DENIED, auto, 3, 10, BAD_CREDENTIALS, 2, 101, true",
+    "ACCESS_DENIED, auto, 3, 10, BAD_CREDENTIALS, 2, 50, false",
+    "ACCESS_DENIED, auto, 1, 10, BAD_CREDENTIALS, 1, 97, true",
+    "ACCESS_DENIED, auto, 3, 10, KILL_WORKER, 2, 101, false",
+    "ROLLBACK_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 4, 101, true",
+    "ROLLBACK_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 4, 50, false",
+    "ROLLBACK_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 4, 111, false",
+    "ROLLBACK_LIMIT_EXCEEDED, always, 3, 10, KILL_WORKER, 4, 101, false",
+    "ROLLBACK_LIMIT_EXCEEDED, auto, , 10, KILL_WORKER, 0, 0, true",
+    "CONSUMER_ALREADY_COMMITTED, never, 3, 10, KILL_WORKER, 1, 101, false",
+    "TASK_RETRY_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 1, 101, false",
+    "TASK_RETRY_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 10, 101, true",
+    "NO_PROGRESS, auto, 3, 10, PAUSE_STORE, 1, 101, false",
+    "NO_PROGRESS, auto, 3, 1800, PAUSE_STORE, 0, 0, false",
+    "NO_PROGRESS, auto, 3, 1800, PAUSE_STORE, 1, 101, true"
+  })
+  void acceptsAnErrorOnlyIfFaultsExplainIt(
+      ErrorCode code,
+      String mode,
+      @Nullable Integer workerCount,
+      long jobSeconds,
+      String faultKind,
+      int faultCount,
+      long faultSeconds,
+      boolean isExplained) {
+    events.add(new ClusterStart(workerCount));
+    events.add(new Submission(100_000, 3, "test", Map.of("checkpoint", mode), List.of(), null));
+    events.add(
+        new Outcome(
+            100_000 + 1000 * jobSeconds,
+            3,
+            JobState.FAILED,
+            code,
+            "cause",
+            List.of(),
+            Map.of(),
+            List.of()));
+    for (int index = 0; index < faultCount; index++) {
+      events.add(new Fault(1000 * faultSeconds, faultKind, List.of("worker-" + index)));
+      events.add(new FaultEnd(1000 * (faultSeconds + 5), faultKind));
+    }
+    assertViolation(isExplained ? null : "P4: job 3 is FAILED without a valid cause");
+  }
+
+  @Test
+  void acceptsAFailureAfterACommitOnlyWithAFault() {
+    addJob(3, JobState.FAILED, ErrorCode.CONSUMER_ALREADY_COMMITTED, "t");
+    addRead("t", createRows(3));
+    assertViolation("P4: job 3 is FAILED without a valid cause");
+    events.add(new Fault(305, "KILL_WORKER", List.of("worker-0")));
+    assertViolation(null);
+  }
+
+  @Test
+  void rejectsARollbackWithoutAFault() {
+    events.add(new Submission(300, 3, "test", Map.of("checkpoint", "never"), List.of(), null));
+    events.add(
+        new Outcome(
+            310,
+            3,
+            JobState.SUCCEEDED,
+            null,
+            null,
+            List.of(),
+            Map.of(),
+            List.of("ROLLBACK: worker w was lost")));
+    assertViolation("P1: no fault explains a rollback of job 3");
+    events.add(new Fault(305, "KILL_WORKER", List.of("worker-0")));
+    assertViolation(null);
+  }
+
   @Test
   void rejectsJobWithoutOutcome() {
     events.add(new Submission(300, 3, "test", Map.of(), List.of(OVERWRITE), null));
@@ -193,7 +273,7 @@ class HistoryCheckerTest {
   @ParameterizedTest
   @CsvSource({
     "auto, ROLLBACK: task 4 has another fingerprint, P2: a deterministic task of job 3,",
-    "always, ROLLBACK: worker w was lost, P1: job 3 lost a checkpointed segment, DAMAGE_CHECKPOINTS",
+    "always, ROLLBACK: worker w was lost, P1: no fault explains a rollback of job 3, DAMAGE_CHECKPOINTS",
     "auto, BATCH_FAILED: failed with INTERNAL, P4: job 3 had an internal error,",
     "auto, BATCH_FAILED: failed with DISK_FAILED, P4: job 3 blamed an undamaged disk, DAMAGE_WORKER_FILES"
   })
@@ -246,6 +326,8 @@ class HistoryCheckerTest {
     "300, 137, true,",
     "300, 137, false,",
     "300, 143, false,",
+    "300, 3, false,",
+    "300, 3, true, P3: job 3 in version 3 of t is visible",
     "300, 143, true, P3: job 3 in version 3 of t is visible",
     "150, 137, true, P3: version 3 of t lacks the earlier commit of job 2",
     "300, 0, false, P4: job 3 exited with code 0"
@@ -253,11 +335,27 @@ class HistoryCheckerTest {
   void acceptsUnreportedCommitOnlyFromKilledRun(
       long exitMillis, int exitCode, boolean visible, @Nullable String violation) {
     events.add(new Submission(exitMillis - 1, 3, "test", Map.of(), List.of(OVERWRITE), null));
+    events.add(
+        new Fault(exitMillis, exitCode == 137 ? "KILL_RUN" : "TERMINATE_RUN", List.of("run-3")));
     events.add(new RunExit(exitMillis, 3, exitCode));
     if (visible) {
       addRead("t", createRows(3));
     }
     assertViolation(violation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "137, PAUSE_RUN, run-3",
+    "137, KILL_RUN, run-2",
+    "143, KILL_RUN, run-3",
+    "3, TERMINATE_RUN, run-2"
+  })
+  void rejectsExitCodeOfASignalThatTheRunDidNotGet(int exitCode, String faultKind, String target) {
+    events.add(new Submission(300, 3, "test", Map.of(), List.of(OVERWRITE), null));
+    events.add(new Fault(305, faultKind, List.of(target)));
+    events.add(new RunExit(310, 3, exitCode));
+    assertViolation("P4: job 3 exited with code " + exitCode);
   }
 
   @Test
