@@ -43,7 +43,7 @@ class StoredFormatTest {
   @TempDir Path scratchDirectory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "ac5a70b3"})
   void resumesFromTheObjectsOfARelease(String version) throws Exception {
     assertResumes(loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)));
   }
