@@ -1,5 +1,6 @@
 package io.lineal.functions.user;
 
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.functions.catalog.FunctionFamily;
@@ -66,7 +67,10 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
       values[i] = parameterTypes.get(i).convertArgument(row.getValue(i));
     }
     try {
-      return JavaType.convertResult(resultType.sqlType(), method.invoke(null, values));
+      Object result = method.invoke(null, values);
+      // A batch that was cancelled during a long call may already be reported, and must not go on.
+      Cancellation.checkCancelled();
+      return JavaType.convertResult(resultType.sqlType(), result);
     } catch (ReflectiveOperationException | LinkageError e) {
       Throwable cause =
           e instanceof InvocationTargetException || e instanceof ExceptionInInitializerError
