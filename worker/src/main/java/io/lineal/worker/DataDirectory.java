@@ -22,6 +22,7 @@ final class DataDirectory implements AutoCloseable {
     try {
       directory = LockedDirectory.createDirectory(parent, PREFIX);
       directory.cleanAbandonedSiblings(DataDirectory::deleteDirectory);
+      directory.cleanSiblingsWithoutLock(DataDirectory::deleteDirectory);
     } catch (IOException e) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "Cannot use data directory %s: %s".formatted(parent, e), e);
@@ -32,7 +33,7 @@ final class DataDirectory implements AutoCloseable {
     return directory.getPath();
   }
 
-  /** Without its lock file, the directory would stay after this worker's death. */
+  /** Without its lock file, the next worker would take the directory for abandoned. */
   void restoreLock() {
     try {
       directory.restoreLock();

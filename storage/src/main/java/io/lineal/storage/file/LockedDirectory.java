@@ -1,5 +1,7 @@
 package io.lineal.storage.file;
 
+import java.util.regex.Pattern;
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -63,6 +65,26 @@ public final class LockedDirectory implements Closeable {
       // Closing a second channel on one of this process's lock files would release the lock.
       if (name.startsWith(prefix) && !name.startsWith(prefix + PROCESS_TOKEN)) {
         cleanIfAbandoned(sibling, cleaner);
+      }
+    }
+  }
+
+  /**
+   * Passes each sibling that has content but has lost its lock file to the cleaner. Its owner may be
+   * alive, so this suits only content that can be replaced.
+   */
+  public void cleanSiblingsWithoutLock(Cleaner cleaner) throws IOException {
+    Pattern name = Pattern.compile(Pattern.quote(prefix) + "\\p{XDigit}{16}-\\d+");
+    for (Path sibling : Directories.listChildren(path.resolveSibling("."))) {
+      if (name.matcher(sibling.getFileName().toString()).matches()
+          && Files.isDirectory(sibling, LinkOption.NOFOLLOW_LINKS)
+          && Files.isReadable(sibling)) {
+        List<String> names =
+            Directories.listChildren(sibling).stream().map(child -> child.getFileName().toString()).toList();
+        // A new directory is empty, or has the lock file under its temporary name.
+        if (!names.isEmpty() && names.stream().noneMatch(child -> child.startsWith(LOCK_FILE))) {
+          cleaner.cleanDirectory(sibling);
+        }
       }
     }
   }
