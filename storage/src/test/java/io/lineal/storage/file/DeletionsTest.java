@@ -34,9 +34,14 @@ class DeletionsTest {
   @Test
   @Timeout(30)
   void anErrorWhileADirectoryIsReadIsAnIoException() throws Exception {
-    Process parent = new ProcessBuilder("sh", "-c", "sleep 0.2 & echo $!; exec sleep 60").start();
+    Process parent = new ProcessBuilder("sh", "-c", "sleep 60 & echo $!; exec cat").start();
     try {
-      Path child = Path.of("/proc", parent.inputReader().readLine());
+      String childId = parent.inputReader().readLine();
+      // The echo shows that the shell, which would reap its child, has been replaced.
+      parent.outputWriter().append("ready\n").flush();
+      assertThat(parent.inputReader().readLine()).isEqualTo("ready");
+      ProcessHandle.of(Long.parseLong(childId)).orElseThrow().destroyForcibly();
+      Path child = Path.of("/proc", childId);
       while (!Files.readString(child.resolve("stat")).contains(") Z ")) {
         Thread.sleep(10);
       }
