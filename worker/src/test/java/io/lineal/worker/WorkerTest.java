@@ -365,7 +365,8 @@ class WorkerTest {
     Path abandoned = Files.createDirectory(dataDirectory.resolve("lineal-worker-1-1-a"));
     Files.createFile(abandoned.resolve("1.segment"));
     Files.createFile(abandoned.resolve(LockedDirectory.LOCK_FILE));
-    Path withoutLock = Files.createDirectory(dataDirectory.resolve("lineal-worker-0123456789abcdef-1"));
+    Path withoutLock =
+        Files.createDirectory(dataDirectory.resolve("lineal-worker-0123456789abcdef-1"));
     Files.createFile(withoutLock.resolve("1.segment"));
     // Its name has no process id that exists here, as for a worker in another container.
     Path live = Files.createDirectory(dataDirectory.resolve("lineal-worker-999999999-1-b"));

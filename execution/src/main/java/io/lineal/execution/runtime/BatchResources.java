@@ -47,10 +47,10 @@ public final class BatchResources implements AutoCloseable {
 
   public RowSelector compilePredicate(Expression predicate) {
     RowSelector selector = functions.compilePredicate(predicate, environment);
-    if (!createsVariableWidthValues(predicate)) {
+    if (!createsVariableWidthValues(predicate) && !SlicedEvaluation.isWide(List.of(predicate))) {
       return selector;
     }
-    SlicedEvaluation evaluation = new SlicedEvaluation();
+    SlicedEvaluation evaluation = new SlicedEvaluation(List.of(predicate));
     return (page, rows) -> evaluation.selectRows(selector, page, rows);
   }
 

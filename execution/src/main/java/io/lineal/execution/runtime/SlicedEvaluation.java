@@ -2,9 +2,11 @@ package io.lineal.execution.runtime;
 
 import com.sun.management.ThreadMXBean;
 import io.lineal.core.column.Page;
+import io.lineal.core.plan.Expression;
 import io.lineal.functions.PageProjector;
 import io.lineal.functions.RowSelector;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 
 /**
  * Evaluates expressions whose values can be far larger than their input. It starts with one row at
@@ -15,8 +17,33 @@ public final class SlicedEvaluation {
   private static final long TARGET_SLICE_BYTES = RowSizes.MAX_PAGE_BYTES / 2;
   private static final int GROWTH_FACTOR = 8;
 
+  /** Bounds rows times nodes: each node may keep an array, whose reuse no allocation shows. */
+  private static final long MAX_VALUE_COUNT = 4 << 20;
+
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private final int maxSliceRowCount;
   private int sliceRowCount = 1;
+
+  public SlicedEvaluation(List<Expression> expressions) {
+    maxSliceRowCount =
+        Math.clamp(
+            MAX_VALUE_COUNT / Math.max(1, countNodes(expressions)), 1, Page.TARGET_ROW_COUNT);
+  }
+
+  /** Returns whether the expressions have too many nodes to evaluate a whole page at once. */
+  public static boolean isWide(List<Expression> expressions) {
+    return countNodes(expressions) > MAX_VALUE_COUNT / Page.TARGET_ROW_COUNT;
+  }
+
+  private static long countNodes(List<Expression> expressions) {
+    long count = expressions.size();
+    for (Expression expression : expressions) {
+      if (expression instanceof Expression.Call call) {
+        count += countNodes(call.arguments());
+      }
+    }
+    return count;
+  }
 
   public PageSource projectPage(PageProjector projection, Page page) {
     return PageSource.slice(
@@ -59,6 +86,6 @@ public final class SlicedEvaluation {
         Math.clamp(
             TARGET_SLICE_BYTES * rowCount / (allocatedBytes + 1),
             1,
-            Math.min(GROWTH_FACTOR * sliceRowCount, Page.TARGET_ROW_COUNT));
+            Math.min(GROWTH_FACTOR * sliceRowCount, maxSliceRowCount));
   }
 }

@@ -11,7 +11,7 @@ import io.lineal.functions.catalog.FunctionProperties.Trait;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates expressions, in slices of a page if a function can multiply the size of its input. */
+/** Evaluates expressions, in slices of a page if they are many or can multiply the input's size. */
 public final class ProjectOperator implements Operator {
 
   private static final int MAX_SMALL_SIZE_ARGUMENT = 64;
@@ -24,7 +24,10 @@ public final class ProjectOperator implements Operator {
     this.input = input;
     projection = resources.compileProjection(expressions);
     slices =
-        expressions.stream().anyMatch(ProjectOperator::mayExpand) ? new SlicedEvaluation() : null;
+        expressions.stream().anyMatch(ProjectOperator::mayExpand)
+                || SlicedEvaluation.isWide(expressions)
+            ? new SlicedEvaluation(expressions)
+            : null;
   }
 
   @Override

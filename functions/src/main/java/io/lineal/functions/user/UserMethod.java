@@ -1,8 +1,8 @@
 package io.lineal.functions.user;
 
-import io.lineal.core.task.Cancellation;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.task.Cancellation;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.FunctionProperties;
 import io.lineal.functions.catalog.Overload;

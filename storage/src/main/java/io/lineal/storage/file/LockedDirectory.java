@@ -1,7 +1,5 @@
 package io.lineal.storage.file;
 
-import java.util.regex.Pattern;
-import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,7 +8,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * A private directory whose process holds an operating system lock on a file in it. The lock tells
@@ -70,8 +70,8 @@ public final class LockedDirectory implements Closeable {
   }
 
   /**
-   * Passes each sibling that has content but has lost its lock file to the cleaner. Its owner may be
-   * alive, so this suits only content that can be replaced.
+   * Passes each sibling that has content but has lost its lock file to the cleaner. Its owner may
+   * be alive, so this suits only content that can be replaced.
    */
   public void cleanSiblingsWithoutLock(Cleaner cleaner) throws IOException {
     Pattern name = Pattern.compile(Pattern.quote(prefix) + "\\p{XDigit}{16}-\\d+");
@@ -80,7 +80,9 @@ public final class LockedDirectory implements Closeable {
           && Files.isDirectory(sibling, LinkOption.NOFOLLOW_LINKS)
           && Files.isReadable(sibling)) {
         List<String> names =
-            Directories.listChildren(sibling).stream().map(child -> child.getFileName().toString()).toList();
+            Directories.listChildren(sibling).stream()
+                .map(child -> child.getFileName().toString())
+                .toList();
         // A new directory is empty, or has the lock file under its temporary name.
         if (!names.isEmpty() && names.stream().noneMatch(child -> child.startsWith(LOCK_FILE))) {
           cleaner.cleanDirectory(sibling);

@@ -283,6 +283,17 @@ class QueryLimitsTest {
     assertThat(listOpenDeletedJars()).isEmpty();
   }
 
+  @Test
+  void evaluatesAWideExpressionWithinTheHeap() {
+    String branches = repeatText(10_000, i -> " WHEN id + %d = -%d THEN 0".formatted(i + 1, i + 1));
+
+    assertThat(
+            fetchRow(
+                createRequest("SELECT sum(CASE" + branches + " ELSE id END) FROM range(8192)")
+                    .withSettings(Map.of("scan.tasks", "1"))))
+        .containsExactly(8191L * 4096);
+  }
+
   private static List<String> listOpenDeletedJars() throws IOException {
     List<String> targets = new ArrayList<>();
     for (long processId : processIds) {
