@@ -16,5 +16,6 @@ manifest or plan: it would not cover a file that is read by its path, and needs 
 
 **Cost.** 16 bytes per file and per column chunk. Files of 0.2.0 and ac5a70b3 open unchanged and have no such checksum; only
 `verify` detects damage to their footers. Damage to both the marker and the footer is not detected by the checksum.
+Page headers still have no checksum; none of 7,744 flipped bits in them gave wrong rows in a complete scan.
 
 **Tests.** `ParquetMetadataTest` flips every bit of a table file and a result file, and shifts an offset index.
