@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class LauncherTest {
@@ -47,6 +48,27 @@ class LauncherTest {
 
     assertThat(result.errorOutput()).contains("OutOfMemoryError");
     assertThat(result.exitCode()).isEqualTo(137);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No handler exists between the launcher's exec and Main",
+      withExceptions = AssertionError.class)
+  void signalWhileTheJvmStartsCancelsTheRun() throws InterruptedException {
+    Path pauseFile = directory.resolve("pause");
+    LinealCommand.Execution run =
+        new LinealCommand(
+                Map.of(
+                    "LINEAL_JAVA_OPTIONS",
+                    "-XX:+PauseAtStartup -XX:PauseAtStartupFile=" + pauseFile))
+            .startCommand(List.of("query", "SELECT 1"));
+    while (run.process().isAlive() && !Files.exists(pauseFile)) {
+      Thread.sleep(20);
+    }
+    run.process().toHandle().destroy();
+    var _ = pauseFile.toFile().delete();
+
+    assertThat(run.waitForExit().exitCode()).isEqualTo(3);
   }
 
   /** A fake JDK records what the training run gets, because a real one takes a minute. */
