@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether a failure is attributed to the job or to a worker. */
 class FailureAgreementTest {
@@ -54,6 +55,25 @@ class FailureAgreementTest {
     assertThat(cluster.getStatus().state()).isEqualTo(expected);
     assertThat(cluster.getStatus().errorCode())
         .isEqualTo(expected == JobState.FAILED ? ErrorCode.DISK_FULL : null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job is isolated only after its first batches have killed workers",
+      withExceptions = AssertionError.class)
+  void aJobThatKillsWorkersCostsAnotherJobNoRollback() {
+    for (int seed = 0; seed < 60; seed++) {
+      Simulation simulation = new Simulation(seed, 3, 2, RemovedProtection.NONE, true);
+      SimulatedClient client =
+          simulation.submitJob(PlanBuilder.createAttributionJob(96).buildPlan());
+      simulation.getLoop().runFor(50L * seed);
+
+      PlanBuilder plan = new PlanBuilder(48);
+      plan.addStage(DETERMINISTIC).writeTable("fatal", 0);
+      simulation.submitJob(plan.buildPlan()).setFatalBatches(_ -> true);
+
+      assertThat(awaitStatus(simulation, client).rollbackCount()).as("seed %d", seed).isZero();
+    }
   }
 
   private static void injectFault(Fault fault, SimulatedWorker worker) {
