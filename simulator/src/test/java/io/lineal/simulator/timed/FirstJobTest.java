@@ -1,5 +1,6 @@
 package io.lineal.simulator.timed;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -57,6 +58,34 @@ class FirstJobTest {
   }
 
   @Test
+  @ExpectedToFail(value = "The copy of the random stage costs slightly over 3%", withExceptions = AssertionError.class)
+  void aShortJobPaysAlmostNothingForCopies() {
+    assertThat(runJob(createCluster(), Map.of()).wallSeconds()).isLessThan(1.03 * getBaseSeconds());
+  }
+
+  /** With these seeds, the first of P5's bursts falls within the job's four seconds. */
+  @Test
+  @ExpectedToFail(value = "A rollback waits for the loss timeout, which outlasts the job", withExceptions = AssertionError.class)
+  void aJobOfSecondsKeepsPromiseP5() {
+    double baseSeconds = runJobOfSeconds(KillPattern.NONE, 0);
+
+    for (long seed : List.of(541, 596, 722, 1085, 1171)) {
+      assertThat(runJobOfSeconds(KillPattern.BURSTS, seed)).isLessThan(2.5 * baseSeconds);
+    }
+  }
+
+  private static double runJobOfSeconds(KillPattern kills, long seed) {
+    return new TimedCluster(
+            new Workload(JobShape.REALISTIC_ROWS, 0.5, 500, 1),
+            new Hardware(20, 4, 1e9, 20e9, 9000),
+            SchedulerConfig.DEFAULT,
+            seed)
+        .runJob(Map.of(), kills, 7_200_000)
+        .status()
+        .wallSeconds();
+  }
+
+  @Test
   void fourWorkersCopyNothingInAJobOfSeconds() {
     TimedCluster cluster =
         new TimedCluster(
@@ -98,5 +127,15 @@ class FirstJobTest {
 
     assertThat(status.rollbackCount()).isZero();
     assertThat(status.wallSeconds()).isLessThan(1.3 * baseSeconds);
+  }
+
+  @Test
+  @ExpectedToFail(value = "About one run in twenty rolls back", withExceptions = AssertionError.class)
+  void aBurstOfSilentLossesCausesNoRollbackWithAnySeed() {
+    KillSchedule kills = new KillSchedule(3, (long) (1000 * getBaseSeconds() / 2), 2000);
+
+    for (long seed = 0; seed < 200; seed++) {
+      assertThat(runJob(ONE_MINUTE_CPU_FACTOR, "auto", kills, seed).rollbackCount()).as("seed %d", seed).isZero();
+    }
   }
 }

@@ -1,5 +1,9 @@
 package io.lineal.simulator.timed;
 
+import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.DoubleAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -13,6 +17,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Large clusters in virtual time. All bounds are on counts and on simulated time. */
 class ScaleTest {
   private static final long TIMEOUT_MILLIS = 3_600_000;
+  private static final Map<List<Object>, TimedCluster.Result> RESULTS = new ConcurrentHashMap<>();
+
+  /** One wave of readers would send 640 x 2 requests for each of a worker's 70 or more segments. */
+  private static final int MAX_BURST_REQUEST_COUNT = 640 * 2 * 70 / 2;
 
   @Test
   void messagesGrowLinearlyOn10000Workers() {
@@ -32,28 +40,30 @@ class ScaleTest {
             3 * result.batchCount() + 10 * hardware.workerCount() * result.status().wallSeconds());
   }
 
-  private static TimedCluster.Result runOn40Workers(
-      SchedulerConfig config, String checkpointMode, KillPattern kills) {
-    return runOn40Workers(config, checkpointMode, kills, TIMEOUT_MILLIS);
+  private static TimedCluster create40Workers(SchedulerConfig config) {
+    return new TimedCluster(
+        Workload.createForInput(JobShape.SHORT_ROWS, 3e12, 6000),
+        new Hardware(40, 16, 240e6, 20e9, 500),
+        config,
+        1);
   }
 
-  private static TimedCluster.Result runOn40Workers(
-      SchedulerConfig config, String checkpointMode, KillPattern kills, long timeoutMillis) {
-    return new TimedCluster(
-            Workload.createForInput(JobShape.SHORT_ROWS, 3e12, 6000),
-            new Hardware(40, 16, 240e6, 20e9, 500),
-            config,
-            1)
-        .runJob(Map.of("checkpoint", checkpointMode), kills, timeoutMillis);
+  /** A run takes many seconds, so the tests share its result. */
+  private static TimedCluster.Result runOn40Workers(String checkpointMode, KillPattern kills) {
+    return RESULTS.computeIfAbsent(
+        List.of(checkpointMode, kills),
+        _ ->
+            create40Workers(SchedulerConfig.DEFAULT)
+                .runJob(Map.of("checkpoint", checkpointMode), kills, TIMEOUT_MILLIS));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"BURSTS", "SPREAD"})
   void defaultSettingsKeepPromiseP5(KillPattern kills) {
     double baseSeconds =
-        runOn40Workers(SchedulerConfig.DEFAULT, "never", KillPattern.NONE).status().wallSeconds();
+        runOn40Workers("never", KillPattern.NONE).status().wallSeconds();
 
-    JobStatus status = runOn40Workers(SchedulerConfig.DEFAULT, "auto", kills).status();
+    JobStatus status = runOn40Workers("auto", kills).status();
 
     assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(status.wallSeconds()).isBetween(baseSeconds, 1.5 * baseSeconds);
@@ -61,31 +71,44 @@ class ScaleTest {
 
   @Test
   void restoringCheckpointsSparesTheStoresRequestRate() {
-    SchedulerConfig directReads = SchedulerConfig.DEFAULT.disableRestores();
-
-    TimedCluster.Result restored =
-        runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.SPREAD);
+    TimedCluster.Result restored = runOn40Workers("always", KillPattern.SPREAD);
+    TimedCluster directReads = create40Workers(SchedulerConfig.DEFAULT.disableRestores());
+    DoubleAdder directCountAtTimeout = new DoubleAdder();
+    directReads.loop.scheduleAction(
+        TIMEOUT_MILLIS, () -> directCountAtTimeout.add(directReads.store.getSliceRequestCount()));
     TimedCluster.Result direct =
-        runOn40Workers(
-            directReads,
-            "always",
+        directReads.runJob(
+            Map.of("checkpoint", "always"),
             KillPattern.SPREAD,
-            (long) (2000 * restored.status().wallSeconds()));
+            Math.max(TIMEOUT_MILLIS, (long) (2000 * restored.status().wallSeconds())));
 
     assertThat(restored.status().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(restored.storeRequestCount()).isLessThan(directCountAtTimeout.sum() / 5);
     assertThat(restored.newReaderRequestCount()).isLessThan(direct.newReaderRequestCount() / 5);
     // Direct reads time out after twice as long, or fail with NO_PROGRESS before that.
     assertThat(direct.status().state()).isNotEqualTo(JobState.SUCCEEDED);
   }
 
   @Test
+  @ExpectedToFail(value = "The job takes about 2,190 s", withExceptions = AssertionError.class)
+  void restoringCheckpointsEndsTheJobWithinHalfAnHour() {
+    assertThat(runOn40Workers("always", KillPattern.SPREAD).status().wallSeconds()).isLessThan(1800);
+  }
+
+  @Test
   void newReadersWaitForRestoresInsteadOfReadingFromTheStore() {
     TimedCluster.Result result =
-        runOn40Workers(SchedulerConfig.DEFAULT, "always", KillPattern.BURSTS);
+        runOn40Workers("always", KillPattern.BURSTS);
 
     assertThat(result.status().state()).isEqualTo(JobState.SUCCEEDED);
-    // One wave of readers would send 640 x 2 requests for each of a worker's 70 or more segments.
-    assertThat(result.newReaderRequestCount()).isLessThan(640 * 2 * 70 / 2);
+    assertThat(result.newReaderRequestCount()).isLessThan(MAX_BURST_REQUEST_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Running readers read a lost worker's checkpoints directly", withExceptions = AssertionError.class)
+  void allReadersWaitForRestoresInsteadOfReadingFromTheStore() {
+    assertThat(runOn40Workers("always", KillPattern.BURSTS).storeRequestCount())
+        .isLessThan(MAX_BURST_REQUEST_COUNT);
   }
 
   @ParameterizedTest
