@@ -89,6 +89,25 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
+  void serverRejectsADelayedCopyOfAPutIfVersion() throws IOException {
+    String uri = root + "/hint";
+    store.putObject(uri, wrapText("1"));
+    Map<String, String> environment = server.getEnvironment();
+    environment.put("AWS_ENDPOINT_URL", proxy.getUrl());
+    try (Stores stores = Stores.create(environment)) {
+      readMarkers(stores, root);
+      proxy.addFaults("PUT", Fault.DELAY_REQUEST);
+      assertThat(stores.putIfVersion(uri, store.findObject(uri).version(), new byte[] {2})).isTrue();
+      assertThat(stores.putIfVersion(uri, store.findObject(uri).version(), new byte[] {3})).isTrue();
+    }
+    assertThat(proxy.countPendingFaults()).isZero();
+
+    proxy.forwardDelayedRequests();
+
+    assertThat(store.readObject(uri)).containsExactly(3);
+  }
+
+  @Test
   void throttlingAndConflictsAreRetried() { // F32
     proxy.addFaults("PUT", Fault.REPLY_503, Fault.REPLY_409, Fault.REPLY_409);
 
