@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -173,6 +174,20 @@ class FailureAgreementTest {
       failBatchesFor(cluster, 90);
       assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.ACCESS_DENIED);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "A new leader knows only the workers that have registered with it", withExceptions = AssertionError.class)
+  void aNewLeadersOnlyWorkerIsNoQuorum() {
+    ManualCluster cluster = new ManualCluster(3);
+    cluster.submitJob(createSingleTask());
+    cluster.assignments.clear();
+    cluster.replaceLeader();
+    cluster.registerWorker(1);
+
+    failBatchesFor(cluster, 60);
+
+    assertThat(cluster.getStatus().errorCode()).isNull();
   }
 
   private static void failBatchesFor(ManualCluster cluster, int seconds) {

@@ -1,5 +1,7 @@
 package io.lineal.simulator.model;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
@@ -28,15 +30,17 @@ public final class SimulatedClient {
   private final String submissionKey;
   private final ConsistencyChecker consistency;
   private final Map<Integer, Long> publishedSnapshotIds = new TreeMap<>();
+  private final Set<String> deniedWorkerIds = new HashSet<>();
+  private final int workerCount;
   private @Nullable String jobId;
   private @Nullable JobStatus finalStatus;
   private boolean cancelRequested;
-  private boolean accessDenied;
   private int injectedFailureCount;
   private Predicate<BatchId> fatalBatches = _ -> false;
 
-  SimulatedClient(World world, SimulatedPlan plan) {
+  SimulatedClient(World world, SimulatedPlan plan, int workerCount) {
     this.world = world;
+    this.workerCount = workerCount;
     this.plan = plan;
     this.submissionKey = "key-" + world.allocateId();
     this.consistency = new ConsistencyChecker(plan.plan());
@@ -149,7 +153,7 @@ public final class SimulatedClient {
           case ROLLBACK_LIMIT_EXCEEDED ->
               status.rollbackCount() >= plan.plan().settings().getValue(Settings.ROLLBACK_LIMIT);
           case TASK_RETRY_LIMIT_EXCEEDED, OUT_OF_MEMORY -> injectedFailureCount >= 4;
-          case ACCESS_DENIED -> accessDenied;
+          case ACCESS_DENIED -> deniedWorkerIds.size() >= getMinQuorum();
           default -> false;
         };
     Violation.checkThat(
@@ -162,8 +166,17 @@ public final class SimulatedClient {
         });
   }
 
-  void recordAccessDenied() {
-    accessDenied = true;
+  /**
+   * One worker may fail a job only in a cluster of one. The second condition excuses an open bug,
+   * which {@code FailureAgreementTest.aNewLeadersOnlyWorkerIsNoQuorum} shows.
+   */
+  private int getMinQuorum() {
+    boolean hadFailover = world.coordinators.stream().anyMatch(leader -> leader.getEpoch() > 1);
+    return workerCount == 1 || hadFailover ? 1 : 2;
+  }
+
+  void recordAccessDenied(String workerId) {
+    deniedWorkerIds.add(workerId);
   }
 
   /** Makes the matching batches of this job kill the workers that run them. */

@@ -1,5 +1,6 @@
 package io.lineal.simulator.model;
 
+import java.util.ArrayList;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -35,6 +36,7 @@ public final class SimulatedWorker {
   private final WorkerAddress address;
   private final int slotCount;
   private final Set<String> jobIds = new LinkedHashSet<>();
+  private final List<String> endedJobIds = new ArrayList<>();
   private final Map<Object, BatchOutput> segments = new LinkedHashMap<>();
   private final Map<BatchId, SimulatedBatch> batches = new LinkedHashMap<>();
   private final Map<SimulatedWorker, Long> partitionEndMillis = new HashMap<>();
@@ -93,7 +95,7 @@ public final class SimulatedWorker {
             highestEpoch,
             draining,
             List.copyOf(jobIds),
-            List.of(),
+            List.copyOf(endedJobIds),
             segments.values().stream().map(BatchOutput::getBatch).toList(),
             List.copyOf(batches.keySet())));
   }
@@ -162,7 +164,9 @@ public final class SimulatedWorker {
         prefetches.remove(drop.stage());
       }
       case CoordinatorMessage.EndJob end -> {
-        jobIds.remove(end.jobId());
+        if (jobIds.remove(end.jobId())) {
+          endedJobIds.add(end.jobId());
+        }
         dropBatches(id -> id.stage().jobId().equals(end.jobId()));
         segmentLists.keySet().removeIf(attempt -> attempt.jobId().equals(end.jobId()));
         prefetches.keySet().removeIf(attempt -> attempt.jobId().equals(end.jobId()));
@@ -251,7 +255,7 @@ public final class SimulatedWorker {
       code = storeFailureCode;
     }
     if (code == ErrorCode.ACCESS_DENIED) {
-      world.getClient(id.stage().jobId()).recordAccessDenied();
+      world.getClient(id.stage().jobId()).recordAccessDenied(getId());
     }
     return code;
   }
@@ -299,6 +303,10 @@ public final class SimulatedWorker {
   boolean canReach(SimulatedWorker source) {
     return source.process.isRunning()
         && world.loop.getNowMillis() >= partitionEndMillis.getOrDefault(source, Long.MIN_VALUE);
+  }
+
+  public boolean hasRunningBatch() {
+    return !batches.isEmpty();
   }
 
   /** Returns whether it holds nothing of any job. */

@@ -64,7 +64,7 @@ public final class Simulation {
   }
 
   public SimulatedClient submitJob(SimulatedPlan plan) {
-    SimulatedClient client = new SimulatedClient(world, plan);
+    SimulatedClient client = new SimulatedClient(world, plan, workerCount);
     clients.add(client);
     client.submitJob();
     return client;
