@@ -1,6 +1,5 @@
 package io.lineal.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -177,7 +176,9 @@ class FailureAgreementTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A new leader knows only the workers that have registered with it", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A new leader knows only the workers that have registered with it",
+      withExceptions = AssertionError.class)
   void aNewLeadersOnlyWorkerIsNoQuorum() {
     ManualCluster cluster = new ManualCluster(3);
     cluster.submitJob(createSingleTask());

@@ -97,8 +97,10 @@ class S3StoreTest extends StoreContract {
     try (Stores stores = Stores.create(environment)) {
       readMarkers(stores, root);
       proxy.addFaults("PUT", Fault.DELAY_REQUEST);
-      assertThat(stores.putIfVersion(uri, store.findObject(uri).version(), new byte[] {2})).isTrue();
-      assertThat(stores.putIfVersion(uri, store.findObject(uri).version(), new byte[] {3})).isTrue();
+      assertThat(stores.putIfVersion(uri, store.findObject(uri).version(), new byte[] {2}))
+          .isTrue();
+      assertThat(stores.putIfVersion(uri, store.findObject(uri).version(), new byte[] {3}))
+          .isTrue();
     }
     assertThat(proxy.countPendingFaults()).isZero();
 

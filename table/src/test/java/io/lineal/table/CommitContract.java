@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The behavior of commits in every kind of catalog. */
 abstract class CommitContract {
@@ -223,6 +224,19 @@ abstract class CommitContract {
 
     assertFailure(
         ErrorCode.COMMIT_CONFLICT, "has its name", () -> warehouse.commitFiles(target, "a", file));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the preparation looks for another letter case",
+      withExceptions = AssertionError.class)
+  void onlyOneOfTwoPreparedTablesInTwoLetterCasesIsPublished() {
+    TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, SCHEMA, null, false);
+    TableTarget other = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    warehouse.commitFiles(other, "b", warehouse.stageFile(other, "b", 2));
+
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.lineal.simulator.model;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
@@ -14,8 +12,10 @@ import io.lineal.simulator.check.BatchOutput;
 import io.lineal.simulator.check.ConsistencyChecker;
 import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.plan.SimulatedPlan;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;

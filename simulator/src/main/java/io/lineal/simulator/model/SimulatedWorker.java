@@ -1,6 +1,5 @@
 package io.lineal.simulator.model;
 
-import java.util.ArrayList;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -11,6 +10,7 @@ import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.simulator.check.BatchOutput;
 import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.engine.PausableExecutor;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,5 @@
 package io.lineal.simulator.timed;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code checkpoint=auto} on 60 workers that have run no job and seen no loss, in virtual time. */
 class FirstJobTest {
@@ -58,14 +58,18 @@ class FirstJobTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The copy of the random stage costs slightly over 3%", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The copy of the random stage costs slightly over 3%",
+      withExceptions = AssertionError.class)
   void aShortJobPaysAlmostNothingForCopies() {
     assertThat(runJob(createCluster(), Map.of()).wallSeconds()).isLessThan(1.03 * getBaseSeconds());
   }
 
   /** With these seeds, the first of P5's bursts falls within the job's four seconds. */
   @Test
-  @ExpectedToFail(value = "A rollback waits for the loss timeout, which outlasts the job", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A rollback waits for the loss timeout, which outlasts the job",
+      withExceptions = AssertionError.class)
   void aJobOfSecondsKeepsPromiseP5() {
     double baseSeconds = runJobOfSeconds(KillPattern.NONE, 0);
 
@@ -130,12 +134,16 @@ class FirstJobTest {
   }
 
   @Test
-  @ExpectedToFail(value = "About one run in twenty rolls back", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "About one run in twenty rolls back",
+      withExceptions = AssertionError.class)
   void aBurstOfSilentLossesCausesNoRollbackWithAnySeed() {
     KillSchedule kills = new KillSchedule(3, (long) (1000 * getBaseSeconds() / 2), 2000);
 
     for (long seed = 0; seed < 200; seed++) {
-      assertThat(runJob(ONE_MINUTE_CPU_FACTOR, "auto", kills, seed).rollbackCount()).as("seed %d", seed).isZero();
+      assertThat(runJob(ONE_MINUTE_CPU_FACTOR, "auto", kills, seed).rollbackCount())
+          .as("seed %d", seed)
+          .isZero();
     }
   }
 }

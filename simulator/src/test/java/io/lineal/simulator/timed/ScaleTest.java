@@ -1,18 +1,18 @@
 package io.lineal.simulator.timed;
 
-import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.DoubleAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.SchedulerConfig;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.DoubleAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large clusters in virtual time. All bounds are on counts and on simulated time. */
 class ScaleTest {
@@ -60,8 +60,7 @@ class ScaleTest {
   @ParameterizedTest
   @EnumSource(names = {"BURSTS", "SPREAD"})
   void defaultSettingsKeepPromiseP5(KillPattern kills) {
-    double baseSeconds =
-        runOn40Workers("never", KillPattern.NONE).status().wallSeconds();
+    double baseSeconds = runOn40Workers("never", KillPattern.NONE).status().wallSeconds();
 
     JobStatus status = runOn40Workers("auto", kills).status();
 
@@ -92,20 +91,22 @@ class ScaleTest {
   @Test
   @ExpectedToFail(value = "The job takes about 2,190 s", withExceptions = AssertionError.class)
   void restoringCheckpointsEndsTheJobWithinHalfAnHour() {
-    assertThat(runOn40Workers("always", KillPattern.SPREAD).status().wallSeconds()).isLessThan(1800);
+    assertThat(runOn40Workers("always", KillPattern.SPREAD).status().wallSeconds())
+        .isLessThan(1800);
   }
 
   @Test
   void newReadersWaitForRestoresInsteadOfReadingFromTheStore() {
-    TimedCluster.Result result =
-        runOn40Workers("always", KillPattern.BURSTS);
+    TimedCluster.Result result = runOn40Workers("always", KillPattern.BURSTS);
 
     assertThat(result.status().state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(result.newReaderRequestCount()).isLessThan(MAX_BURST_REQUEST_COUNT);
   }
 
   @Test
-  @ExpectedToFail(value = "Running readers read a lost worker's checkpoints directly", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Running readers read a lost worker's checkpoints directly",
+      withExceptions = AssertionError.class)
   void allReadersWaitForRestoresInsteadOfReadingFromTheStore() {
     assertThat(runOn40Workers("always", KillPattern.BURSTS).storeRequestCount())
         .isLessThan(MAX_BURST_REQUEST_COUNT);

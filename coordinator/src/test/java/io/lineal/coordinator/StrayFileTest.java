@@ -1,0 +1,230 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.TestCluster.WRITE_SQL;
+import static io.lineal.coordinator.TestCluster.createRequest;
+import static io.lineal.coordinator.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Stores;
+import io.lineal.storage.file.Directories;
+import io.lineal.worker.Worker;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** Open bugs that leave a job's files behind. Each has a control without its trigger. */
+@Timeout(120)
+class StrayFileTest {
+  /** A control waits for {@link TestCluster#TIMEOUT} instead, so that load cannot fail it. */
+  private static final Duration EXPECTED_FAILURE_TIMEOUT = Duration.ofSeconds(5);
+
+  private interface Interceptor {
+    Object runRequest(String methodName, String uri, Callable<Object> request) throws Exception;
+  }
+
+  private final Store store = Stores.create();
+  private final CompletableFuture<Boolean> deletion = new CompletableFuture<>();
+  private TestCluster cluster;
+  private long quotaBytes = Long.MAX_VALUE;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void deletesOutputThatFillsAQuotaWithoutTheLog() throws Exception {
+    fillQuota(List.of("warehouse"), TestCluster.TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Cleanup waits for the job's end, which a full store cannot log",
+      withExceptions = TimeoutException.class)
+  void deletesOutputThatFillsTheQuotaOfTheLog() throws Exception {
+    fillQuota(List.of("warehouse", "state"), EXPECTED_FAILURE_TIMEOUT);
+  }
+
+  @Test
+  void newLeaderCleansAJobBesideOneSlowPass() throws Exception {
+    cleanBesideSlowPasses(1, TestCluster.TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Repeated passes share four threads",
+      withExceptions = TimeoutException.class)
+  void newLeaderCleansAJobBesideManySlowPasses() throws Exception {
+    cleanBesideSlowPasses(16, EXPECTED_FAILURE_TIMEOUT);
+  }
+
+  @Test
+  void nextRunCleansAKilledRunFromItsScratchDirectory() throws Exception {
+    killRunAndRunAgain(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the killed run's log names its files",
+      withExceptions = AssertionFailedError.class)
+  void nextRunCleansAKilledRunWhoseScratchDirectoryIsLost() throws Exception {
+    killRunAndRunAgain(true);
+  }
+
+  /** The job's first data file fills a quota that covers these directories. */
+  private void fillQuota(List<String> directoryNames, Duration timeout) throws Exception {
+    Interceptor quota =
+        (methodName, uri, request) -> {
+          if (methodName.equals("deleteObjects") && uri.contains(".parquet")) {
+            deletion.complete(true);
+          }
+          return methodName.startsWith("put")
+                  && directoryNames.stream().map(cluster::getUri).anyMatch(uri::contains)
+              ? writeWithinQuota(directoryNames, uri, request)
+              : request.call();
+        };
+    Coordinator leader = cluster.startLeader(createStore(quota));
+    leader
+        .getJobService()
+        .submitJob(createRequest(WRITE_SQL).withSettings(Map.of("progress.timeout_seconds", "2")));
+    cluster.startWorker(createStore(quota), leader);
+
+    deletion.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized Object writeWithinQuota(
+      List<String> directoryNames, String uri, Callable<Object> write) throws Exception {
+    if (measureBytes(directoryNames) >= quotaBytes) {
+      throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated full quota");
+    }
+    Object result = write.call();
+    if (uri.contains(".parquet")) {
+      quotaBytes = measureBytes(directoryNames);
+    }
+    return result;
+  }
+
+  private long measureBytes(List<String> directoryNames) {
+    return directoryNames.stream()
+        .flatMap(name -> store.listObjects(cluster.getUri(name)).stream())
+        .mapToLong(Store.ObjectInfo::size)
+        .sum();
+  }
+
+  /** A new leader resumes the passes of all jobs as repeated ones, the latest job's first. */
+  private void cleanBesideSlowPasses(int slowJobCount, Duration timeout) throws Exception {
+    Interceptor failingDeletes =
+        (methodName, uri, request) -> {
+          if (methodName.equals("deleteObjects") && uri.contains("/warehouse/")) {
+            throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated outage");
+          }
+          return request.call();
+        };
+    try (Coordinator leader = cluster.startLeader(createStore(failingDeletes))) {
+      JobService service = leader.getJobService();
+      for (int index = 0; index <= slowJobCount; index++) {
+        String table = index == 0 ? "t" : "slow_" + index;
+        String jobId =
+            service.submitJob(createRequest("INSERT INTO " + table + " SELECT 1 a")).jobId();
+        waitUntil(
+            "the mount probe exists", () -> !cluster.listFiles("warehouse/" + table).isEmpty());
+        service.cancelJob(jobId);
+        service.waitForJob(jobId, TestCluster.TIMEOUT);
+      }
+    }
+    FaultyStore slowStore =
+        createStore(
+            (methodName, uri, request) -> {
+              if (methodName.equals("deleteObjects") && uri.contains("/warehouse/t/")) {
+                deletion.complete(true);
+              }
+              return request.call();
+            });
+    slowStore.blockWritesTo("/warehouse/slow_");
+    try {
+      cluster.startLeader(slowStore);
+
+      deletion.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } finally {
+      slowStore.releaseWrites();
+    }
+  }
+
+  private void killRunAndRunAgain(boolean losesScratchDirectory) throws Exception {
+    JobRequest request =
+        new JobRequest("INSERT INTO t SELECT 1 a", Map.of(), cluster.getUri("warehouse"));
+    FaultyStore killedStore = cluster.createStore();
+    killedStore.crashAfterWriteTo(".parquet");
+    try (Coordinator run = startRun(killedStore)) {
+      run.getJobService().submitJob(request);
+      try (Worker _ = cluster.startWorker(killedStore, run)) {
+        waitUntil("the run is killed", killedStore::hasCrashed);
+      }
+    }
+    List<String> strayFiles = cluster.listFiles("warehouse/t/data");
+    if (losesScratchDirectory) {
+      Directories.deleteRecursively(cluster.directory.resolve("scratch"));
+    }
+
+    try (Coordinator run = startRun(cluster.createStore());
+        Worker _ = cluster.startWorker(cluster.createStore(), run)) {
+      JobService service = run.getJobService();
+      service.waitForJob(service.submitJob(request).jobId(), TestCluster.TIMEOUT);
+    }
+
+    assertThat(strayFiles).isNotEmpty();
+    assertThat(cluster.listFiles("warehouse/t/data").stream().filter(strayFiles::contains).toList())
+        .isEqualTo(List.of());
+  }
+
+  /** Keeps the run's log outside the warehouse, as a run on a REST catalog does. */
+  private Coordinator startRun(FaultyStore runStore) {
+    return new Coordinator(
+        CoordinatorConfig.createStandalone(cluster.getUri("scratch"), cluster.workerSecurity, 2),
+        runStore.asStore(),
+        new StoreMetrics());
+  }
+
+  private FaultyStore createStore(Interceptor interceptor) {
+    return new FaultyStore(
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  try {
+                    return interceptor.runRequest(
+                        method.getName(),
+                        arguments[0].toString(),
+                        () -> method.invoke(store, arguments));
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                }));
+  }
+}
