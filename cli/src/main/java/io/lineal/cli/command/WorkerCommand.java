@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "worker",
-    description = "Runs a worker. On SIGTERM it copies its data to the store unless checkpoint=never, then exits.")
+    description =
+        "Runs a worker. On SIGTERM it copies its data to the store unless checkpoint=never, then exits.")
 @SuppressWarnings("NullAway.Init")
 public final class WorkerCommand implements Callable<Integer> {
   @Option(

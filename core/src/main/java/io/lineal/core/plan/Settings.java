@@ -143,7 +143,11 @@ public record Settings(Map<String, String> values) {
           value -> CheckpointTarget.valueOf(value.toUpperCase(Locale.ROOT)),
           "Where checkpoints go: store; peer, for other workers' disks until the job's first rollback; or auto, which uses peers when checkpoint=auto measures a slow store.");
   public static final Key<Integer> ROLLBACK_LIMIT =
-      defineKey("rollback.limit", "3", Integer::parseUnsignedInt, "Most rollbacks that one stage causes; a job may have three times as many.");
+      defineKey(
+          "rollback.limit",
+          "3",
+          Integer::parseUnsignedInt,
+          "Most rollbacks that one stage causes; a job may have three times as many.");
   public static final Key<Integer> PROGRESS_TIMEOUT =
       defineKey(
           "progress.timeout_seconds",
