@@ -17,6 +17,10 @@ published the dead run's logged intent, and then appended the same rows.
 Resolving in `table history` alone was rejected: with S3 on another machine, or a REST catalog and another scratch directory, it cannot reach the run.
 Leaving a creating commit undecided was rejected too, because its files would stay for good.
 
+A model that tested this fix found two mistakes in it. `table history` skipped a scratch directory whose lock another process held, and so denied a table
+that a concurrent recovery then created (`recheck-16-history-misses-run-under-recovery`). It also failed without a writable temporary directory
+(`recheck-18-history-needs-temporary-directory`). It now lists the logs of all scratch directories first, and writes only if there is one.
+
 Cost: a job that was killed between its intent and its commit must be run again, where the next run used to complete it. `table history` writes to the
 warehouse while a run's directory is there.
 

@@ -36,7 +36,6 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lineal",
     description = "A distributed SQL batch engine for preemptible machines.",
-    mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     versionProvider = Main.VersionProvider.class,
     usageHelpAutoWidth = true,
@@ -67,6 +66,21 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Configuration file with option defaults; else $LINEAL_CONFIG.")
   @Nullable Path configurationFile;
+
+  // The names of picocli's standard options are variables, and this parser interpolates none.
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help message and exit.")
+  boolean helpRequested;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print version information and exit.")
+  boolean versionRequested;
 
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override

@@ -10,7 +10,6 @@ import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,35 +19,54 @@ public final class KilledRuns {
   private KilledRuns() {}
 
   /** Cleans up as the next run would, and returns the URIs of the runs that are left. */
-  public static List<String> resolveRuns(@Nullable String warehouse, @Nullable Path scratchRoot)
-      throws IOException {
-    if (warehouse != null && StandaloneEngine.hasDurableState(warehouse)) {
-      return resolveRuns(warehouse);
-    }
-    List<String> runUris = new ArrayList<>();
-    try (ScratchDirectory scratch = ScratchDirectory.create(scratchRoot)) {
-      scratch.cleanAbandonedLogs(
-          Objects.requireNonNullElse(warehouse, ""),
-          root -> runUris.addAll(resolveRuns(Uris.convertToUri(root))));
+  public static List<String> resolveRuns(@Nullable String warehouse, @Nullable Path scratchRoot) {
+    List<String> runUris = List.of();
+    try (Stores store = Stores.create()) {
+      runUris = listRuns(store, warehouse, scratchRoot);
+      if (!runUris.isEmpty()) {
+        cleanRuns(warehouse, scratchRoot);
+        runUris = listRuns(store, warehouse, scratchRoot);
+      }
+    } catch (IOException | LinealException e) {
+      // A user who may only read the tables still gets their history.
+      System.err.println("Cannot resolve the commits of standalone runs: " + e.getMessage());
     }
     return runUris;
   }
 
-  private static List<String> resolveRuns(String rootUri) {
-    CoordinatorConfig config =
-        CoordinatorConfig.createStandalone(
-            rootUri, new TransportSecurity(Secret.generateRandom(), null), 1);
-    List<String> runUris = List.of();
-    try (Stores store = Stores.create()) {
-      runUris = StandaloneLeadership.listRuns(store, config.stateUri());
-      if (!runUris.isEmpty()) {
-        Coordinator.start(config).close();
-        runUris = StandaloneLeadership.listRuns(store, config.stateUri());
-      }
-    } catch (LinealException e) {
-      // A user who may only read the tables still gets their history.
-      System.err.printf("Cannot resolve the standalone runs of %s: %s%n", rootUri, e.getMessage());
+  /** Includes the runs that are alive, or that another process is cleaning. */
+  private static List<String> listRuns(
+      Stores store, @Nullable String warehouse, @Nullable Path scratchRoot) throws IOException {
+    String scope = Objects.requireNonNullElse(warehouse, "");
+    List<String> rootUris =
+        StandaloneEngine.hasDurableState(warehouse)
+            ? List.of(scope)
+            : ScratchDirectory.listLogRoots(scratchRoot, scope).stream()
+                .map(Uris::convertToUri)
+                .toList();
+    return rootUris.stream()
+        .flatMap(
+            rootUri ->
+                StandaloneLeadership.listRuns(store, createConfig(rootUri).stateUri()).stream())
+        .toList();
+  }
+
+  /** A standalone coordinator cleans the abandoned runs in its root when it starts. */
+  private static void cleanRuns(@Nullable String warehouse, @Nullable Path scratchRoot)
+      throws IOException {
+    String scope = Objects.requireNonNullElse(warehouse, "");
+    if (StandaloneEngine.hasDurableState(warehouse)) {
+      Coordinator.start(createConfig(scope)).close();
+      return;
     }
-    return runUris;
+    try (ScratchDirectory scratch = ScratchDirectory.create(scratchRoot)) {
+      scratch.cleanAbandonedLogs(
+          scope, root -> Coordinator.start(createConfig(Uris.convertToUri(root))).close());
+    }
+  }
+
+  private static CoordinatorConfig createConfig(String rootUri) {
+    return CoordinatorConfig.createStandalone(
+        rootUri, new TransportSecurity(Secret.generateRandom(), null), 1);
   }
 }

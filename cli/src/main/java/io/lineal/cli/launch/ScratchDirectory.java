@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,27 @@ public final class ScratchDirectory implements Closeable {
 
   /** Creates a directory in {@code root}, or in the system's temporary directory if it is null. */
   public static ScratchDirectory create(@Nullable Path root) throws IOException {
-    Path parent =
-        root != null
-            ? root
-            : Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
-    LockedDirectory directory = LockedDirectory.createDirectory(parent, PREFIX);
+    LockedDirectory directory = LockedDirectory.createDirectory(getParent(root), PREFIX);
     directory.cleanAbandonedSiblings(ScratchDirectory::deleteAllButLogs);
     return new ScratchDirectory(directory);
+  }
+
+  /** Lists the log roots of {@code scope} of all live and ended processes, and writes nothing. */
+  static List<Path> listLogRoots(@Nullable Path root, String scope) throws IOException {
+    Path parent = getParent(root).toAbsolutePath();
+    return !Files.isDirectory(parent)
+        ? List.of()
+        : Directories.listChildren(parent).stream()
+            .filter(directory -> directory.getFileName().toString().startsWith(PREFIX))
+            .map(directory -> getLogRoot(directory, scope))
+            .filter(Files::isDirectory)
+            .toList();
+  }
+
+  private static Path getParent(@Nullable Path root) {
+    return root != null
+        ? root
+        : Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
   }
 
   public Path getPath() {
@@ -46,7 +61,11 @@ public final class ScratchDirectory implements Closeable {
 
   /** Returns the root of the job logs of one {@code scope}, which is any text. */
   Path getLogRoot(String scope) {
-    return path.resolve(LOGS_DIRECTORY).resolve(Digests.computeDigest(scope));
+    return getLogRoot(path, scope);
+  }
+
+  private static Path getLogRoot(Path directory, String scope) {
+    return directory.resolve(LOGS_DIRECTORY).resolve(Digests.computeDigest(scope));
   }
 
   /** Passes each log root of {@code scope} that an ended process has left to {@code cleaner}. */

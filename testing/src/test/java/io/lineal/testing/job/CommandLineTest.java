@@ -180,6 +180,16 @@ class CommandLineTest {
   }
 
   @Test
+  void helpAndCompletionNameTheHelpOption() {
+    assertThat(LINEAL.runCommand("table", "history", "-h").getCheckedOutput())
+        .contains("-h, --help")
+        .doesNotContain("${");
+    assertThat(LINEAL.runCommand("completion").getCheckedOutput())
+        .contains("--help")
+        .doesNotContain("${picocli");
+  }
+
+  @Test
   void referenceIsCurrent() throws IOException {
     assertThat(Files.readString(LinealCommand.HOME.resolve("docs/reference.md")))
         .as("run: bin/lineal reference > docs/reference.md")

@@ -58,6 +58,9 @@ class StandaloneRunTest {
       LinealCommand.Execution run =
           LINEAL.startCommand(List.of("run", script.toString(), warehouse, scratch));
       commitRequest.await();
+      // While a process holds the log, as one that recovers it would too, there is no answer.
+      assertThat(LINEAL.runCommand("table", "history", "t", warehouse, scratch).exitCode())
+          .isEqualTo(4);
       run.process().toHandle().destroyForcibly();
       assertThat(run.waitForExit().exitCode()).isEqualTo(137);
       catalog.setGate(_ -> 0);
@@ -79,6 +82,24 @@ class StandaloneRunTest {
 
     assertThat(result.errorOutput()).contains("runs/remote] may still create it");
     assertThat(result.exitCode()).isEqualTo(4);
+  }
+
+  @Test
+  void historyNeedsNoScratchDirectory() throws IOException {
+    Path script = Files.writeString(directory.resolve("job.sql"), "INSERT INTO t SELECT 1 AS id");
+    String table = "--table=t=" + directory.resolve("t");
+    LINEAL.runCommand("run", script.toString(), table).getCheckedOutput();
+
+    assertThat(
+            LINEAL
+                .runCommand(
+                    "table",
+                    "history",
+                    "t",
+                    table,
+                    "--scratch-directory=" + script.resolve("unusable"))
+                .getCheckedOutput())
+        .contains("append");
   }
 
   /** The first process of every container has the same id. */
