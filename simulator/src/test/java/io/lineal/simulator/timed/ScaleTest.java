@@ -8,7 +8,7 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.DoubleAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,17 +72,19 @@ class ScaleTest {
   void restoringCheckpointsSparesTheStoresRequestRate() {
     TimedCluster.Result restored = runOn40Workers("always", KillPattern.SPREAD);
     TimedCluster directReads = create40Workers(SchedulerConfig.DEFAULT.disableRestores());
-    DoubleAdder directCountAtTimeout = new DoubleAdder();
+    DoubleAccumulator directCount = new DoubleAccumulator(Math::min, Double.POSITIVE_INFINITY);
     directReads.loop.scheduleAction(
-        TIMEOUT_MILLIS, () -> directCountAtTimeout.add(directReads.store.getSliceRequestCount()));
+        TIMEOUT_MILLIS, () -> directCount.accumulate(directReads.store.getSliceRequestCount()));
     TimedCluster.Result direct =
         directReads.runJob(
             Map.of("checkpoint", "always"),
             KillPattern.SPREAD,
             Math.max(TIMEOUT_MILLIS, (long) (2000 * restored.status().wallSeconds())));
 
+    // The count at TIMEOUT_MILLIS, or at an earlier end of the job.
+    directCount.accumulate(direct.storeRequestCount());
     assertThat(restored.status().state()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(restored.storeRequestCount()).isLessThan(directCountAtTimeout.sum() / 5);
+    assertThat(restored.storeRequestCount()).isLessThan(directCount.get() / 5);
     assertThat(restored.newReaderRequestCount()).isLessThan(direct.newReaderRequestCount() / 5);
     // Direct reads time out after twice as long, or fail with NO_PROGRESS before that.
     assertThat(direct.status().state()).isNotEqualTo(JobState.SUCCEEDED);
