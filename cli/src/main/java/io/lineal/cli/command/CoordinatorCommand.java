@@ -127,7 +127,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             false);
     createStateDirectory(config.stateUri());
     if (supervised) {
-      ChildProcesses.exitWithParent();
+      ChildProcesses.exitWithParent(() -> {});
     }
     // A signal needs no handler: all state is in the store, and a standby takes over.
     try (Coordinator coordinator = Coordinator.start(config)) {

@@ -103,7 +103,7 @@ public final class WorkerCommand implements Callable<Integer> {
         Worker worker = Worker.startWorker(config, store)) {
       Termination.addSignalAction(worker::drainAndClose, drainTimeout);
       if (supervised) {
-        ChildProcesses.exitWithParent();
+        ChildProcesses.exitWithParent(worker::close);
       }
       worker.awaitShutdown();
     }

@@ -69,8 +69,11 @@ public final class ChildProcesses {
    * Ends this supervised child when the parent's thread that started it ends. The kernel's SIGKILL
    * also reaches a paused child, which could otherwise write a file after its job's last cleanup.
    * The end of the standard input covers a parent that exited before this call.
+   *
+   * @param cleanup runs in that case, since the next run may already have cleaned up after the
+   *     parent
    */
-  public static void exitWithParent() {
+  public static void exitWithParent(Runnable cleanup) {
     Thread.ofPlatform()
         .daemon()
         .name("parent-monitor")
@@ -82,7 +85,11 @@ public final class ChildProcesses {
               } catch (IOException _) {
                 // A broken pipe means the same as its end.
               }
-              Runtime.getRuntime().halt(ExitCodes.SUCCESS);
+              try {
+                cleanup.run();
+              } finally {
+                Runtime.getRuntime().halt(ExitCodes.SUCCESS);
+              }
             });
   }
 

@@ -6,9 +6,12 @@ import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +37,29 @@ class StandaloneRunTest {
     assertThat(result.errorOutput()).contains("--submission-key needs --coordinator");
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(scratch).isEmptyDirectory();
+  }
+
+  /**
+   * The next run may already have deleted the scratch directory, which the worker creates again.
+   */
+  @Test
+  void workerOfARunThatWasKilledDuringItsStartLeavesNoFile() throws IOException {
+    Path dataDirectory = directory.resolve("scratch/worker-0");
+    try (ServerSocket coordinator = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      LinealCommand.Execution worker =
+          new LinealCommand(Map.of("LINEAL_WORKER_SECRET", "0123456789abcdef".repeat(4)))
+              .startCommand(
+                  List.of(
+                      "worker",
+                      "--supervised",
+                      "--cores=1",
+                      "--coordinator-address=127.0.0.1:" + coordinator.getLocalPort(),
+                      "--data-directory=" + dataDirectory));
+      worker.process().getOutputStream().close();
+      var _ = worker.waitForExit().getCheckedOutput();
+    }
+
+    assertThat(dataDirectory).isEmptyDirectory();
   }
 
   /** No version can be taken from a commit that creates its table, so its recovery publishes it. */
