@@ -68,11 +68,13 @@ record RowSet(SharedRelation words) {
         Plans.addFilter(
             new Aggregate(Plans.addColumns(input, assignments), List.of(index), aggregations),
             filters);
-    return new RowSet(
+    SharedRelation words =
         new SharedRelation(
             "removed rows",
             Relation.create(
-                plan, List.of("", ""), List.of(index, aggregations.getLast().column()))));
+                plan, List.of("", ""), List.of(index, aggregations.getLast().column())));
+    words.source().markAsRemovedRows();
+    return new RowSet(words);
   }
 
   /** Returns those of {@code rows} whose last column, the address, is not in this set. */

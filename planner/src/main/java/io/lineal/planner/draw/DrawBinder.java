@@ -1,5 +1,8 @@
 package io.lineal.planner.draw;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -19,6 +22,8 @@ import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +53,9 @@ final class DrawBinder {
    * sorted by one.
    */
   private final Set<ColumnReference> drawnColumns = new HashSet<>();
+
+  /** The key formulas of the calls in another join input on which a drawn column depends. */
+  private final SetMultimap<ColumnReference, Long> joinedDrawsByColumn = HashMultimap.create();
 
   DrawBinder(DrawSequence sequence, RowKeys keys, List<SharedPlan> sharedPlans) {
     this.sequence = sequence;
@@ -111,7 +120,9 @@ final class DrawBinder {
     List<Expression> conjuncts = new ArrayList<>();
     for (Expression conjunct : filter.conjuncts()) {
       conjuncts.add(bindCalls(conjunct, rows));
-      rows = readsDraw(conjunct) ? separateKey(rows) : rows;
+      if (readsDraw(conjunct)) {
+        rows = separateKey(rows, getJoinedDraws(Expressions.getColumns(List.of(conjunct))));
+      }
     }
     return rows.withPlan(new Filter(rows.plan(), conjuncts));
   }
@@ -144,19 +155,94 @@ final class DrawBinder {
     KeyedPlan left = addKey(join.left());
     Set<ColumnReference> examined = Expressions.getColumns(join.getExpressions());
     KeyedPlan result;
+    Set<Long> joinedDraws;
     if (rightTarget == null
         && join.kind() != JoinKind.INNER
         && UniqueRows.isIdentifiedByLeft(join)) {
-      result = left.withPlan(join.withInputs(List.of(left.plan(), rewritePlan(join.right()))));
+      LogicalNode right = rewritePlan(join.right());
+      result = left.withPlan(join.withInputs(List.of(left.plan(), right)));
       examined.retainAll(Set.copyOf(join.left().getColumns()));
-    } else if (leftTarget != null) {
-      result = keys.addToMerge(join, left, addKey(join.right()), true, leftTarget);
-    } else if (rightTarget != null) {
-      result = keys.addToMerge(join, addKey(join.right()), left, false, rightTarget);
+      // The semi join below a MERGE only prunes its target.
+      boolean prunesTarget = leftTarget != null && join.kind() == JoinKind.SEMI;
+      joinedDraws = prunesTarget ? Set.of() : findJoinedDraws(join, left, right);
+      if (!joinedDraws.isEmpty() && join.kind() != JoinKind.SEMI && join.kind() != JoinKind.ANTI) {
+        // All left rows remain until an operator selects them by an added column.
+        for (ColumnReference column : join.getColumns()) {
+          if (!join.left().getColumns().contains(column)) {
+            drawnColumns.add(column);
+            joinedDrawsByColumn.putAll(column, joinedDraws);
+          }
+        }
+        joinedDraws = Set.of();
+      }
     } else {
-      result = keys.addToJoin(join, left, addKey(join.right()));
+      KeyedPlan right = addKey(join.right());
+      boolean usesLeft;
+      boolean usesRight;
+      if (leftTarget != null || rightTarget != null) {
+        usesLeft = leftTarget != null;
+        usesRight = !usesLeft;
+        result =
+            leftTarget != null
+                ? keys.addToMerge(join, left, right, true, leftTarget)
+                : keys.addToMerge(join, right, left, false, Objects.requireNonNull(rightTarget));
+      } else {
+        usesLeft = UniqueRows.isIdentifiedByLeft(join);
+        usesRight = UniqueRows.isIdentifiedByRight(join);
+        result = keys.addToJoin(join, left, right);
+      }
+      joinedDraws =
+          usesLeft == usesRight
+              ? Set.of()
+              : usesLeft
+                  ? findJoinedDraws(join, left, right.plan())
+                  : findJoinedDraws(join, right, left.plan());
     }
-    return examined.stream().anyMatch(drawnColumns::contains) ? separateKey(result) : result;
+    return !joinedDraws.isEmpty() || examined.stream().anyMatch(drawnColumns::contains)
+        ? separateKey(result, Sets.union(joinedDraws, getJoinedDraws(examined)))
+        : result;
+  }
+
+  /**
+   * Returns the key formulas of all calls below {@code other}, if one of them draws by the keys of
+   * {@code kept}: the matches of {@code join} then depend on those draws. A row keeps its key
+   * through the writes of its own table, so their calls do not count.
+   */
+  private Set<Long> findJoinedDraws(Join join, KeyedPlan kept, LogicalNode other) {
+    if (UniqueRows.appendsSingleRow(join)) {
+      return Set.of();
+    }
+    Set<SharedPlan> visited =
+        Stream.concat(
+                Plans.listSharedPlans(List.of(kept.plan())).stream(),
+                Plans.listSharedReads(other).stream().map(SharedRead::source))
+            .filter(shared -> shared.holdsRemovedRows() || keepsRows(shared))
+            .collect(Collectors.toCollection(HashSet::new));
+    List<KeyOrigins> origins = repeatedSeeds.findOrigins(listCalls(other, visited));
+    return origins.stream().anyMatch(kept.origins()::sharesSourceWith)
+        ? Set.copyOf(Lists.map(origins, KeyOrigins::getFormula))
+        : Set.of();
+  }
+
+  private static boolean keepsRows(SharedPlan shared) {
+    return shared.getWrite() != null && shared.getWrite().keepsRows();
+  }
+
+  /** Returns the seeded calls in {@code plan} and in its shared plans that are not yet visited. */
+  private static List<Call> listCalls(LogicalNode plan, Set<SharedPlan> visited) {
+    List<Call> calls =
+        new ArrayList<>(
+            SeededCalls.findCalls(Lists.flatMap(Plans.listNodes(plan), LogicalNode::getExpressions)));
+    for (SharedRead read : Plans.listSharedReads(plan)) {
+      if (visited.add(read.source())) {
+        calls.addAll(listCalls(read.source().getPlan(), visited));
+      }
+    }
+    return calls;
+  }
+
+  private Set<Long> getJoinedDraws(Set<ColumnReference> columns) {
+    return Set.copyOf(Lists.flatMap(List.copyOf(columns), joinedDrawsByColumn::get));
   }
 
   /** Returns the table whose rows {@code plan} has, if DELETE, UPDATE or MERGE changes them. */
@@ -179,16 +265,17 @@ final class DrawBinder {
     } else if (node instanceof Sort) {
       drawnColumns.remove(input.keyColumn());
     }
-    return node instanceof Limit && readsDraw(input.keyColumn()) ? separateKey(result) : result;
+    return node instanceof Limit && readsDraw(input.keyColumn()) ? separateKey(result, Set.of()) : result;
   }
 
-  private KeyedPlan separateKey(KeyedPlan rows) {
+  private KeyedPlan separateKey(KeyedPlan rows, Set<Long> joinedDraws) {
     forgetDraws(rows);
-    return keys.separateKey(rows);
+    return keys.separateKey(rows, joinedDraws);
   }
 
   private void forgetDraws(KeyedPlan rows) {
     rows.plan().getColumns().forEach(drawnColumns::remove);
+    rows.plan().getColumns().forEach(joinedDrawsByColumn::removeAll);
   }
 
   private Expression bindCalls(Expression expression, KeyedPlan input) {
@@ -198,7 +285,11 @@ final class DrawBinder {
   }
 
   private void markDrawnColumns(List<ColumnReference> columns, List<? extends Expression> sources) {
-    drawnColumns.addAll(Lists.select(columns, Lists.findIndexes(sources, this::readsDraw)));
+    for (int i : Lists.findIndexes(sources, this::readsDraw)) {
+      drawnColumns.add(columns.get(i));
+      joinedDrawsByColumn.putAll(
+          columns.get(i), getJoinedDraws(Expressions.getColumns(List.of(sources.get(i)))));
+    }
   }
 
   private boolean readsDraw(Expression expression) {

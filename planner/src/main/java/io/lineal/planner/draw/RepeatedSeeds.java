@@ -48,6 +48,16 @@ final class RepeatedSeeds {
     callsByOrigins.computeIfAbsent(input.origins(), _ -> new ArrayList<>()).add(position);
   }
 
+  /** Returns the origins of the keys by which the registered ones of {@code calls} draw. */
+  List<KeyOrigins> findOrigins(List<Call> calls) {
+    return Lists.filter(
+        List.copyOf(callsByOrigins.keySet()),
+        origins ->
+            calls.stream()
+                .map(Call::volatilePosition)
+                .anyMatch(Objects.requireNonNull(callsByOrigins.get(origins))::contains));
+  }
+
   /** Refuses calls in {@code node} and the projections below it that have different guards. */
   static void checkGuards(LogicalNode node, DrawSequence sequence) {
     List<Use> uses = new ArrayList<>();

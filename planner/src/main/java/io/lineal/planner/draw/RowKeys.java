@@ -225,9 +225,13 @@ final class RowKeys {
         : result;
   }
 
-  /** Returns {@code rows} with keys that are independent of their present ones. */
-  KeyedPlan separateKey(KeyedPlan rows) {
-    long sourceId = KeyOrigins.hashValues("selection", rows.origins().getFormula());
+  /**
+   * Returns {@code rows} with keys that are independent of their present ones, and of those that
+   * have the formulas {@code joinedDraws}.
+   */
+  KeyedPlan separateKey(KeyedPlan rows, Set<Long> joinedDraws) {
+    long formula = rows.origins().getFormula() + joinedDraws.stream().mapToLong(Long::longValue).sum();
+    long sourceId = KeyOrigins.hashValues("selection", formula);
     return rows.withKey(saltKey(rows.key(), sourceId), KeyOrigins.createSource(sourceId));
   }
 

@@ -37,6 +37,12 @@ final class UniqueRows {
         && isUnique(join.left(), Lists.map(EquiCondition.findAll(join), EquiCondition::left));
   }
 
+  /** Returns whether {@code join} has no condition, and one input has at most one row. */
+  static boolean appendsSingleRow(Join join) {
+    return join.getExpressions().isEmpty()
+        && (isIdentifiedByLeft(join) || isIdentifiedByRight(join));
+  }
+
   /** Returns whether no two rows of {@code plan} are equal in all of {@code values}. */
   private static boolean isUnique(LogicalNode plan, List<Expression> values) {
     return switch (plan) {

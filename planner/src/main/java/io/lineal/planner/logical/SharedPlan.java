@@ -30,6 +30,7 @@ public final class SharedPlan {
   private final @Nullable Mask mask;
   private LogicalNode plan;
   private @Nullable Write write;
+  private boolean holdsRemovedRows;
 
   public SharedPlan(String name, LogicalNode plan) {
     this(name, plan, null);
@@ -72,5 +73,14 @@ public final class SharedPlan {
   @Override
   public String toString() {
     return name;
+  }
+
+  /** Returns whether the plan gives the addresses that DELETE, UPDATE or MERGE removes. */
+  public boolean holdsRemovedRows() {
+    return holdsRemovedRows;
+  }
+
+  public void markAsRemovedRows() {
+    holdsRemovedRows = true;
   }
 }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -252,6 +253,72 @@ class SeededSplitTest {
     List<String> draws = warehouse.readRows(script.replace("stored", "copy"));
 
     assertThat(draws).hasSizeGreaterThanOrEqualTo(ROW_COUNT).doesNotHaveDuplicates();
+  }
+
+  /** {@code low} and {@code high} are the halves of {@code t} by the same seed. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT rand(7) r FROM t ANTI JOIN low USING (id)",
+        "SELECT rand(7) r FROM t SEMI JOIN high USING (id)",
+        "SELECT rand(7) r FROM t WHERE id NOT IN (TABLE low)",
+        "SELECT rand(7) r FROM t WHERE id IN (SELECT id FROM t TABLESAMPLE (50 PERCENT) REPEATABLE (7))",
+        "SELECT rand(7) r FROM t WHERE EXISTS (SELECT 1 FROM low WHERE low.id = t.id)",
+        "SELECT rand(7) r FROM t JOIN (SELECT DISTINCT id FROM low) USING (id)",
+        "SELECT rand(7) r FROM (SELECT DISTINCT id FROM low) JOIN t USING (id)",
+        "SELECT rand(7) r FROM t LEFT JOIN (SELECT id, count(*) n FROM low GROUP BY id) USING (id) WHERE n IS NULL",
+        "CREATE OR REPLACE TABLE part AS TABLE low; SELECT rand(7) r FROM t ANTI JOIN part USING (id)",
+        "INSERT INTO part TABLE low; SELECT rand(7) r FROM t ANTI JOIN part USING (id)",
+        "CREATE TEMP VIEW second AS SELECT id FROM (SELECT * FROM t WHERE id NOT IN (TABLE low)) WHERE rand(7) < 0.3; SELECT rand(7) r FROM t WHERE id NOT IN (TABLE low UNION ALL TABLE second)",
+        "MERGE INTO t USING low s ON t.id = s.id WHEN MATCHED THEN UPDATE SET r = rand(7); SELECT r FROM t WHERE r >= 0",
+        "MERGE INTO t USING low s ON t.id = s.id WHEN MATCHED THEN UPDATE SET r = rand(7) WHEN NOT MATCHED THEN INSERT (id) VALUES (0); SELECT r FROM t WHERE r >= 0"
+      })
+  void drawIsIndependentOfTheSampleThatAJoinMatched(String script) {
+    List<Double> draws = readDrawsBesideHalves(script);
+
+    assertThat(draws).anyMatch(draw -> draw < 0.1).anyMatch(draw -> draw > 0.9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT rand(7) r FROM t WHERE id NOT IN (TABLE low) AND rand(7) < 0.5",
+        "SELECT d FROM (SELECT id, rand(7) d FROM t, (SELECT count(*) n FROM low)) SEMI JOIN low USING (id) WHERE d >= 0.5",
+        "SELECT d FROM (SELECT n, rand(7) d FROM t LEFT JOIN (SELECT id, count(*) n FROM low GROUP BY id) USING (id)) WHERE n = 1 AND d >= 0.5",
+        "SELECT d FROM (SELECT id, rand(7) d FROM t SEMI JOIN (SELECT id FROM range(600) WHERE rand(7) < 0.5) USING (id)) SEMI JOIN low USING (id) WHERE d >= 0.5"
+      })
+  void drawEqualsTheSamplesIfNoJoinSelectedByIt(String script) {
+    assertThat(readDrawsBesideHalves(script)).isEmpty();
+  }
+
+  @Test
+  void equallyNamedFilesOfAListDrawIndependently() throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (String name : List.of("archive/clicks", "clicks")) {
+      Path path = Files.createDirectories(directory.resolve(name));
+      Files.writeString(path.resolve("part-0.csv"), "id\n1\n2\n");
+      paths.add(path.toString());
+    }
+
+    warehouse.runJob(
+        new JobRequest(
+            "CREATE OR REPLACE TABLE draws AS SELECT rand(7) r FROM clicks",
+            Map.of("clicks", String.join(",", paths)),
+            warehouse.getUri()));
+
+    assertThat(warehouse.readRows("TABLE draws")).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  private static List<Double> readDrawsBesideHalves(String script) {
+    warehouse.runJob(
+        "CREATE OR REPLACE TABLE t AS SELECT id, -1D r FROM range(600); CREATE OR REPLACE TABLE part AS SELECT -1L id");
+    return warehouse
+        .readRows(
+            "CREATE TEMP VIEW low AS SELECT id FROM t WHERE rand(7) < 0.5; CREATE TEMP VIEW high AS SELECT id FROM t WHERE rand(7) >= 0.5; "
+                + script)
+        .stream()
+        .map(Double::valueOf)
+        .toList();
   }
 
   private static List<Object> readIds(String source, List<String> steps, Random random) {
