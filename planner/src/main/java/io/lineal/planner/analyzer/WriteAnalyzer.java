@@ -119,7 +119,8 @@ final class WriteAnalyzer {
         Namespace.getKey(name),
         target.mode() == WriteMode.APPEND
             ? Removal.NONE
-            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL);
+            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL,
+ TableDependencies.Kind.OTHER);
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
@@ -175,13 +176,15 @@ final class WriteAnalyzer {
         .setTableContent(
             name,
             hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
-    boolean deletesAllRows =
-        statement.condition() == null && statement.clauses().stream().allMatch(RowChange::deletes);
+    boolean onlyDeletes = statement.clauses().stream().allMatch(RowChange::deletes);
+    boolean onlyInserts =
+        statement.clauses().stream().allMatch(clause -> clause.match() == RowChange.Match.SOURCE_ONLY);
     dependencies.addWrite(
         commitGroup,
         context.namespace().takeReadKeys(),
         key,
-        deletesAllRows ? Removal.ALL : Removal.SOME);
+        onlyDeletes && statement.condition() == null ? Removal.ALL : onlyInserts ? Removal.NONE : Removal.SOME,
+        onlyDeletes ? TableDependencies.Kind.DELETE : source == null ? TableDependencies.Kind.UPDATE : TableDependencies.Kind.OTHER);
     writes.remove(earlier);
     writes.add(
         new PendingWrite(

@@ -222,6 +222,11 @@ class SerializableWriteTest {
           INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s ==> s a b
           INSERT INTO s TABLE a; INSERT OVERWRITE a TABLE s; DELETE FROM s ==> a s
           INSERT INTO a TABLE b; DELETE FROM b; COMMIT; INSERT INTO b TABLE a; INSERT OVERWRITE a SELECT 1 ==> a b b a
+          INSERT INTO a TABLE b; DELETE FROM b WHERE id IN (SELECT id FROM a); DELETE FROM a WHERE id = 1 ==> a b
+          INSERT INTO a TABLE b; DELETE FROM b WHERE id IN (SELECT id FROM a); UPDATE a SET id = 1 ==> a b
+          INSERT INTO b SELECT 1; UPDATE a SET id = (SELECT max(id) FROM b); DELETE FROM b WHERE id IN (SELECT id FROM a); UPDATE a SET id = 1 ==> a b
+          INSERT INTO a SELECT (SELECT max(id) FROM b); UPDATE b SET id = (SELECT max(id) FROM a); DELETE FROM a WHERE id = 1 ==> a b
+          UPDATE a SET id = (SELECT max(id) FROM b); UPDATE b SET id = (SELECT max(id) FROM a); UPDATE a SET id = 1 ==> a b
           """)
   void destinationOfMovedRowsIsPublishedBeforeTheirSource(String sql, String expectedOrder) {
     table = "b";
