@@ -6,12 +6,15 @@ Scripts: `connectors-1-json-key-order-swaps-values`. Found by a model that teste
 
 **Cause.** Fields were inferred in the order of their first occurrence, and are matched by position.
 
-**Fix.** They are sorted by name, as in Spark. A table that an earlier release created from JSON has the old order, so `INSERT`
-now refuses a struct with the table's field names in another order, as it does for columns.
+**Fix.** The order agrees with that of every sampled object, whichever keys the first one omits. Days can still differ, so `INSERT`
+refuses a struct with the table's field names in another order, as it does for columns, and `JsonFieldOrder` refuses such a set operation.
+
+Sorting by name, as Spark does, was undone. A model that tested the fix showed that it swaps values in scripts that worked
+(`recheck-31-sorted-json-fields-swap-values`): existing tables and column lists have the order of the keys.
 
 Refusing every such struct was tried first, but one that the script builds is documented to match by position, as in Spark, so
 the refusal covers only the structs of input tables.
 
-**Cost.** `SELECT *` over JSON has another column order. A load into an existing table may need `BY NAME` or a declared schema.
+**Cost.** `SELECT *` over JSON has another column order if the first row omits a key. The order differs from Spark's. A load into an existing table may need `BY NAME` or a declared schema.
 
-**Tests.** `TextInferenceTest.sortsJsonFieldsByName`, `FileInputTest.insertRefusesJsonFieldsInAnotherOrderThanTheTables`.
+**Tests.** `TextInferenceTest.infersTheOrderOfJsonKeysThatSomeRowsOmit`, `FileInputTest.unionRefusesJsonKeysInAnotherOrderThanTheOtherTables`, `FileInputTest.insertRefusesJsonFieldsInAnotherOrderThanTheTables`.

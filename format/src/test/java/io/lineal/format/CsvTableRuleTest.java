@@ -110,6 +110,20 @@ class CsvTableRuleTest {
   }
 
   @Test
+  void readsOrRefusesValuesBelowAnUnnamedLastHeaderField() {
+    assertThat(readTexts(AMOUNTS, "id,amount,\n1,10,2\n2,20,\n"))
+        .containsExactly(createRow(1L, 10L, 2L), createRow(2L, 20L, null));
+    assertThat(readTexts(AMOUNTS, "tax,id,\n2,1,\n")).containsExactly(createRow(1L, null, 2L));
+    assertRefused(AMOUNTS, "more values", "tax,id,\n2,1,10\n");
+  }
+
+  @Test
+  void infersDoubleForSignedFractionsWithLeadingZeros() {
+    assertThat(readTexts("", "id,v\n1,-05.5\n2,+09.5\n"))
+        .containsExactly(createRow(1L, -5.5), createRow(2L, 9.5));
+  }
+
+  @Test
   void matchesByPositionOnlyIfAllFilesHaveOneHeaderWithoutDeclaredNames() {
     assertRefused(AMOUNTS, "[tax] can be renamed or missing", "id,amount,discount\n2,20,99\n");
     assertRefused(AMOUNTS, "1.csv", "a,b,c\n1,2,3\n", "a,c,b\n1,3,2\n");

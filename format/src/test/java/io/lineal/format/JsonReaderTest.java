@@ -35,12 +35,12 @@ class JsonReaderTest {
     assertThat(scan.schema())
         .isEqualTo(
             TypeParser.parseSchema(
-                "geo STRUCT<ok: BOOLEAN>, id BIGINT, name STRING, tags ARRAY<DOUBLE>"));
+                "id BIGINT, name STRING, tags ARRAY<DOUBLE>, geo STRUCT<ok: BOOLEAN>"));
     assertThat(readRows(scan, 30, 1))
         .containsExactly(
-            createRow(List.of(true), 1L, "é😀\n", List.of(1.0, 2.5)),
-            createRow(createRow((Object) null), 2L, null, List.of()));
-    assertThat(readRows(selectColumns(scan, 1, 1)))
+            createRow(1L, "é😀\n", List.of(1.0, 2.5), List.of(true)),
+            createRow(2L, null, List.of(), createRow((Object) null)));
+    assertThat(readRows(selectColumns(scan, 0, 0)))
         .containsExactly(createRow(1L, 1L), createRow(2L, 2L));
     assertThat(readRows(selectColumns(scan))).hasSize(2);
   }
@@ -48,7 +48,7 @@ class JsonReaderTest {
   @Test
   void readsWhatDuckDbWrites() {
     String query =
-        "SELECT range AS id, [{'x': range / 4}, NULL] AS items, 'v' || chr(1 + (range % 300)::INT) AS text FROM range(30000)";
+        "SELECT range AS id, 'v' || chr(1 + (range % 300)::INT) AS text, [{'x': range / 4}, NULL] AS items FROM range(30000)";
     List<List<Object>> expected =
         readRows(
             planScan(writeWithDuckDb(directory.resolve("t.parquet"), query, "FORMAT parquet")));
@@ -78,9 +78,9 @@ class JsonReaderTest {
 
     assertThat(readRows(scan))
         .containsExactly(
-            createRow(new BigDecimal("9223372036854775808"), "1"),
-            createRow(BigDecimal.ONE, "a"),
-            createRow(null, "{\"b\": [true]}"));
+            createRow("1", new BigDecimal("9223372036854775808")),
+            createRow("a", BigDecimal.ONE),
+            createRow("{\"b\": [true]}", null));
   }
 
   @Test

@@ -26,11 +26,17 @@ class TextInferenceTest {
   @TempDir Path directory;
 
   @Test
-  void sortsJsonFieldsByName() {
-    String text = "{\"utm\":{\"source\":\"a\"}}\n{\"Id\":1,\"utm\":{\"medium\":\"b\"}}\n";
+  void infersTheOrderOfJsonKeysThatSomeRowsOmit() {
+    String text =
+        """
+        {"utm":{"medium":"a"},"b":{"y":1,"x":1}}
+        {"z":1,"utm":{"source":"b","medium":"c"},"b":{"x":1,"y":1}}
+        """;
 
     assertThat(planScan(writeText(directory.resolve("t.json"), text)).schema())
-        .isEqualTo(TypeParser.parseSchema("Id BIGINT, utm STRUCT<medium: STRING, source: STRING>"));
+        .isEqualTo(
+            TypeParser.parseSchema(
+                "z BIGINT, utm STRUCT<source: STRING, medium: STRING>, b STRUCT<y: BIGINT, x: BIGINT>"));
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import io.lineal.format.text.TextInput;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Matches the fields of a CSV file to the table's columns: all files by name or all by position.
@@ -94,7 +95,29 @@ final class ColumnMatcher {
           input.getPosition(),
           "the header has the name '%s' twice. %s".formatted(duplicate, REMEDY));
     }
-    return names;
+    return declared == null ? names : matchUnnamedLastField(names, declared);
+  }
+
+  /**
+   * An unnamed last field may hold a declared column that the header lacks. It is that column if
+   * the header is otherwise the declared one, and else must be empty.
+   */
+  private static List<String> matchUnnamedLastField(List<String> header, List<Field> declared) {
+    List<String> named = removeTrailingField(header);
+    int last = named.size();
+    if (last == header.size()
+        || FieldNames.findField(declared, header.getLast()) >= 0
+        || declared.stream()
+            .allMatch(column -> named.stream().anyMatch(column.name()::equalsIgnoreCase))) {
+      return header;
+    }
+    boolean isDeclaredHeader =
+        header.size() == declared.size()
+            && IntStream.range(0, last)
+                .allMatch(i -> FieldNames.findField(declared, named.get(i)) == i);
+    return Stream.concat(
+            named.stream(), Stream.of(isDeclaredHeader ? declared.getLast().name() : NO_COLUMN))
+        .toList();
   }
 
   /** Removes the unnamed field after a delimiter at the end of the header. */

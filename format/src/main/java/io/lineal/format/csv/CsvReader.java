@@ -100,7 +100,7 @@ public final class CsvReader {
         throw input.createError(
             ranges.getStart(index),
             names.get(field).equals(ColumnMatcher.NO_COLUMN)
-                ? "the row has more values than the option schema has columns"
+                ? "the row has more values than the option schema has columns for this file; name each column in the header, or set header=false&skip_rows=1"
                 : "column '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or set sample_files=all"
                     .formatted(names.get(field)));
       }

@@ -6,14 +6,17 @@ import io.lineal.core.type.TypeKind;
 import io.lineal.format.text.NumberText;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,10 @@ final class ObservedType {
   private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
   private final Map<String, ObservedType> children = new LinkedHashMap<>();
   private final Map<String, ObservedType> fieldsBySpelling = new HashMap<>();
+
+  /** The fields whose key is directly before this one's in some object. */
+  private final Set<ObservedType> predecessors = new HashSet<>();
+
   private @Nullable ObservedType element;
   private long byteCount;
   private boolean hasRoundedInteger;
@@ -76,17 +83,38 @@ final class ObservedType {
     kinds.addAll(other.kinds);
     hasRoundedInteger |= other.hasRoundedInteger;
     other.children.values().forEach(child -> getField(child.name).mergeType(child));
+    for (ObservedType child : other.children.values()) {
+      child.predecessors.forEach(
+          before -> getField(child.name).predecessors.add(getField(before.name)));
+    }
     if (other.element != null) {
       getElement().mergeType(other.element);
     }
   }
 
-  /** Returns the fields of the objects, sorted by name as in Spark, because rows may omit keys. */
   List<Field> inferFields() {
-    return children.values().stream()
-        .map(child -> new Field(child.name, child.inferType()))
-        .sorted(Comparator.comparing(Field::name))
-        .toList();
+    return sortChildren().stream().map(child -> new Field(child.name, child.inferType())).toList();
+  }
+
+  /**
+   * Returns the fields in the order that the keys have in all objects, which may omit some. The
+   * first occurrence decides where the objects show no order, or contradict each other.
+   */
+  private List<ObservedType> sortChildren() {
+    Set<ObservedType> remaining = new LinkedHashSet<>(children.values());
+    List<ObservedType> sorted = new ArrayList<>();
+    while (!remaining.isEmpty()) {
+      Optional<ObservedType> next =
+          remaining.stream()
+              .filter(child -> child.predecessors.stream().noneMatch(remaining::contains))
+              .findFirst();
+      if (next.isEmpty()) {
+        return List.copyOf(children.values());
+      }
+      remaining.remove(next.get());
+      sorted.add(next.get());
+    }
+    return sorted;
   }
 
   /**
@@ -133,9 +161,15 @@ final class ObservedType {
 
   private void observeObject(JsonScanner scanner) {
     kinds.add(Kind.OBJECT);
+    ObservedType previous = null;
     for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
       scanner.readKey();
-      fieldsBySpelling.computeIfAbsent(scanner.decodeText(), this::getField).observeValue(scanner);
+      ObservedType field = fieldsBySpelling.computeIfAbsent(scanner.decodeText(), this::getField);
+      if (previous != null) {
+        field.predecessors.add(previous);
+      }
+      field.observeValue(scanner);
+      previous = field;
     }
   }
 

@@ -29,7 +29,10 @@ public final class NumberText {
     if (end - start < 2) {
       return true;
     }
-    int digitStart = bytes[start] == '-' || bytes[start] == '+' ? start + 1 : start;
+    // A signed fraction such as -05.5 is a padded number, not a code.
+    boolean isSignedInteger =
+        (bytes[start] == '-' || bytes[start] == '+') && areDigits(bytes, start + 1, end);
+    int digitStart = isSignedInteger ? start + 1 : start;
     if ((bytes[digitStart] == '0' && digitStart + 1 < end && isDigit(bytes[digitStart + 1]))
         || (bytes[start] == '+'
             && end - start > MIN_PHONE_DIGITS

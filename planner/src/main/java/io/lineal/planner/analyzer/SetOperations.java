@@ -26,6 +26,10 @@ final class SetOperations {
   static Relation analyzeOperation(SqlCall call, QueryContext context) {
     List<Relation> operands =
         Lists.map(listOperands(call), operand -> QueryAnalyzer.analyzeQuery(operand, context));
+    JsonFieldOrder fieldOrder = new JsonFieldOrder(context.namespace().getPinnedTables(), call);
+    operands.stream()
+        .skip(1)
+        .forEach(operand -> fieldOrder.checkOperands(operands.getFirst(), operand));
     List<Relation> inputs = castPairwise(operands, call, context);
     boolean keepsDuplicates = ((SqlSetOperator) call.getOperator()).isAll();
     if (call.getKind() != SqlKind.UNION || !keepsDuplicates) {

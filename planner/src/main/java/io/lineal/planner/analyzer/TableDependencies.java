@@ -39,10 +39,18 @@ final class TableDependencies {
 
   /** {@code writtenKey} is null for a query. */
   private record Access(
-      int commitGroup, Set<String> readKeys, @Nullable String writtenKey, Removal removal, Kind kind) {
-    /** If this access has {@code ignoredKind}, returns it without reads and with {@code newRemoval}. */
+      int commitGroup,
+      Set<String> readKeys,
+      @Nullable String writtenKey,
+      Removal removal,
+      Kind kind) {
+    /**
+     * If this access has {@code ignoredKind}, returns it without reads and with {@code newRemoval}.
+     */
     Access dropReads(Kind ignoredKind, Removal newRemoval) {
-      return kind == ignoredKind ? new Access(commitGroup, Set.of(), writtenKey, newRemoval, kind) : this;
+      return kind == ignoredKind
+          ? new Access(commitGroup, Set.of(), writtenKey, newRemoval, kind)
+          : this;
     }
   }
 
@@ -57,7 +65,8 @@ final class TableDependencies {
     accesses.add(new Access(commitGroup, readKeys, null, Removal.NONE, Kind.OTHER));
   }
 
-  void addWrite(int commitGroup, Set<String> readKeys, String writtenKey, Removal removal, Kind kind) {
+  void addWrite(
+      int commitGroup, Set<String> readKeys, String writtenKey, Removal removal, Kind kind) {
     accesses.add(new Access(commitGroup, readKeys, writtenKey, removal, kind));
   }
 
@@ -84,13 +93,16 @@ final class TableDependencies {
    */
   List<String> orderCommits(int commitGroup) {
     List<Access> group = Lists.filter(accesses, access -> access.commitGroup() == commitGroup);
-    List<String> firstWrites = group.stream().map(Access::writtenKey).filter(Objects::nonNull).distinct().toList();
+    List<String> firstWrites =
+        group.stream().map(Access::writtenKey).filter(Objects::nonNull).distinct().toList();
     SequencedMap<String, Set<String>> moves = findMoves(group);
     // In a cycle, the dependencies that move no row yield: first those of DELETE, then of UPDATE.
-    List<Access> withoutDeleteReads = Lists.map(group, access -> access.dropReads(Kind.DELETE, access.removal()));
+    List<Access> withoutDeleteReads =
+        Lists.map(group, access -> access.dropReads(Kind.DELETE, access.removal()));
     Map<String, Set<String>> valueMoves = findMoves(withoutDeleteReads);
     Map<String, Set<String>> rowMoves =
-        findMoves(Lists.map(withoutDeleteReads, access -> access.dropReads(Kind.UPDATE, Removal.NONE)));
+        findMoves(
+            Lists.map(withoutDeleteReads, access -> access.dropReads(Kind.UPDATE, Removal.NONE)));
     List<String> remaining = new ArrayList<>(moves.keySet());
     List<String> order = new ArrayList<>();
     while (!remaining.isEmpty()) {

@@ -120,7 +120,7 @@ final class WriteAnalyzer {
         target.mode() == WriteMode.APPEND
             ? Removal.NONE
             : target.mode().keepsRows() ? Removal.SOME : Removal.ALL,
- TableDependencies.Kind.OTHER);
+        TableDependencies.Kind.OTHER);
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
@@ -178,13 +178,18 @@ final class WriteAnalyzer {
             hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
     boolean onlyDeletes = statement.clauses().stream().allMatch(RowChange::deletes);
     boolean onlyInserts =
-        statement.clauses().stream().allMatch(clause -> clause.match() == RowChange.Match.SOURCE_ONLY);
+        statement.clauses().stream()
+            .allMatch(clause -> clause.match() == RowChange.Match.SOURCE_ONLY);
     dependencies.addWrite(
         commitGroup,
         context.namespace().takeReadKeys(),
         key,
-        onlyDeletes && statement.condition() == null ? Removal.ALL : onlyInserts ? Removal.NONE : Removal.SOME,
-        onlyDeletes ? TableDependencies.Kind.DELETE : source == null ? TableDependencies.Kind.UPDATE : TableDependencies.Kind.OTHER);
+        onlyDeletes && statement.condition() == null
+            ? Removal.ALL
+            : onlyInserts ? Removal.NONE : Removal.SOME,
+        onlyDeletes
+            ? TableDependencies.Kind.DELETE
+            : source == null ? TableDependencies.Kind.UPDATE : TableDependencies.Kind.OTHER);
     writes.remove(earlier);
     writes.add(
         new PendingWrite(

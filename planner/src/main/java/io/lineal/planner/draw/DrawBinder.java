@@ -232,7 +232,8 @@ final class DrawBinder {
   private static List<Call> listCalls(LogicalNode plan, Set<SharedPlan> visited) {
     List<Call> calls =
         new ArrayList<>(
-            SeededCalls.findCalls(Lists.flatMap(Plans.listNodes(plan), LogicalNode::getExpressions)));
+            SeededCalls.findCalls(
+                Lists.flatMap(Plans.listNodes(plan), LogicalNode::getExpressions)));
     for (SharedRead read : Plans.listSharedReads(plan)) {
       if (visited.add(read.source())) {
         calls.addAll(listCalls(read.source().getPlan(), visited));
@@ -265,7 +266,9 @@ final class DrawBinder {
     } else if (node instanceof Sort) {
       drawnColumns.remove(input.keyColumn());
     }
-    return node instanceof Limit && readsDraw(input.keyColumn()) ? separateKey(result, Set.of()) : result;
+    return node instanceof Limit && readsDraw(input.keyColumn())
+        ? separateKey(result, Set.of())
+        : result;
   }
 
   private KeyedPlan separateKey(KeyedPlan rows, Set<Long> joinedDraws) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table whose schema ends with {@link InputFile#ROW_KEY_COLUMN}. A file is identified by the last
- * segment of the table's location and by its path from there, or from the first path of a list, so a copy has the same keys.
+ * segment of the table's location and by its path from there, or from the first path of a list, so
+ * a copy has the same keys.
  */
 record KeyedTable(Catalog.Table table) implements Catalog.Table {
   /** Returns a number that differs between two tables only if their row keys are unrelated. */
@@ -52,7 +53,8 @@ record KeyedTable(Catalog.Table table) implements Catalog.Table {
     int prefixLength = Strings.commonPrefix(directory, file.uri()).lastIndexOf('/') + 1;
     // Without the steps to the parent, two files outside the directory could have one path.
     String path =
-        directory.substring(prefixLength).replaceAll("[^/]+", "..") + file.uri().substring(prefixLength);
+        directory.substring(prefixLength).replaceAll("[^/]+", "..")
+            + file.uri().substring(prefixLength);
     return file.addPartitionValue(
         InputFile.ROW_KEY_COLUMN.name(),
         Expressions.createBigint(KeyOrigins.hashValues(path, computeSourceId(location))));

@@ -230,7 +230,8 @@ final class RowKeys {
    * have the formulas {@code joinedDraws}.
    */
   KeyedPlan separateKey(KeyedPlan rows, Set<Long> joinedDraws) {
-    long formula = rows.origins().getFormula() + joinedDraws.stream().mapToLong(Long::longValue).sum();
+    long formula =
+        rows.origins().getFormula() + joinedDraws.stream().mapToLong(Long::longValue).sum();
     long sourceId = KeyOrigins.hashValues("selection", formula);
     return rows.withKey(saltKey(rows.key(), sourceId), KeyOrigins.createSource(sourceId));
   }

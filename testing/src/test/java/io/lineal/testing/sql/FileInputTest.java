@@ -7,6 +7,7 @@ import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,7 +96,7 @@ class FileInputTest {
 
   @Test
   void insertRefusesJsonFieldsInAnotherOrderThanTheTables() throws IOException {
-    writeFile("raw/a.json", "{\"utm\":[{\"source\":\"a\",\"medium\":\"b\"}]}\n");
+    writeFile("raw/a.json", "{\"utm\":[{\"medium\":\"b\",\"source\":\"a\"}]}\n");
     warehouse.runJob(
         "CREATE TABLE events AS SELECT array(named_struct('source', 'x', 'medium', 'y')) AS utm");
 
@@ -104,6 +105,21 @@ class FileInputTest {
     warehouse.runJob("INSERT INTO events SELECT array(named_struct('medium', 'm', 'source', 's'))");
     assertThat(warehouse.readRows("SELECT utm[0].source FROM events"))
         .containsExactlyInAnyOrder("x", "m");
+  }
+
+  @Test
+  void unionRefusesJsonKeysInAnotherOrderThanTheOtherTables() throws IOException {
+    writeFile("first_day/a.json", "{\"y\":1,\"x\":2,\"s\":{\"b\":3,\"a\":4}}\n");
+    writeFile("second_day/a.json", "{\"x\":2,\"y\":1,\"s\":{\"a\":4,\"b\":3}}\n");
+    String union = "SELECT %1$s FROM first_day UNION SELECT %1$s FROM second_day";
+
+    for (String columns : List.of("*", "x, s")) {
+      assertThatThrownBy(() -> warehouse.readRows(union.formatted(columns)))
+          .hasMessageContaining("list the fields in one order");
+    }
+    assertThat(warehouse.readRows(union.formatted("x, y, s.a"))).containsExactly("2|1|4");
+    assertThat(warehouse.readRows("TABLE first_day UNION SELECT x, y, s FROM first_day"))
+        .hasSize(2);
   }
 
   private static void writeFile(String relativePath, String text) throws IOException {
