@@ -8,7 +8,15 @@ other workers were dead, draining or excluded. The quorum was a majority of the 
 Task failures and damaged checkpoints now share one rule, `WorkerExclusions.containsQuorum`. It also needs two different workers,
 unless the cluster has had only one for 5 minutes.
 
-Cost: on a cluster that has just shrunk to one worker, a faulty job retries for up to 5 minutes before it fails.
+A model that tested this fix found two new bugs:
+
+- `recheck-46-faulty-job-delays-other-jobs`: the lone worker repeated the faulty task, and its backoff delayed every job. The task now waits for another worker.
+- `recheck-42-excluded-worker-prevents-quorum`: a second worker with a failed disk never reached the job's own error, so the job never failed.
+  Any failure of that task by a worker that the job has excluded now counts as the second report.
+
+Their tests are `aTaskThatWaitsForASecondWorkerIsNotRepeatedOnTheFirst` and `aWorkerThatFailsEveryTaskDoesNotKeepAFaultyJobAlive`.
+
+Cost: on a cluster that has just shrunk to one worker, a faulty job waits for up to 5 minutes before it fails.
 Not covered: a new leader knows only the workers that have registered with it, and a broken worker that restarts votes again under its new id.
 
 Tests: `FailureAgreementTest.theLastWorkerIsNoQuorumUntilTheOthersHaveStayedAway` and `theLastWorkerAloneDropsNoCheckpoint`; both fail without the fix.

@@ -191,6 +191,40 @@ class FailureAgreementTest {
     assertThat(cluster.getStatus().errorCode()).isNull();
   }
 
+  @Test
+  void aTaskThatWaitsForASecondWorkerIsNotRepeatedOnTheFirst() {
+    ManualCluster cluster = new ManualCluster(2);
+    cluster.killWorker(2);
+    cluster.submitJob(createSingleTask());
+
+    failBatchesFor(cluster, 60);
+
+    assertThat(listMessages(cluster.getStatus(), "BATCH_FAILED")).hasSize(1);
+  }
+
+  @Test
+  void aWorkerThatFailsEveryTaskDoesNotKeepAFaultyJobAlive() {
+    ManualCluster cluster = new ManualCluster(2);
+    PlanBuilder plan = new PlanBuilder(8);
+    plan.addStage(DETERMINISTIC).writeTable("output", 0);
+    cluster.submitJob(plan);
+
+    for (int step = 0; step < 240 && cluster.getStatus().errorCode() == null; step++) {
+      for (ManualCluster.Assignment assignment : List.copyOf(cluster.assignments)) {
+        if (assignment.workerId() == 2) {
+          cluster.reportFailure(assignment, ErrorCode.DISK_FAILED);
+        } else if (assignment.getBatch().tasks().end() == 8) {
+          cluster.reportFailure(assignment, ErrorCode.CORRUPT_INPUT);
+        } else {
+          cluster.reportSuccess(assignment);
+        }
+      }
+      cluster.advanceTime(250);
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.CORRUPT_INPUT);
+  }
+
   private static void failBatchesFor(ManualCluster cluster, int seconds) {
     for (int second = 0; second < seconds; second++) {
       cluster

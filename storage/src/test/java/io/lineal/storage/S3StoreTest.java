@@ -244,6 +244,25 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
+  void shardedBucketWorksForAPolicyThatHidesItsMarkers() {
+    try (S3Store restrictedStore =
+        createStore(
+            "LINEAL_S3_ENDPOINTS",
+            "moved=" + proxy.getUrl() + "," + secondProxy.getUrl(),
+            NO_TIMEOUT)) {
+      String uri = ObjectPlacement.selectUri(restrictedStore, 0, "s3://moved/team/f", "");
+      proxy.addFaults("GET", Fault.REPLY_403, Fault.REPLY_403, Fault.REPLY_403);
+      secondProxy.addFaults("GET", Fault.REPLY_403, Fault.REPLY_403);
+      List.of(proxy, secondProxy).forEach(shard -> shard.addFaults("PUT", Fault.REPLY_403));
+
+      restrictedStore.putObject(uri, wrapText("abc"));
+
+      assertThat(restrictedStore.readObject(uri)).asString().isEqualTo("abc");
+      assertThat(proxy.countPendingFaults() + secondProxy.countPendingFaults()).isZero();
+    }
+  }
+
+  @Test
   void errorsHaveTheirCodes() {
     proxy.addFaults("GET", Fault.REPLY_503);
     try (S3Store noRetryStore =

@@ -59,6 +59,17 @@ class LocalListingTest {
   }
 
   @Test
+  void linksToOneFileOutsideTheTableAreSeparateFiles() throws IOException {
+    writeFiles("blobs/1", "t/day=1/0.jsonl", "t/day=2/0.jsonl");
+    List<String> links = List.of("t/day=1/a.jsonl", "t/day=1/b.jsonl", "t/day=2/a.jsonl");
+    for (String link : links) {
+      createLink(link, "../../blobs/1");
+    }
+
+    assertThat(listFiles("t")).hasSize(5).containsAll(links);
+  }
+
+  @Test
   void globsSelectWhatAShellSelects() throws IOException {
     writeFiles("t/0.jsonl", "t/^.jsonl", "t/1.jsonl", "u/a/1.jsonl", "u/b\r/2.jsonl");
 

@@ -11,9 +11,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class TaskFailures {
   private final Map<String, Outcome> outcomes = new HashMap<>();
   private final BitSet failedTasks = new BitSet();
   private final WorkerExclusions exclusions;
+
+  /** By task, the error that would fail the job if more than one worker had reported it. */
+  private final NavigableMap<Integer, ErrorCode> unconfirmedCodes = new TreeMap<>();
 
   /** The worker that last reported a damaged checkpoint of the input. */
   private @Nullable String lastDamageReporterId;
@@ -73,6 +77,7 @@ public final class TaskFailures {
       return Map.of();
     }
     failedTasks.clear(tasks.start(), tasks.end());
+    unconfirmedCodes.subMap(tasks.start(), tasks.end()).clear();
     Map<String, String> errors = new LinkedHashMap<>();
     failures.forEach(
         (workerId, entry) -> {
@@ -102,12 +107,30 @@ public final class TaskFailures {
     return taskIndex >= 0 && taskIndex < tasks.end();
   }
 
-  /** Returns whether a quorum of the voters has failed one of the tasks with {@code code}. */
+  /**
+   * Returns whether a quorum has failed one of the tasks with {@code code}. If only a second worker
+   * is missing, the task then waits for one.
+   */
   public boolean hasQuorum(TaskRange tasks, ErrorCode code) {
-    return IntStream.range(tasks.start(), tasks.end())
-        .mapToObj(taskIndex -> findReporterIds(taskIndex, code))
-        .distinct()
-        .anyMatch(exclusions::containsQuorum);
+    Map<Set<String>, Boolean> majorities = new HashMap<>();
+    for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
+      Set<String> reporterIds = findReporterIds(taskIndex, code);
+      if (majorities.computeIfAbsent(reporterIds, exclusions::containsMajority)) {
+        if (!needsSecondWorker(taskIndex, reporterIds)) {
+          return true;
+        }
+        unconfirmedCodes.put(taskIndex, code);
+      }
+    }
+    return false;
+  }
+
+  /** A worker that is known to be faulty may never get as far as the same error. */
+  private boolean needsSecondWorker(int taskIndex, Set<String> reporterIds) {
+    return exclusions.needsSecondWorker(reporterIds)
+        && exclusions.listExcludedWorkers().stream()
+            .noneMatch(
+                worker -> !reporterIds.contains(worker.getId()) && hasFailed(worker, taskIndex));
   }
 
   private Set<String> findReporterIds(int taskIndex, ErrorCode code) {
@@ -133,6 +156,14 @@ public final class TaskFailures {
     }
     List<Worker> untried =
         exclusions.listVoters().stream().filter(voter -> !hasFailed(voter, taskIndex)).toList();
+    ErrorCode unconfirmedCode = unconfirmedCodes.get(taskIndex);
+    if (untried.isEmpty() && unconfirmedCode != null) {
+      Set<String> reporterIds = findReporterIds(taskIndex, unconfirmedCode);
+      if (needsSecondWorker(taskIndex, reporterIds)) {
+        // Further failures would prove nothing, and their backoff would delay every job.
+        return worker -> !reporterIds.contains(worker.getId());
+      }
+    }
     if (untried.isEmpty()) {
       // A damaged checkpoint needs several readers' reports, so one reader must not get every
       // retry.

@@ -69,17 +69,29 @@ public final class WorkerExclusions {
     return voters.isEmpty() ? List.copyOf(workers.getWorkers()) : voters;
   }
 
-  /**
-   * Returns whether the reports of these workers count against the job. One worker alone is a
-   * quorum only in a cluster of one, not while the others are absent, draining or excluded. A new
-   * leader does not know the size of the cluster until the workers have registered.
-   */
+  /** Returns whether the reports of these workers count against the job. */
   public boolean containsQuorum(Set<String> workerIds) {
+    return containsMajority(workerIds) && !needsSecondWorker(workerIds);
+  }
+
+  /** A new leader does not know the size of the cluster until the workers have registered. */
+  boolean containsMajority(Set<String> workerIds) {
     List<Worker> voters = listVoters();
     return !job.isAwaitingRegistrations()
-        && workerIds.size() > (workers.expectsSeveralWorkers() ? 1 : 0)
         && voters.stream().filter(voter -> workerIds.contains(voter.getId())).count()
             >= Math.min(voters.size() / 2 + 1, MAX_QUORUM);
+  }
+
+  /** One worker decides only in a cluster of one, not while the others are absent or excluded. */
+  boolean needsSecondWorker(Set<String> workerIds) {
+    return workerIds.size() < 2 && workers.expectsSeveralWorkers();
+  }
+
+  /** Lists the connected workers that are excluded, or were so within the last minute. */
+  List<Worker> listExcludedWorkers() {
+    return workers.getWorkers().stream()
+        .filter(worker -> worker.isServing() && wasExcluded(worker))
+        .toList();
   }
 
   public void removeExpiredEntries() {

@@ -73,7 +73,7 @@ final class ShardMarkers {
           }
           return true;
         });
-    // A process that may only read relies on the keys.
+    // A process that may not write the markers relies on the keys.
     if (!testServers(bucket, index -> writeMarker(bucket, index, POSITION_KEY)).contains(false)) {
       // A concurrent process with another list may have written some of them first.
       testServers(bucket, index -> verifyPosition(bucket, index));
@@ -109,7 +109,7 @@ final class ShardMarkers {
     }
   }
 
-  /** An ordinary bucket's policy may grant a single prefix, so there a denial means no marker. */
+  /** A policy may grant a single prefix, so a denial counts as no marker. */
   private @Nullable String readMarker(String bucket, int index, String key) {
     try {
       return retrier.runRequest(
@@ -121,8 +121,7 @@ final class ShardMarkers {
                   .asString(StandardCharsets.UTF_8));
     } catch (LinealException e) {
       if ((e.getCause() instanceof S3Exception reply && reply.statusCode() == 404)
-          || (e.getCode() == ErrorCode.ACCESS_DENIED
-              && endpoints.getEndpoints(bucket).size() == 1)) {
+          || e.getCode() == ErrorCode.ACCESS_DENIED) {
         return null;
       }
       throw e;

@@ -11,16 +11,27 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds the files behind the symbolic links of a listing. */
 public final class LinkedFiles {
   private LinkedFiles() {}
 
-  /** Keeps one entry for each file, however many patterns and links lead to it. */
+  /**
+   * Keeps one entry for each file, however many patterns and links lead to it. A link to a file
+   * outside the table is a file of its own, as in a checkout that stores equal content once.
+   */
   public static List<ListedFile> removeDuplicates(List<ListedFile> files) {
+    List<String> entryUris =
+        files.stream().map(file -> resolveParent(file.object().uri())).toList();
+    Set<String> ownUris = Set.copyOf(entryUris);
     Map<String, ListedFile> filesByTarget = new LinkedHashMap<>();
-    for (ListedFile file : files) {
-      filesByTarget.merge(resolveLinks(file.object().uri()), file, LinkedFiles::selectEntry);
+    for (int index = 0; index < files.size(); index++) {
+      String targetUri = resolveLinks(files.get(index).object().uri());
+      filesByTarget.merge(
+          ownUris.contains(targetUri) ? targetUri : entryUris.get(index),
+          files.get(index),
+          LinkedFiles::selectEntry);
     }
     return List.copyOf(filesByTarget.values());
   }
@@ -52,6 +63,11 @@ public final class LinkedFiles {
     }
   }
 
+  private static String resolveParent(String uri) {
+    int nameIndex = uri.lastIndexOf('/') + 1;
+    return Uris.resolveUri(resolveLinks(uri.substring(0, nameIndex)), uri.substring(nameIndex));
+  }
+
   private static ListedFile selectEntry(ListedFile first, ListedFile second) {
     List<String> firstPartition = listPartitionNames(first);
     List<String> secondPartition = listPartitionNames(second);
@@ -69,7 +85,7 @@ public final class LinkedFiles {
   }
 
   private static List<String> listPartitionNames(ListedFile file) {
-    String[] names = file.relativePath().split("/", -1);
+    String[] names = file.object().uri().split("/", -1);
     return Arrays.stream(names, 0, names.length - 1).filter(name -> name.contains("=")).toList();
   }
 }
