@@ -8,6 +8,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.plan.StageInput;
+import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.Scheduler;
@@ -48,6 +50,46 @@ class JobLifecycleTest {
     assertThat(cluster.getCommands(Command.Reply.class))
         .containsExactly(new Command.Reply(1, "first"), new Command.Reply(2, "first"));
     assertThat(cluster.getScheduler().getJobIds()).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, CANCELLED", "1, CANCELLED", "2, SUCCEEDED"})
+  void aStoppedJobOfARestoredLogAdoptsItsCommits(int commitCount, JobState expectedState) {
+    PlanBuilder plan = createWrite(4, 1);
+    plan.addStage(DETERMINISTIC).writeTable("second", 1);
+    cluster.submitJob(plan);
+    cluster.replaceLeader();
+    cluster.setCommitSearch(
+        find -> {
+          TableCommit commit = new TableCommit(find.target().name(), 7, 1, "", false, "", 1, true);
+          return new Event.CommitSearchFinished(
+              ManualCluster.JOB_ID,
+              find.requestId(),
+              find.loggedCommits().size() < commitCount
+                  ? new CommitIntent(commit, "", new byte[0])
+                  : null);
+        });
+
+    cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
+    for (int index = 0; index < commitCount; index++) {
+      long requestId = cluster.getCommands(Command.PublishCommit.class).get(index).requestId();
+      cluster.handleEvent(new Event.CommitResolved(ManualCluster.JOB_ID, requestId, true));
+    }
+
+    assertThat(cluster.getStatus().state()).isEqualTo(expectedState);
+    assertThat(cluster.getStatus().outputs()).hasSize(commitCount);
+  }
+
+  @Test
+  void aStoppedJobOfARestoredLogHasAnUnknownOutcomeIfItsTableCannotTell() {
+    cluster.submitJob(createWrite(4, 1));
+    cluster.replaceLeader();
+    cluster.setCommitSearch(
+        find -> new Event.CommitSearchFailed(ManualCluster.JOB_ID, find.requestId(), "expired"));
+
+    cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Drives a scheduler event by event, for tests of exact orderings. The log is durable at once. */
@@ -62,6 +63,8 @@ final class ManualCluster {
   private long epoch = 1;
   private long nowMillis;
   private long nextWorkerId = 1;
+  private Function<Command.FindCommit, Event> commitSearch =
+      find -> new Event.CommitSearchFinished(find.job().jobId(), find.requestId(), null);
   private long durableRecordCount;
   private long batchNanos = 1_000_000;
 
@@ -119,6 +122,10 @@ final class ManualCluster {
     handleEvent(new Event.Tick());
   }
 
+  void setCommitSearch(Function<Command.FindCommit, Event> search) {
+    commitSearch = search;
+  }
+
   void submitJob(PlanBuilder plan) {
     submitJob(JOB_ID, plan);
   }
@@ -150,6 +157,8 @@ final class ManualCluster {
     for (Command command : released) {
       if (command instanceof Command.WriteMountProbes write) {
         handleEvent(new Event.MountProbesWritten(write.job().jobId(), write.requestId()));
+      } else if (command instanceof Command.FindCommit find) {
+        handleEvent(commitSearch.apply(find));
       }
     }
   }

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
 import java.util.List;
 import org.apache.iceberg.Snapshot;
@@ -23,7 +24,7 @@ final class CommitAdoption {
    */
   static @Nullable TableCommit findCommit(
       Store store, CommitRequest request, @Nullable TableMetadata table) {
-    TableCommit commit = table == null ? null : findUnloggedCommit(store, request, table);
+    TableCommit commit = findUnloggedCommit(store, request, table);
     if (commit == null
         && !request.stageAttemptIds().isEmpty()
         && request.earlierCommits().stream().anyMatch(TableCommit::adopted)) {
@@ -35,8 +36,33 @@ final class CommitAdoption {
     return commit;
   }
 
-  private static @Nullable TableCommit findUnloggedCommit(
-      Store store, CommitRequest request, TableMetadata table) {
+  /** Returns whether the job's directory has the record of a snapshot that its log lacks. */
+  static boolean hasUnloggedRecord(Store store, CommitRequest request) {
+    List<String> loggedNames =
+        request.earlierCommits().stream().map(c -> Uris.getFileName(c.recordUri())).toList();
+    return store
+        .listObjects(JobLayout.getMetadataDirectory(request.target(), request.jobId()))
+        .stream()
+        .map(Store.ObjectInfo::uri)
+        .filter(ConsistencyRecord::isRecordUri)
+        .anyMatch(uri -> !loggedNames.contains(Uris.getFileName(uri)));
+  }
+
+  /** Like {@link #findCommit}, for a job that makes no new commit. */
+  static @Nullable TableCommit findUnloggedCommit(
+      Store store, CommitRequest request, @Nullable TableMetadata table) {
+    if (table == null) {
+      if (request.target().catalogUrl() != null
+          && hasUnloggedRecord(store, request)
+          && RenamedTables.streamVersions(store, request.jobId(), request.target(), null)
+              .anyMatch(other -> !other.listOwnSnapshots().isEmpty())) {
+        throw new LinealException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "The job log was restored or copied after the job had written table %s, which may since have been renamed or dropped. Check the catalog before you run the job again"
+                .formatted(request.target().name()));
+      }
+      return null;
+    }
     JobSnapshots snapshots = new JobSnapshots(store, request.jobId(), request.target(), table);
     List<TableCommit> loggedCommits = request.listEarlierCommitsToTarget();
     long loggedSequenceNumber =
@@ -60,12 +86,11 @@ final class CommitAdoption {
           snapshot.sequenceNumber(),
           true);
     }
-    String jobDirectory = "/" + JobLayout.JOB_DIRECTORY_PREFIX + request.jobId() + "/";
-    if (snapshots.hasExpiredSnapshot()
-        && (loggedCommits.isEmpty()
-            ? snapshots.collectReachableUris(snapshots.listLaterSnapshots()).stream()
-                .anyMatch(uri -> uri.contains(jobDirectory))
-            : loggedCommits.getLast().adopted())) {
+    // A log record before version 3 has no sequence number to compare the job's files with.
+    boolean hasSequenceNumber = loggedCommits.isEmpty() || loggedSequenceNumber > 0;
+    if (!loggedCommits.isEmpty() && loggedCommits.getLast().adopted()
+        ? snapshots.hasExpiredSnapshot()
+        : hasSequenceNumber && snapshots.hasExpiredCommitAfter(loggedSequenceNumber)) {
       throw new LinealException(
           ErrorCode.OUTCOME_UNKNOWN,
           "The job log was restored or copied after the job had written table %s, and an expired snapshot may have been this commit. Check the table before you run the job again"

@@ -177,7 +177,10 @@ public final class JobCleaner {
     // Once its sequence number is taken, an undecided commit is in the table or never will be.
     boolean isCommitOpen =
         undecidedCommit != null && (snapshots == null || !snapshots.followsCommit(undecidedCommit));
-    if (!isSameTable || (isCommitOpen && !removeRecordedUris(candidateUris, undecidedCommit))) {
+    if (!isSameTable
+        || (isCommitOpen && !removeRecordedUris(candidateUris, undecidedCommit))
+        || RenamedTables.streamVersions(store, jobId, target, table)
+            .anyMatch(other -> !other.listOwnSnapshots().isEmpty() || other.hasExpiredSnapshot())) {
       // The table was dropped, moved, replaced or restored, or is not mounted.
       candidateUris.clear();
     } else if (snapshots != null) {

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -70,14 +73,50 @@ final class JobSnapshots {
 
   /** Returns whether a snapshot after the job's submit has expired, which may have been its own. */
   boolean hasExpiredSnapshot() {
-    return listLaterSnapshots().stream().mapToLong(Snapshot::sequenceNumber).distinct().count()
-        < table.lastSequenceNumber() - baseSequenceNumber;
+    return hasExpiredSnapshotAfter(baseSequenceNumber);
+  }
+
+  private boolean hasExpiredSnapshotAfter(long sequenceNumber) {
+    return table.snapshots().stream()
+            .mapToLong(Snapshot::sequenceNumber)
+            .filter(number -> number > sequenceNumber)
+            .distinct()
+            .count()
+        < table.lastSequenceNumber() - sequenceNumber;
+  }
+
+  /**
+   * Returns whether a manifest or data file shows a commit of the job after {@code sequenceNumber}.
+   * The caller has found no such snapshot, so the files are read only if one may have expired.
+   */
+  boolean hasExpiredCommitAfter(long sequenceNumber) {
+    long minimum = Math.max(sequenceNumber, baseSequenceNumber);
+    if (!hasExpiredSnapshotAfter(minimum)) {
+      return false;
+    }
+    String jobDirectory = "/" + JobLayout.JOB_DIRECTORY_PREFIX + jobId + "/";
+    Manifests manifests = new Manifests(store, table);
+    List<ManifestFile> laterManifests =
+        listLaterSnapshots().stream()
+            .flatMap(snapshot -> manifests.listManifests(snapshot).stream())
+            .filter(manifest -> manifest.sequenceNumber() > minimum)
+            .distinct()
+            .toList();
+    return laterManifests.stream().anyMatch(manifest -> manifest.path().contains(jobDirectory))
+        || manifests
+            .mapDataFiles(
+                laterManifests.stream()
+                    .filter(manifest -> manifest.content() == ManifestContent.DATA)
+                    .toList(),
+                file -> file.location().contains(jobDirectory) ? file.fileSequenceNumber() : null)
+            .stream()
+            .anyMatch(number -> number > minimum);
   }
 
   /**
    * Returns the URIs of the files that {@code snapshots} reach and that the job may have written.
    */
-  Set<String> collectReachableUris(List<Snapshot> snapshots) {
+  private Set<String> collectReachableUris(List<Snapshot> snapshots) {
     return new Manifests(store, table)
         .collectReachableUris(
             snapshots, manifest -> manifest.sequenceNumber() > baseSequenceNumber);

@@ -1,6 +1,7 @@
 package io.lineal.table;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -10,6 +11,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
@@ -29,7 +31,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes staged files as Iceberg snapshots. Thread-safe; every call blocks. See
@@ -119,7 +123,8 @@ public final class TableCommitter {
         && (target.existedAtSubmit() || !request.listEarlierCommitsToTarget().isEmpty())) {
       throw CommitBlockedException.createForMissingTable(catalog.getAddress());
     }
-    TableCommit adoptedCommit = CommitAdoption.findCommit(store, request, base);
+    TableCommit adoptedCommit =
+        readSnapshots(catalog, base, () -> CommitAdoption.findCommit(store, request, base));
     if (adoptedCommit != null) {
       return new CommitIntent(adoptedCommit, catalog.getAddress(), new byte[0]);
     }
@@ -128,11 +133,58 @@ public final class TableCommitter {
       checkDirectoryExists(JobLayout.getDataDirectory(target, request.jobId()));
     }
     CommitIntent intent =
-        IcebergErrors.translateErrors(
-            catalog.getAddress(),
-            () -> new SnapshotWriter(store, request).writeSnapshot(catalog, base));
+        readSnapshots(
+            catalog, base, () -> new SnapshotWriter(store, request).writeSnapshot(catalog, base));
     rejectionsByCommit.put(intent.commit(), false);
     return intent;
+  }
+
+  /**
+   * Returns the intent that adopts the job's next commit to {@code target}, or null if the table
+   * has none after {@code loggedCommits}. Writes nothing, and throws if that cannot be decided.
+   */
+  public @Nullable CommitIntent findUnloggedCommit(
+      String jobId, TableTarget target, List<TableCommit> loggedCommits) {
+    CommitRequest request =
+        new CommitRequest(jobId, target, List.of(), List.of(), Map.of(), loggedCommits);
+    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
+    TableMetadata table;
+    try {
+      table = catalog.loadMetadata();
+      if (target.existedAtSubmit()
+          && (table == null || !new JobSnapshots(store, jobId, target, table).followsSubmit())) {
+        throw CommitBlockedException.createForMissingTable(catalog.getAddress());
+      }
+    } catch (LinealException e) {
+      if (CommitAdoption.hasUnloggedRecord(store, request)) {
+        throw e;
+      }
+      // The record is written before a commit is sent.
+      return null;
+    }
+    TableCommit commit =
+        readSnapshots(
+            catalog, table, () -> CommitAdoption.findUnloggedCommit(store, request, table));
+    return commit == null ? null : new CommitIntent(commit, catalog.getAddress(), new byte[0]);
+  }
+
+  /** A file that expiry has deleted since {@code base} was loaded is a lost race, so transient. */
+  private static <T extends @Nullable Object> T readSnapshots(
+      MetadataCatalog catalog, @Nullable TableMetadata base, Supplier<T> reader) {
+    try {
+      return IcebergErrors.translateErrors(catalog.getAddress(), reader::get);
+    } catch (ObjectChangedException e) {
+      TableMetadata current = catalog.loadMetadata();
+      if (base == null
+          || current == null
+          || base.snapshots().stream().allMatch(s -> current.snapshot(s.snapshotId()) != null)) {
+        throw e;
+      }
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "A snapshot of %s has expired while a commit read it".formatted(catalog.getAddress()),
+          e);
+    }
   }
 
   /**

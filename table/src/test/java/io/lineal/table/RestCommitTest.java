@@ -225,6 +225,29 @@ class RestCommitTest extends RestoredStateContract {
         .isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredLogKeepsATableThatItsJobCreatedBeforeARename(boolean reusesName) throws Exception {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    warehouse.commitFiles(target, "a", file);
+    postRequest(
+        "tables/rename",
+        """
+        {"source": {"namespace": ["analytics"], "name": "t"},
+         "destination": {"namespace": ["analytics"], "name": "old"}}""");
+    warehouse.getCommits("a").clear();
+    if (reusesName) {
+      warehouse.commitRow(CREATE, "b", 2);
+    } else {
+      TestWarehouse.assertFailure(
+          ErrorCode.OUTCOME_UNKNOWN, "renamed", () -> warehouse.prepareCommit(target, "a", file));
+    }
+
+    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of()))
+        .isZero();
+  }
+
   private void assertBlocked(CommitIntent intent, Evidence expectedEvidence) {
     assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
         .isInstanceOfSatisfying(

@@ -16,6 +16,7 @@ import io.lineal.core.type.DataType;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +82,67 @@ abstract class RestoredStateContract extends CommitContract {
     assertFailure(
         ErrorCode.OUTCOME_UNKNOWN, "expired snapshot", () -> commitAppend(target, 2, List.of()));
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredSecondCommitIsMadeOnlyOnce(boolean isCommitted) {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    List<TableCommit> loggedCommits = List.of(commitAppend(target, 2, List.of()));
+    if (isCommitted) {
+      commitAppend(target, 3, loggedCommits);
+    }
+    warehouse.commitRow(APPEND, "c", 4);
+    warehouse.commitRow(APPEND, "d", 5);
+    expireHistory();
+
+    if (isCommitted) {
+      assertFailure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "expired snapshot",
+          () -> commitAppend(target, 3, loggedCommits));
+    } else {
+      commitAppend(target, 3, loggedCommits);
+    }
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void searchFindsOnlyACommitThatTheLogLacks() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of())).isNull();
+    TableCommit commit = commitAppend(target, 2, List.of());
+
+    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of()).commit().snapshotId())
+        .isEqualTo(commit.snapshotId());
+    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of(commit))).isNull();
+  }
+
+  @Test
+  void expiryDuringTheSearchForAnExpiredCommitIsTransient() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    warehouse.commitRow(APPEND, "c", 3);
+    warehouse.commitRow(APPEND, "d", 4);
+    expireHistory();
+    AtomicBoolean isExpired = new AtomicBoolean();
+    TestWarehouse racingWarehouse =
+        warehouse.interceptRequests(
+            uri -> {
+              if (uri.endsWith(".avro") && !isExpired.getAndSet(true)) {
+                warehouse.commitRow(APPEND, "e", 5);
+                expireHistory();
+              }
+            });
+
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE,
+        "has expired",
+        () -> racingWarehouse.prepareCommit(target, "b", file));
   }
 
   @Test

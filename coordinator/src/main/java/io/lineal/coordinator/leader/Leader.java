@@ -290,6 +290,8 @@ public final class Leader implements AutoCloseable {
           executeTask(commitExecutor, () -> events.postEvent(storeTasks.writeMountProbes(write)));
       case Command.PrepareCommit prepare ->
           executeTask(commitExecutor, () -> events.postEvent(storeTasks.prepareCommit(prepare)));
+      case Command.FindCommit find ->
+          executeTask(commitExecutor, () -> events.postEvent(storeTasks.findCommit(find)));
       case Command.PublishCommit publish ->
           executeTask(publishExecutor, () -> events.postEvent(commitResolver.apply(publish)));
       case Command.CleanJob clean ->

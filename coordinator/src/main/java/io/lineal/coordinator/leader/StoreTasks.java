@@ -87,6 +87,25 @@ final class StoreTasks {
     }
   }
 
+  Event findCommit(Command.FindCommit command) {
+    String jobId = command.job().jobId();
+    try {
+      CommitIntent intent =
+          committer.findUnloggedCommit(jobId, command.target(), command.loggedCommits());
+      timeouts.removeJob(jobId);
+      return new Event.CommitSearchFinished(jobId, command.requestId(), intent);
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "search for an unlogged commit", e);
+      String message = String.valueOf(e.getMessage());
+      return e instanceof LinealException failure
+              && failure.getCode() != ErrorCode.OUTCOME_UNKNOWN
+              && !timeouts.recordFailure(jobId, failure.getCode())
+          ? new Event.PrepareFailed(
+              jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, message)
+          : new Event.CommitSearchFailed(jobId, command.requestId(), message);
+    }
+  }
+
   /** A blocked step counts as an outage, which the scheduler retries, until its timeout. */
   private Event describeFailure(
       String jobId, long requestId, LinealException failure, boolean isBlocked) {

@@ -50,6 +50,11 @@ public sealed interface Command {
       List<TableCommit> earlierCommits)
       implements Command {}
 
+  /** Looks in {@code target} for a commit of the job that follows {@code loggedCommits}. */
+  record FindCommit(
+      JobSubmission job, long requestId, TableTarget target, List<TableCommit> loggedCommits)
+      implements Command {}
+
   /** Makes a logged intent, or finds out that it has been made or never can be. */
   record PublishCommit(JobSubmission job, long requestId, CommitIntent intent) implements Command {}
 

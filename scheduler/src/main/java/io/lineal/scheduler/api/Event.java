@@ -3,6 +3,7 @@ package io.lineal.scheduler.api;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.table.CommitIntent;
+import org.jspecify.annotations.Nullable;
 
 /** An input of the leader. Stale and repeated events are ignored. */
 public sealed interface Event {
@@ -29,9 +30,16 @@ public sealed interface Event {
   /** Answers {@link Command.PrepareCommit}. */
   record CommitPrepared(String jobId, long requestId, CommitIntent intent) implements Event {}
 
+  /** Answers {@link Command.FindCommit}, with a null {@code intent} if there is no commit. */
+  record CommitSearchFinished(String jobId, long requestId, @Nullable CommitIntent intent)
+      implements Event {}
+
+  /** Answers {@link Command.FindCommit}: the table cannot tell, and repetition has not helped. */
+  record CommitSearchFailed(String jobId, long requestId, String message) implements Event {}
+
   /**
-   * Answers {@link Command.PrepareCommit} or {@link Command.WriteMountProbes}. The scheduler
-   * retries a transient {@code code}.
+   * Answers {@link Command.PrepareCommit}, {@link Command.FindCommit} or {@link
+   * Command.WriteMountProbes}. The scheduler retries a transient {@code code}.
    */
   record PrepareFailed(String jobId, long requestId, ErrorCode code, String message)
       implements Event {}

@@ -57,6 +57,9 @@ public final class JobRun {
   /** Whether this leader has written the mount probes, before which no table stage runs. */
   private boolean mountProbesWritten;
 
+  /** Whether the job's log was replayed, and so may be a backup that lacks later commits. */
+  private boolean unloggedCommitsPossible;
+
   private long lastProgressMillis;
   private @Nullable String lastError;
 
@@ -233,6 +236,18 @@ public final class JobRun {
     lateWritesPossible = true;
     awaitingAdoption = true;
     awaitingRegistrations = true;
+    unloggedCommitsPossible = true;
+  }
+
+  /** Returns whether the job's next table must be searched for its commit before it can stop. */
+  public boolean needsCommitSearch() {
+    return unloggedCommitsPossible
+        && state.findUnresolvedIntent() == null
+        && state.findNextTableStage() != null;
+  }
+
+  public void endCommitSearch() {
+    unloggedCommitsPossible = false;
   }
 
   public boolean areMountProbesWritten() {

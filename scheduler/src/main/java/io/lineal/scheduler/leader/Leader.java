@@ -178,6 +178,8 @@ public final class Leader {
       }
       case Event.MountProbesWritten written -> commits.handleMountProbes(written);
       case Event.CommitPrepared prepared -> commits.handlePrepared(prepared);
+      case Event.CommitSearchFinished finished -> commits.handleSearchResult(finished);
+      case Event.CommitSearchFailed failed -> commits.handleSearchFailure(failed);
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
       case Event.CommitResolved resolved -> commits.handleResolution(resolved);
       case Event.CommitRefused refused -> commits.handleRefusal(refused);

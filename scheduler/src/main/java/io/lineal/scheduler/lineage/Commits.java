@@ -77,7 +77,15 @@ public final class Commits {
     StageState nextTable = job.state.findNextTableStage();
     boolean staged = isGroupStaged(job);
     LogRecord.StopRequested stop = job.state.findStopRequest();
-    if (stop != null && !(staged && nextTable == null)) {
+    if (stop != null && nextTable != null && job.needsCommitSearch()) {
+      job.setCommitRequestId(ids.allocateSequence());
+      job.channel.issueCommand(
+          new Command.FindCommit(
+              job.state.getSubmission(),
+              job.getCommitRequestId(),
+              Objects.requireNonNull(nextTable.findTarget()),
+              JobLifecycle.getCommits(job)));
+    } else if (stop != null && !(staged && nextTable == null)) {
       lifecycle.stopJob(job, stop.code(), stop.message());
     } else if (!staged && nextTable != null && !job.areMountProbesWritten()) {
       job.setCommitRequestId(ids.allocateSequence());
@@ -103,7 +111,7 @@ public final class Commits {
         if (!areSharedInputsSafe(job, stage, commitGroup)) {
           return false;
         }
-      } else if (!stage.isShuffle() && !stage.isSealed()) {
+      } else if (!stage.isShuffle() && !stage.isSealed() && stage.findCommit() == null) {
         return false;
       }
     }
@@ -186,6 +194,35 @@ public final class Commits {
       queue.tryLockTable(job, stage);
       job.emitDecision(new LogRecord.IntentLogged(job.getId(), stage.getId(), event.intent()));
     }
+  }
+
+  /** Adopts a commit that the log lacks. Tables are published in order, so a miss is the end. */
+  public void handleSearchResult(Event.CommitSearchFinished event) {
+    JobRun job = takeRequest(event.jobId(), event.requestId());
+    if (job == null) {
+      return;
+    }
+    if (event.intent() == null) {
+      job.endCommitSearch();
+    } else {
+      StageState stage = Objects.requireNonNull(job.state.findNextTableStage());
+      job.emitDecision(new LogRecord.IntentLogged(job.getId(), stage.getId(), event.intent()));
+    }
+  }
+
+  public void handleSearchFailure(Event.CommitSearchFailed event) {
+    JobRun job = takeRequest(event.jobId(), event.requestId());
+    if (job == null) {
+      return;
+    }
+    LogRecord.StopRequested stop = Objects.requireNonNull(job.state.findStopRequest());
+    lifecycle.failJob(
+        job,
+        ErrorCode.OUTCOME_UNKNOWN,
+        stop.code() == ErrorCode.OUTCOME_UNKNOWN
+            ? stop.message()
+            : "It is unknown whether the job has a commit that its log lacks: %s. Check its tables before you run it again. It stopped with %s: %s"
+                .formatted(event.message(), stop.code(), stop.message()));
   }
 
   public void handlePrepareFailure(Event.PrepareFailed event) {

@@ -174,11 +174,16 @@ public final class JobLifecycle {
         : "a task is blocked, or workers are lost before their batches end. Raise the timeout or shuffle.partitions.";
   }
 
-  /** Ends a job with an error, or as soon as its intent is resolved (F30). */
+  /** Ends a job with an error, as soon as its commits are known (F30). */
   public void stopJob(JobRun job, ErrorCode code, String message) {
-    if (job.state.findUnresolvedIntent() != null
-        && config.isEnabled(Protection.INTENT_RESOLUTION)) {
+    if (job.needsCommitSearch()
+        || (job.state.findUnresolvedIntent() != null
+            && config.isEnabled(Protection.INTENT_RESOLUTION))) {
       if (job.state.findStopRequest() == null) {
+        if (job.needsCommitSearch()) {
+          // A preparation in flight must not lead to an intent.
+          job.setCommitRequestId(0);
+        }
         job.emitDecision(new LogRecord.StopRequested(job.getId(), code, message));
       }
       return;

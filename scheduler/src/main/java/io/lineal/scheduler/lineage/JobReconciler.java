@@ -72,7 +72,7 @@ public final class JobReconciler {
         if (job.state.findUnresolvedIntent() != null) {
           throw e;
         }
-        lifecycle.stopJob(
+        lifecycle.failJob(
             job,
             ErrorCode.INTERNAL,
             "The job cannot be scheduled: "

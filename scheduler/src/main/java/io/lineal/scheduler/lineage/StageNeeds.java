@@ -37,7 +37,7 @@ final class StageNeeds {
   StageNeeds(JobRun job, ReplicaMap replicas) {
     this.job = job;
     this.replicas = replicas;
-    if (job.state.isPublishing() || job.state.isPlanDiscarded()) {
+    if (job.state.isPublishing() || job.state.findStopRequest() != null) {
       return;
     }
     for (int rootId = propagateNeeds(); rootId > 0; rootId = propagateNeeds()) {

@@ -116,6 +116,7 @@ public final class InvariantChecker {
               reply.jobId() == null || durable.findJob(reply.jobId()) != null;
           case Command.WriteMountProbes write -> durable.findJob(write.job().jobId()) != null;
           case Command.PrepareCommit prepare -> durable.findJob(prepare.job().jobId()) != null;
+          case Command.FindCommit find -> durable.findJob(find.job().jobId()) != null;
           case Command.PublishCommit publish -> {
             LogModel.Job job = durable.findJob(publish.job().jobId());
             yield job != null && job.intents.contains(publish.intent());

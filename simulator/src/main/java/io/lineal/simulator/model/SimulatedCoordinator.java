@@ -273,6 +273,7 @@ public final class SimulatedCoordinator {
           world.getClient(announce.job().status().jobId()).receiveEnd(announce.job());
       case Command.WriteMountProbes write -> writeMountProbes(write);
       case Command.PrepareCommit prepare -> prepareCommit(prepare);
+      case Command.FindCommit find -> findCommit(find);
       case Command.PublishCommit publish -> publishCommit(publish);
       case Command.WriteHistory write -> {
         String jobId = write.job().status().jobId();
@@ -311,6 +312,19 @@ public final class SimulatedCoordinator {
         () -> {
           world.store.injectError(jobId);
           return new Event.MountProbesWritten(jobId, command.requestId());
+        },
+        () ->
+            new Event.PrepareFailed(
+                jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
+  }
+
+  /** The simulated log is never restored, so it lacks no commit. */
+  private void findCommit(Command.FindCommit command) {
+    String jobId = command.job().jobId();
+    runInBackground(
+        () -> {
+          world.store.injectError(jobId);
+          return new Event.CommitSearchFinished(jobId, command.requestId(), null);
         },
         () ->
             new Event.PrepareFailed(

@@ -186,6 +186,8 @@ public final class TimedCluster {
             new Event.CommitPrepared(
                 JOB_ID, prepare.requestId(), new CommitIntent(commit, "", new byte[0])));
       }
+      case Command.FindCommit find ->
+          postEvent(new Event.CommitSearchFinished(JOB_ID, find.requestId(), null));
       case Command.PublishCommit publish ->
           postEvent(new Event.CommitResolved(JOB_ID, publish.requestId(), true));
       case Command.AnnounceJobEnd _ -> ended = true;

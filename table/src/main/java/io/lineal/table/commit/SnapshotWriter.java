@@ -1,7 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -10,7 +8,6 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.ConditionalWrites;
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
@@ -70,19 +67,7 @@ public final class SnapshotWriter {
     checkFilesExist();
     long snapshotId = chooseSnapshotId(catalog, base);
     TableMetadata table = TableChanges.applyDefinition(base, target);
-    Snapshot snapshot;
-    try {
-      snapshot =
-          IcebergErrors.translateErrors(catalog.getAddress(), () -> applyUpdate(table, snapshotId));
-    } catch (ObjectChangedException e) {
-      throw isExpired(catalog, table.currentSnapshot())
-          ? new LinealException(
-              ErrorCode.STORE_UNAVAILABLE,
-              "The snapshot that the commit to table %s was to follow has expired"
-                  .formatted(target.name()),
-              e)
-          : e;
-    }
+    Snapshot snapshot = applyUpdate(table, snapshotId);
 
     ConsistencyRecord record =
         ConsistencyRecord.create(request, snapshotId, listOwnMetadataUris(table, snapshot));
@@ -120,12 +105,6 @@ public final class SnapshotWriter {
     if (catalog instanceof DirectoryCatalog && !hasOwnDataDirectory()) {
       catalog.resolveWriteLocation(null);
     }
-  }
-
-  /** If so, the commit has only lost a race, and a transient error has it prepared again. */
-  private static boolean isExpired(MetadataCatalog catalog, @Nullable Snapshot parent) {
-    TableMetadata current = catalog.loadMetadata();
-    return parent != null && current != null && current.snapshot(parent.snapshotId()) == null;
   }
 
   /** Returns whether the job has put its files elsewhere in the table than in {@code data}. */
