@@ -55,6 +55,10 @@ public record TableDefinition(String path, Map<String, String> options) {
     TableDefinition definition = parseDefinition(text);
     String path =
         isCatalogUrl(definition.path) ? definition.path : String.join(",", definition.getUris());
+    if (!isRelative(definition.options.getOrDefault("data_directory", ""))) {
+      // The text is part of the digest that is stored with a submission key.
+      return path + text.substring(findOptionsIndex(text));
+    }
     return path
         + DATA_DIRECTORY
             .matcher(text.substring(findOptionsIndex(text)))

@@ -12,6 +12,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TableDefinitionTest {
   @Test
+  void absoluteDataDirectoryKeepsItsText() {
+    assertThat(TableDefinition.normalizeDefinition("/t?data_directory=/bulk"))
+        .isEqualTo("file:///t?data_directory=/bulk");
+  }
+
+  @Test
   void separatesGlobsListsAndOptions() {
     TableDefinition definition =
         TableDefinition.parseDefinition(
