@@ -20,6 +20,9 @@ import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.CommitRefusedException;
 import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.StoreFileIO;
+import org.apache.iceberg.TableMetadataParser;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -231,6 +234,11 @@ class RestCommitTest extends RestoredStateContract {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);
     warehouse.commitFiles(target, "a", file);
+    // Unlike a persistent catalog, the test's server keeps its metadata files in memory.
+    TableMetadataParser.write(
+        MetadataCatalog.openForTarget(warehouse.store, target).loadMetadata(),
+        new StoreFileIO(warehouse.store)
+            .newOutputFile(target.location() + "/metadata/00000-a.metadata.json"));
     postRequest(
         "tables/rename",
         """
