@@ -37,7 +37,7 @@ final class StageNeeds {
   StageNeeds(JobRun job, ReplicaMap replicas) {
     this.job = job;
     this.replicas = replicas;
-    if (job.state.isPublishing() || job.state.findStopRequest() != null) {
+    if (job.state.isPublishing() || job.state.isPlanDiscarded()) {
       return;
     }
     for (int rootId = propagateNeeds(); rootId > 0; rootId = propagateNeeds()) {
@@ -46,6 +46,11 @@ final class StageNeeds {
       rollbackRoots.set(rootId);
       resetStages.or(descendants);
       resetStages.set(rootId);
+    }
+    if (job.state.findStopRequest() != null) {
+      // The job only waits for the search of its tables, and keeps its segments until it ends.
+      active.clear();
+      rollbackRoots.clear();
     }
   }
 

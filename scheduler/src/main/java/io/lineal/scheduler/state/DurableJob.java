@@ -152,6 +152,10 @@ public final class DurableJob {
     return firstStageAttemptId + (long) (attempt.attempt() - 1) * stages.size() + attempt.stageId();
   }
 
+  public boolean isPlanDiscarded() {
+    return planDiscarded;
+  }
+
   public String getId() {
     return submission.jobId();
   }
