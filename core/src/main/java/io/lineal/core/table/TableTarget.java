@@ -62,8 +62,11 @@ public record TableTarget(
     }
   }
 
-  /** A plan that release 0.2.0 stored has no {@code declarations}. */
+  /** A plan that release 0.2.0 stored has no {@code declarations}, and OVERWRITE for REPLACE. */
   public TableTarget {
+    if (declarations == null && mode == WriteMode.OVERWRITE) {
+      mode = WriteMode.REPLACE;
+    }
     declarations = Objects.requireNonNullElse(declarations, Map.of());
   }
 
