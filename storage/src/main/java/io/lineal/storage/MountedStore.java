@@ -3,8 +3,11 @@ package io.lineal.storage;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +21,11 @@ public final class MountedStore implements Store {
   private final String directoryUri;
   private final String uriPrefix;
   private final byte[] probeContent;
+  private final Duration timeout;
+  private final AtomicReference<@Nullable Long> outageStartNanos = new AtomicReference<>();
 
-  private MountedStore(Store delegate, String directoryUri, byte[] probeContent) {
+  private MountedStore(Store delegate, String directoryUri, byte[] probeContent, Duration timeout) {
+    this.timeout = timeout;
     this.delegate = delegate;
     this.directoryUri = directoryUri;
     this.uriPrefix = Uris.resolveUri(directoryUri, "");
@@ -28,6 +34,11 @@ public final class MountedStore implements Store {
 
   /** Verifies put-if-absent in a directory, and guards it if it is in a file system. */
   public static Store guardDirectory(Store store, String directoryUri) {
+    return guardDirectory(store, directoryUri, ChronoUnit.FOREVER.getDuration());
+  }
+
+  /** After an outage of {@code timeout} the directory counts as deleted, which is not transient. */
+  public static Store guardDirectory(Store store, String directoryUri, Duration timeout) {
     ConditionalWrites.verifyPutIfAbsent(store, directoryUri);
     if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
       return store;
@@ -36,7 +47,7 @@ public final class MountedStore implements Store {
     if (probeContent == null) {
       throw createOutage(directoryUri);
     }
-    return new MountedStore(store, directoryUri, probeContent);
+    return new MountedStore(store, directoryUri, probeContent, timeout);
   }
 
   @Override
@@ -136,9 +147,19 @@ public final class MountedStore implements Store {
   }
 
   private void checkMount() {
-    if (!Arrays.equals(ConditionalWrites.readProbe(delegate, directoryUri), probeContent)) {
-      throw createOutage(directoryUri);
+    if (Arrays.equals(ConditionalWrites.readProbe(delegate, directoryUri), probeContent)) {
+      outageStartNanos.set(null);
+      return;
     }
+    long nowNanos = System.nanoTime();
+    Long startNanos = outageStartNanos.compareAndExchange(null, nowNanos);
+    if (startNanos != null && Duration.ofNanos(nowNanos - startNanos).compareTo(timeout) >= 0) {
+      throw new LinealException(
+          ErrorCode.STORE_UNSUPPORTED,
+          "%s was deleted or replaced, or has been unmounted for %d s"
+              .formatted(directoryUri, timeout.toSeconds()));
+    }
+    throw createOutage(directoryUri);
   }
 
   private static LinealException createOutage(String directoryUri) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,17 @@ class MountedStoreTest {
 
     assertThatThrownBy(() -> store.readObject(DIRECTORY + "/key"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @Test
+  void outageIsPermanentAfterTheTimeout() {
+    Store store = MountedStore.guardDirectory(disk, DIRECTORY, Duration.ZERO);
+    disk.deleteObjects(List.of(PROBE));
+
+    assertThatThrownBy(() -> store.readObject(DIRECTORY + "/key"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThatThrownBy(() -> store.readObject(DIRECTORY + "/key"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNSUPPORTED);
   }
 
   @Test

@@ -22,6 +22,9 @@ public final class StandaloneLeadership implements Leadership {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(20);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A deleted run directory looks like an unmounted one, but never returns. */
+  private static final Duration MOUNT_TIMEOUT = Duration.ofSeconds(20);
+
   private final RunDirectory run;
   private final RunLock lock;
   private final KeyedRuns keyedRuns;
@@ -94,7 +97,8 @@ public final class StandaloneLeadership implements Leadership {
   }
 
   private static Leader startTerm(LeaderContext context, ControlServer controlServer) {
-    Store store = MountedStore.guardDirectory(context.store(), context.layout().rootUri());
+    Store store =
+        MountedStore.guardDirectory(context.store(), context.layout().rootUri(), MOUNT_TIMEOUT);
     Leader leader = new Standby(context.withStore(store)).forceTakeover();
     leader.startTerm(controlServer);
     return leader;
