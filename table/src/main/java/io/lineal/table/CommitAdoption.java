@@ -88,7 +88,7 @@ final class CommitAdoption {
     }
     // A log record before version 3 has no sequence number to compare the job's files with.
     boolean hasSequenceNumber = loggedCommits.isEmpty() || loggedSequenceNumber > 0;
-    if (!loggedCommits.isEmpty() && loggedCommits.getLast().adopted()
+    if ((!loggedCommits.isEmpty() && loggedCommits.getLast().adopted())
         ? snapshots.hasExpiredSnapshot()
         : hasSequenceNumber && snapshots.hasExpiredCommitAfter(loggedSequenceNumber)) {
       throw new LinealException(
