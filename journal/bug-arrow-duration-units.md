@@ -13,3 +13,6 @@ inferred column goes to the scan, which refuses a file with another one. A decla
 **Cost.** No row group is skipped by a duration that is declared as an interval.
 
 **Test.** `ArrowDurationTest`.
+
+**Follow-up.** `recheck-44-duration-in-map-loses-unit`, found by a model that tested this fix: a map's key and value were matched by name,
+and pyarrow renames them in the Parquet schema only. They now match by position.

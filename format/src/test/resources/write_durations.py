@@ -16,3 +16,5 @@ for unit in ("s", "ms", "us", "ns"):
     })
     pq.write_table(table, f"{sys.argv[1]}/{unit}.parquet")
 pq.write_table(pa.table({"d": pa.array([1001], pa.duration("ns"))}), f"{sys.argv[1]}/fraction.parquet")
+renamed_map = pa.map_(pa.field("keys", pa.duration("ms"), False), pa.field("values", pa.duration("s")))
+pq.write_table(pa.table({"m": pa.array([[(1, 2)]], renamed_map)}), f"{sys.argv[1]}/renamed_map.parquet")

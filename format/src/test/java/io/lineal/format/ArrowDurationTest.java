@@ -51,6 +51,14 @@ class ArrowDurationTest {
   }
 
   @Test
+  void convertsTheEntriesOfAMapWhateverTheirArrowFieldNames() {
+    String schema = "m MAP<INTERVAL DAY TO SECOND, INTERVAL DAY TO SECOND>";
+
+    assertThat(readRows(planScan(Map.of("schema", schema), getFile("renamed_map"))))
+        .hasToString("[[[[1000, 2000000]]]]");
+  }
+
+  @Test
   void truncatesNanosecondsOnlyOnRequest() {
     String schema = "d INTERVAL DAY TO SECOND";
 

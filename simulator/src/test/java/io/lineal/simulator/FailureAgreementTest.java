@@ -40,11 +40,24 @@ class FailureAgreementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"never, 20000, RUNNING", "never, 120000, FAILED", "auto, 120000, RUNNING"})
+  @CsvSource({
+    "never, false, 20000, RUNNING",
+    "never, false, 120000, FAILED",
+    "never, true, 120000, FAILED",
+    "auto, true, 120000, RUNNING",
+    "auto, false, 20000, RUNNING",
+    "auto, false, 120000, FAILED"
+  })
   void fullDisksFailAJobOnlyIfNothingCanFreeThem(
-      String checkpoint, long fullMillis, JobState expected) {
+      String checkpoint, boolean hasSegments, long fullMillis, JobState expected) {
     ManualCluster cluster = new ManualCluster(2);
-    cluster.submitJob(createSingleTask().setSetting("checkpoint", checkpoint));
+    PlanBuilder plan = new PlanBuilder(1).setSetting("checkpoint", checkpoint);
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    if (hasSegments) {
+      cluster.completeStagesBelow(2);
+    }
 
     for (long millis = 0; millis < fullMillis; millis += 1000) {
       List.copyOf(cluster.assignments)

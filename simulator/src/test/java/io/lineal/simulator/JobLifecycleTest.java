@@ -266,7 +266,12 @@ class JobLifecycleTest {
   void aJobFailsWithThatCauseWhenAllDisksHaveFailed() {
     cluster.submitJob(createWrite(1, 1));
 
-    for (int round = 0; round < 10; round++) {
+    for (int second = 0; second < 29; second++) {
+      failDisks(_ -> true);
+    }
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.RUNNING);
+
+    for (int second = 0; second < 15; second++) {
       failDisks(_ -> true);
     }
 

@@ -62,7 +62,7 @@ final class BatchExecution {
   /** The pages that operators have handled. A batch that waits for its input counts none. */
   private final AtomicLong stepCount = new AtomicLong();
 
-  private final UserCodeWatchdog watchdog = new UserCodeWatchdog();
+  private final UserCodeWatchdog watchdog;
 
   private volatile @Nullable Thread thread;
   private volatile boolean cancelled;
@@ -75,6 +75,7 @@ final class BatchExecution {
   BatchExecution(CoordinatorMessage.RunBatch command, JobState job, WorkerResources resources) {
     this.command = command;
     exchange = job.getExchange();
+    watchdog = new UserCodeWatchdog(job::hasEnded);
     this.resources = resources;
     operatorBudget = new MemoryBudget(resources.memory().getOperatorBytes(command.immediate()));
     // The last quarter is left to the operators.

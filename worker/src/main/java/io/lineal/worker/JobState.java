@@ -52,6 +52,10 @@ final class JobState {
     return plan;
   }
 
+  boolean hasEnded() {
+    return ended;
+  }
+
   MountCheck getMountCheck() {
     return mountCheck;
   }

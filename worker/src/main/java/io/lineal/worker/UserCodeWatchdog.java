@@ -4,22 +4,31 @@ import io.lineal.functions.user.UserFunction;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a cancelled batch that is inside a user function, which checks for no cancellation. It
- * interrupts the function, and abandons the thread if that does not help. The engine's own code is
- * left alone, because an interrupt closes file channels.
+ * Ends a cancelled batch that is inside a user function, which checks for no cancellation, by
+ * abandoning its thread. The function is interrupted only once its job has ended, because an
+ * interrupt can break state that the job's other batches share, such as a class initializer. The
+ * engine's own code is never interrupted, because that closes file channels.
  */
 final class UserCodeWatchdog {
   private static final long POLL_MILLIS = 500;
+  private static final int ABANDON_POLL_COUNT = 6;
   private static final int MAX_INTERRUPT_COUNT = 6;
   private static final String USER_CODE_PREFIX = UserFunction.class.getPackageName() + ".";
 
+  private final BooleanSupplier jobEnded;
   private @Nullable Thread thread;
   private @Nullable Runnable abandonListener;
   private boolean cancelled;
+  private int userCodePollCount;
   private int interruptCount;
+
+  UserCodeWatchdog(BooleanSupplier jobEnded) {
+    this.jobEnded = jobEnded;
+  }
 
   /** Watches the current thread. {@code listener} runs if that is abandoned. */
   synchronized void startWatching(Runnable listener) {
@@ -30,9 +39,8 @@ final class UserCodeWatchdog {
   /** Is called by the watched thread, and returns false if that was abandoned. */
   synchronized boolean stopWatching() {
     var _ = Thread.interrupted();
-    boolean watched = thread != null;
     thread = null;
-    return watched;
+    return userCodePollCount < ABANDON_POLL_COUNT;
   }
 
   synchronized void recordCancellation() {
@@ -56,18 +64,18 @@ final class UserCodeWatchdog {
 
   /** Returns the listener if the thread is now abandoned. */
   private synchronized @Nullable Runnable pollThread() {
-    if (thread == null) {
+    if (thread == null || interruptCount == MAX_INTERRUPT_COUNT) {
       return null;
     }
-    if (Arrays.stream(thread.getStackTrace())
-        .anyMatch(frame -> frame.getClassName().startsWith(USER_CODE_PREFIX))) {
-      thread.interrupt();
-      if (++interruptCount == MAX_INTERRUPT_COUNT) {
-        thread = null;
-        return abandonListener;
-      }
-    }
     schedulePoll();
-    return null;
+    if (Arrays.stream(thread.getStackTrace())
+        .noneMatch(frame -> frame.getClassName().startsWith(USER_CODE_PREFIX))) {
+      return null;
+    }
+    if (jobEnded.getAsBoolean()) {
+      thread.interrupt();
+      interruptCount++;
+    }
+    return ++userCodePollCount == ABANDON_POLL_COUNT ? abandonListener : null;
   }
 }

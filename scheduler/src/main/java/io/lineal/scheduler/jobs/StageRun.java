@@ -1,5 +1,6 @@
 package io.lineal.scheduler.jobs;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
@@ -18,7 +19,9 @@ import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -70,7 +73,7 @@ public final class StageRun {
   private final RetryCounts interruptionCounts;
 
   private boolean interruptedSinceSuccess;
-  private @Nullable Long diskFullSinceMillis;
+  private final Map<ErrorCode, Long> firstFailureMillis = new EnumMap<>(ErrorCode.class);
 
   /** Derives the pending tasks from the durable state. */
   public StageRun(SchedulerConfig config, WorkerPool workers, JobRun job, StageState stage) {
@@ -145,17 +148,18 @@ public final class StageRun {
     interruptedSinceSuccess = true;
   }
 
-  /** Returns for how long batches have met full disks without an accepted task in between. */
-  public long recordFullDisk(long nowMillis) {
-    if (diskFullSinceMillis == null) {
-      diskFullSinceMillis = nowMillis;
-    }
-    return nowMillis - diskFullSinceMillis;
+  public void recordFailureTime(ErrorCode code, long nowMillis) {
+    firstFailureMillis.putIfAbsent(code, nowMillis);
+  }
+
+  /** Returns the time since the first failure with {@code code} after the last accepted task. */
+  public long getFailureDurationMillis(ErrorCode code, long nowMillis) {
+    return nowMillis - firstFailureMillis.getOrDefault(code, nowMillis);
   }
 
   public void resetRetryCounts(TaskRange acceptedTasks) {
     failureCounts.resetCounts(acceptedTasks);
-    diskFullSinceMillis = null;
+    firstFailureMillis.clear();
     crashCounts.resetCounts(acceptedTasks);
     interruptionCounts.resetCounts(acceptedTasks);
     interruptedSinceSuccess = false;

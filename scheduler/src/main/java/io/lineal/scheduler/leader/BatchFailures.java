@@ -8,6 +8,7 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
@@ -28,7 +29,7 @@ import java.util.Set;
  */
 final class BatchFailures {
   private static final int MAX_FAILURE_COUNT = 4;
-  private static final long FULL_DISK_TIMEOUT_MILLIS = 30_000;
+  private static final long DISK_TIMEOUT_MILLIS = 30_000;
 
   /** The errors that follow from the plan and the rows alone, and so are the same on any worker. */
   private static final Set<ErrorCode> WORKER_INDEPENDENT_CODES =
@@ -116,6 +117,7 @@ final class BatchFailures {
         && run.job.exclusions.wasExcluded(worker)) {
       run.job.exclusions.tryExcludeWorker(worker, code + ": " + message);
     }
+    run.recordFailureTime(code, timers.getNowMillis());
     switch (code) {
       case DISK_FULL -> handleFullDisk(run, worker, batch.tasks(), description);
       case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE, TOO_MANY_OPEN_FILES -> {}
@@ -130,21 +132,39 @@ final class BatchFailures {
   /** Waits for space as long as a checkpoint or the end of another job can free some. */
   private void handleFullDisk(StageRun run, Worker worker, TaskRange tasks, String description) {
     replicas.markDiskFull(worker);
-    if (run.job.checkpointMode == Settings.CheckpointMode.NEVER
-        && jobs.getCount() == 1
+    if (hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL)
         && run.failures.hasQuorum(tasks, ErrorCode.DISK_FULL)
-        && run.recordFullDisk(timers.getNowMillis()) >= FULL_DISK_TIMEOUT_MILLIS) {
+        && jobs.getJobs().stream().allMatch(this::isBlockedByFullDisks)) {
       lifecycle.stopJob(
           run.job,
           ErrorCode.DISK_FULL,
-          "The workers' disks have been full for %d s, and checkpoint=never keeps segments from moving to the store; the last time, %s"
-              .formatted(FULL_DISK_TIMEOUT_MILLIS / 1000, description));
+          "The workers' disks have been full for %d s, and %s; the last time, %s"
+              .formatted(
+                  DISK_TIMEOUT_MILLIS / 1000,
+                  run.job.checkpointMode == Settings.CheckpointMode.NEVER
+                      ? "checkpoint=never keeps segments from moving to the store"
+                      : "the job has no segment to move to the store",
+                  description));
     }
+  }
+
+  /** Returns whether {@code job} waits for disk space and can move no segment to the store. */
+  private boolean isBlockedByFullDisks(JobRun job) {
+    return job.getRuns().stream().anyMatch(run -> hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL))
+        && (job.checkpointMode == Settings.CheckpointMode.NEVER
+            || job.getRuns().stream().allMatch(run -> run.attempt.getSegments().isEmpty()));
+  }
+
+  private boolean hasDiskTimeoutExpired(StageRun run, ErrorCode code) {
+    return run.getFailureDurationMillis(code, timers.getNowMillis()) >= DISK_TIMEOUT_MILLIS;
   }
 
   private void countFailure(StageRun run, TaskRange tasks, ErrorCode code, String description) {
     int failureCount = run.failureCounts.incrementCounts(tasks);
-    if (failureCount >= MAX_FAILURE_COUNT && run.failures.hasQuorum(tasks, code)) {
+    // Workers may share a volume, whose brief outage would use up the count within a second.
+    if (failureCount >= MAX_FAILURE_COUNT
+        && (code != ErrorCode.DISK_FAILED || hasDiskTimeoutExpired(run, code))
+        && run.failures.hasQuorum(tasks, code)) {
       String remedy =
           switch (code) {
             case OUT_OF_MEMORY ->

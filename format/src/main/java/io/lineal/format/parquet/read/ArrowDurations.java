@@ -122,10 +122,19 @@ final class ArrowDurations {
     }
   }
 
+  /** Matches by position, because the two schemas may name the key and the value differently. */
+  private void addMapEntry(FileField entry, Table arrowEntry, String pathPrefix) {
+    List<Table> arrowFields = arrowEntry.getTables(FIELD_CHILDREN);
+    addField(entry.children().get(0), arrowFields.get(0), pathPrefix + "key");
+    addField(entry.children().get(1), arrowFields.get(1), pathPrefix + "value");
+  }
+
   private void addField(FileField field, Table arrowField, String path) {
     List<Table> children = arrowField.getTables(FIELD_CHILDREN);
     if (field.type().kind() == TypeKind.STRUCT) {
       addFields(field.children(), children, path + ".");
+    } else if (field.type().kind() == TypeKind.MAP && children.size() == 1) {
+      addMapEntry(field.children().getFirst(), children.getFirst(), path + ".");
     } else if (!field.isLeaf() && children.size() == 1) {
       addField(field.children().getFirst(), children.getFirst(), path);
     } else if (field.type().equals(DataType.BIGINT)
