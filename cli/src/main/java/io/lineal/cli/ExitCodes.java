@@ -101,6 +101,10 @@ public final class ExitCodes {
   static int reportFailure(Throwable error) {
     LinealException failure = translateFailure(error);
     System.err.println(failure.getCode() + ": " + failure.getMessage());
+    return getExitCode(failure);
+  }
+
+  static int getExitCode(LinealException failure) {
     return switch (failure.getCode()) {
       case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
       case CANCELLED -> CANCELLED;

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Lets a command react to SIGINT, SIGTERM and SIGHUP, and still exit with its own code. */
@@ -19,6 +20,9 @@ public final class Termination {
   /** The property lets a test avoid a wait of minutes. */
   private static final Duration ACTION_EXIT_TIMEOUT =
       Duration.ofSeconds(Long.getLong("lineal.exit_timeout_seconds", 180));
+
+  /** Bounds the last message and the JVM's shutdown, which block if standard error does. */
+  private static final Duration HALT_TIMEOUT = Duration.ofSeconds(5);
 
   private static final CompletableFuture<Integer> EXIT_CODE = new CompletableFuture<>();
   private static final List<Runnable> ACTIONS = new ArrayList<>();
@@ -123,7 +127,10 @@ public final class Termination {
                 "The command did not end within %d s of the signal".formatted(timeout.toSeconds()));
       }
     }
-    if (!Futures.awaitCompletion(EXIT_CODE, timeout)) {
+    boolean hasReturned = Futures.awaitCompletion(EXIT_CODE, timeout);
+    CompletableFuture.delayedExecutor(HALT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(() -> Runtime.getRuntime().halt(EXIT_CODE.getNow(ExitCodes.getExitCode(reason))));
+    if (!hasReturned) {
       abortListener.accept(reason);
       EXIT_CODE.complete(ExitCodes.reportFailure(reason));
     }

@@ -211,7 +211,12 @@ public final class WarehouseCatalog implements Catalog {
           "The job writes one table as both %s and %s; use one name".formatted(firstName, name));
     }
     TableMetadata pinned = table.metadata;
-    String location = catalog.resolveWriteLocation(pinned);
+    String givenLocation = catalog.resolveWriteLocation(pinned);
+    // A copy of the table finds only files that are named below its location, not by a link to it.
+    String location =
+        pinned != null && TableLocations.isSameDirectory(givenLocation, pinned.location())
+            ? Uris.normalizeUri(pinned.location())
+            : givenLocation;
     if (pinned != null && Relocation.create(pinned).isCopy()) {
       throw IcebergErrors.createUnsupportedException(
           name,
@@ -245,7 +250,7 @@ public final class WarehouseCatalog implements Catalog {
                 ? null
                 : pinned.currentSnapshot().snapshotId(),
             readByJob,
-            Uris.normalizeUri(dataLocation),
+            new Relocation(givenLocation + "/", location + "/").resolveUri(dataLocation),
             catalog instanceof RestCatalog ? catalog.getAddress() : null,
             List.of(),
             base == null || mode.definesTable() ? Map.of() : DeclaredTypes.readDeclarations(base),

@@ -258,6 +258,19 @@ class TableMaintenanceTest {
   }
 
   @Test
+  void movedTableHasTheFilesOfAWriteThroughALink(@TempDir Path otherDirectory) throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path link = Files.createSymbolicLink(otherDirectory.resolve("link"), directory);
+    new TestWarehouse(warehouse.store, link.toString()).commitRow(APPEND, "b", 2);
+
+    Files.move(directory.resolve("t"), otherDirectory.resolve("t"));
+
+    TestWarehouse moved = new TestWarehouse(warehouse.store, otherDirectory.toString());
+    assertThat(moved.readIds()).containsExactly(1L, 2L);
+    assertThat(moved.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+  }
+
+  @Test
   void symbolicLinkIsNoCopy(@TempDir Path linkDirectory) throws IOException {
     warehouse.commitRow(CREATE, "a", 1);
     Path link = Files.createSymbolicLink(linkDirectory.resolve("link"), directory);

@@ -87,11 +87,15 @@ public final class GenerateCommand implements Callable<Integer> {
     }
     GeneratedLogs logs = getLogs();
     String outputUri = Uris.normalizeUri(output);
-    AttributionWorkload.checkNoTableExists(outputUri);
     if (!outputUri.startsWith(Uris.FILE_PREFIX)) {
-      return generateTables(logs, outputUri);
+      try {
+        return generateTables(logs, outputUri);
+      } catch (LinealException e) {
+        throw AttributionWorkload.translateFailure(e, outputUri);
+      }
     }
     Path outputDirectory = Uris.convertToPath(outputUri);
+    AttributionWorkload.checkNoTableExists(outputDirectory);
     try (ScratchDirectory warehouse = ScratchDirectory.create(outputDirectory)) {
       int exitCode = generateTables(logs, Uris.convertToUri(warehouse.getPath()));
       if (exitCode == ExitCodes.SUCCESS) {

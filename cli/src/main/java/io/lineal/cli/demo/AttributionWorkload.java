@@ -35,7 +35,8 @@ public final class AttributionWorkload {
   /** Moves the committed files of each input table to a directory of {@code outputDirectory}. */
   public static void exportTables(Path warehouse, Path outputDirectory) throws IOException {
     try (Stores store = Stores.create()) {
-      Catalog catalog = openCatalog(store, Uris.convertToUri(warehouse));
+      Catalog catalog =
+          new WarehouseCatalog(store, Map.of(), Uris.convertToUri(warehouse), Settings.DEFAULT);
       for (String table : INPUT_TABLES) {
         Path exportDirectory = Files.createDirectory(warehouse.resolve(table + "-export"));
         // The table's directory can still hold the files of failed attempts.
@@ -56,23 +57,28 @@ public final class AttributionWorkload {
     }
   }
 
-  /** Refuses an output directory in which generating would replace an input table. */
-  public static void checkNoTableExists(String outputUri) {
-    try (Stores store = Stores.create()) {
-      for (String table : INPUT_TABLES) {
-        String tableUri = Uris.resolveUri(outputUri, table);
-        if (outputUri.startsWith(Uris.FILE_PREFIX)
-            ? Files.exists(Uris.convertToPath(tableUri))
-            : openCatalog(store, outputUri).findTable(table, null) != null) {
-          throw new LinealException(
-              ErrorCode.INVALID_ARGUMENT,
-              tableUri + " exists; delete it or choose another --output");
-        }
+  /** Refuses a directory in which {@link #exportTables} would replace an entry. */
+  public static void checkNoTableExists(Path outputDirectory) {
+    for (String table : INPUT_TABLES) {
+      if (Files.exists(outputDirectory.resolve(table))) {
+        throw createExistingTableException(Uris.convertToUri(outputDirectory), table);
       }
     }
   }
 
-  private static Catalog openCatalog(Stores store, String warehouseUri) {
-    return new WarehouseCatalog(store, Map.of(), warehouseUri, Settings.DEFAULT);
+  /** Replaces the planner's advice for an existing input table, which applies only to SQL. */
+  public static LinealException translateFailure(LinealException failure, String warehouse) {
+    for (String table : INPUT_TABLES) {
+      if (String.valueOf(failure.getMessage()).contains("Table " + table + " already exists")) {
+        return createExistingTableException(warehouse, table);
+      }
+    }
+    return failure;
+  }
+
+  private static LinealException createExistingTableException(String outputUri, String table) {
+    return new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        Uris.resolveUri(outputUri, table) + " exists; delete it or choose another --output");
   }
 }

@@ -14,7 +14,7 @@ public enum GeneratedLogs {
   /** As {@link #REALISTIC}, with BIGINT identifiers. */
   REALISTIC_BIGINT;
 
-  /** Returns a job that writes the four input tables to {@code warehouse}. */
+  /** Returns a job that creates the four input tables in {@code warehouse}, if none exists. */
   public JobRequest createRequest(
       long clickCount, long seed, String warehouse, Map<String, String> settings) {
     Map<String, String> parameters =
@@ -27,7 +27,9 @@ public enum GeneratedLogs {
             Long.toString(Math.max(clickCount / (this == SIMPLE ? 20 : 4), 2000)),
             "seed",
             Long.toString(seed));
-    return new JobRequest(readScript(), Map.of(), warehouse, settings, parameters, List.of(), null);
+    // The resources keep INSERT OVERWRITE, which benchmarks/cluster/print-generated-job.sh matches.
+    String sql = readScript().replaceAll("(?m)^INSERT OVERWRITE (\\w+)$", "CREATE TABLE $1 AS");
+    return new JobRequest(sql, Map.of(), warehouse, settings, parameters, List.of(), null);
   }
 
   private String readScript() {

@@ -170,17 +170,36 @@ public record LocalCluster(Path directory) {
 
   /** Returns null also for a copy of another directory's file, which names that one's processes. */
   private @Nullable ClusterState findState() {
-    ClusterState state = LocalFiles.readJson(getStateFile(), ClusterState.class);
+    ClusterState state = readState();
+    return state == null || isCopy(state) ? null : state;
+  }
+
+  private boolean isCopy(ClusterState state) {
+    Path originalDirectory = Path.of(state.supervisor().location());
     try {
-      return state != null && Files.isSameFile(Path.of(state.supervisor().location()), directory)
-          ? state
-          : null;
+      if (Files.isSameFile(originalDirectory, directory)) {
+        return false;
+      }
     } catch (NoSuchFileException _) {
       // The directory has been moved.
-      return state;
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    // Live processes that the original path does not name show that it was reused after a move.
+    ClusterState original =
+        Files.isDirectory(originalDirectory)
+            ? new LocalCluster(originalDirectory).readState()
+            : null;
+    return (original != null && original.supervisor().equals(state.supervisor()))
+        || Stream.of(List.of(state.supervisor()), state.coordinators(), state.workers())
+            .flatMap(LocalCluster::listAlive)
+            .findAny()
+            .isEmpty();
+  }
+
+  private @Nullable ClusterState readState() {
+    return LocalFiles.readJson(getStateFile(), ClusterState.class);
   }
 
   private Path getStateFile() {

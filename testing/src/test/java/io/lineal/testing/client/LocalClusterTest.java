@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,17 @@ class LocalClusterTest {
 
     lineal.runCommand("cluster", "stop", "--directory=" + clusterDirectory).getCheckedOutput();
     assertThat(supervisor.waitFor()).isZero();
+  }
+
+  @Test
+  void stopEndsAMovedClusterWhosePathWasReused() throws Exception {
+    runQuery();
+    Path moved = Files.move(clusterDirectory, directory.resolve("moved"));
+    Files.createDirectories(clusterDirectory);
+
+    lineal.runCommand("cluster", "stop", "--directory=" + moved).getCheckedOutput();
+
+    assertThat(supervisor.waitFor(10, TimeUnit.SECONDS)).isTrue();
   }
 
   @Test

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.cli.demo.AttributionWorkload;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.testing.process.LinealCommand;
+import io.lineal.testing.process.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +53,33 @@ class DestructiveCommandTest {
                   .runCommand("query", "SELECT * FROM salts", warehouse, "--format=csv")
                   .getCheckedOutput())
           .isEqualTo("salt\n-5\n");
+    }
+  }
+
+  @Test
+  void generateOnAClusterNeedsNoStoreAccessOnTheClient() throws Exception {
+    try (MinioServer server = MinioServer.startServer(directory, "lake");
+        ProcessCluster cluster =
+            new ProcessCluster(
+                new LinealCommand(server.getEnvironment()),
+                directory.resolve("cluster"),
+                "--workers=1",
+                "--worker-cores=1")) {
+      Map<String, String> environment = new HashMap<>(server.getEnvironment());
+      environment.put("AWS_SECRET_ACCESS_KEY", "invalid-secret");
+      LinealCommand client = new LinealCommand(environment);
+      List<String> arguments =
+          List.of(
+              "generate",
+              "--clicks=100",
+              "--output=s3://lake/w",
+              "--coordinator=" + cluster.getStatus().url());
+
+      client.runCommand(arguments).getCheckedOutput();
+      LinealCommand.Result repeated = client.runCommand(arguments);
+
+      assertThat(repeated.errorOutput()).contains("s3://lake/w/clicks exists");
+      assertThat(repeated.exitCode()).isEqualTo(2);
     }
   }
 
