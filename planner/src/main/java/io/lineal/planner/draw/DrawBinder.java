@@ -28,6 +28,7 @@ import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,7 +58,15 @@ final class DrawBinder {
   /** The key formulas of the calls in another join input on which a drawn column depends. */
   private final SetMultimap<ColumnReference, Long> joinedDrawsByColumn = HashMultimap.create();
 
-  DrawBinder(DrawSequence sequence, RowKeys keys, List<SharedPlan> sharedPlans) {
+  /** The keyed plans that all sequences share, by the identity of their root. */
+  private final IdentityHashMap<LogicalNode, KeyedPlan> commonKeys;
+
+  DrawBinder(
+      DrawSequence sequence,
+      RowKeys keys,
+      List<SharedPlan> sharedPlans,
+      IdentityHashMap<LogicalNode, KeyedPlan> commonKeys) {
+    this.commonKeys = commonKeys;
     this.sequence = sequence;
     this.keys = keys;
     for (SharedPlan shared : sharedPlans) {
@@ -75,7 +84,7 @@ final class DrawBinder {
       return;
     }
     SharedPlan.Write write = shared.getWrite();
-    KeyedPlan rows = addKey(shared.getPlan());
+    KeyedPlan rows = addCommonKey(shared.getPlan());
     KeyedPlan result = write == null ? rows : keys.addToWrite(rows, write);
     if (write != null && write.keepsRows()) {
       // Like stored rows, these do not record the draws of the statement that wrote them.
@@ -87,10 +96,29 @@ final class DrawBinder {
 
   /** Binds the calls in a plan whose readers need no key. */
   LogicalNode rewritePlan(LogicalNode plan) {
+    if (commonKeys.containsKey(plan)) {
+      return plan;
+    }
     return sequence.isBindableIn(plan) ? addKey(plan).plan() : plan.mapInputs(this::rewritePlan);
   }
 
+  /** Later sequences reuse the key of a plan in which no draw or write can change it. */
+  private KeyedPlan addCommonKey(LogicalNode plan) {
+    KeyedPlan rows = addKey(plan);
+    Set<SharedPlan> sharedPlans = new HashSet<>();
+    if (!commonKeys.containsKey(plan)
+        && listCalls(plan, sharedPlans).isEmpty()
+        && sharedPlans.stream().noneMatch(DrawBinder::keepsRows)) {
+      commonKeys.put(rows.plan(), rows);
+    }
+    return rows;
+  }
+
   private KeyedPlan addKey(LogicalNode plan) {
+    KeyedPlan known = commonKeys.get(plan);
+    if (known != null) {
+      return known;
+    }
     return switch (plan) {
       case Scan scan -> keys.addToScan(scan);
       case Range range -> keys.addToRange(range);
@@ -116,7 +144,8 @@ final class DrawBinder {
   }
 
   private KeyedPlan addKeyToFilter(Filter filter) {
-    KeyedPlan rows = addKey(filter.input());
+    KeyedPlan rows =
+        sequence.isBindableIn(filter) ? addCommonKey(filter.input()) : addKey(filter.input());
     List<Expression> conjuncts = new ArrayList<>();
     for (Expression conjunct : filter.conjuncts()) {
       conjuncts.add(bindCalls(conjunct, rows));
@@ -128,7 +157,8 @@ final class DrawBinder {
   }
 
   private KeyedPlan addKeyToProject(Project project) {
-    KeyedPlan input = addKey(project.input());
+    KeyedPlan input =
+        sequence.isBindableIn(project) ? addCommonKey(project.input()) : addKey(project.input());
     markDrawnColumns(project.getColumns(), project.getExpressions());
     List<Assignment> assignments =
         Lists.map(
@@ -136,7 +166,10 @@ final class DrawBinder {
             item -> new Assignment(item.column(), bindCalls(item.expression(), input)));
     Assignment key = new Assignment(input.keyColumn(), input.keyColumn());
     return input
-        .withPlan(new Project(input.plan(), Lists.append(assignments, key)))
+        .withPlan(
+            new Project(
+                input.plan(),
+                assignments.contains(key) ? assignments : Lists.append(assignments, key)))
         .addEarlierCalls(
             sequence.findCalls(project.getExpressions()).stream()
                 .map(call -> Objects.requireNonNull(call.volatilePosition()))

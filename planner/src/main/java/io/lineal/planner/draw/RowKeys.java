@@ -43,10 +43,11 @@ import java.util.function.Supplier;
 final class RowKeys {
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
-  private final PlanShapes shapes = new PlanShapes();
+  private final PlanShapes shapes;
   private int writeCount;
 
-  RowKeys(ColumnRegistry registry, ExpressionFactory factory) {
+  RowKeys(ColumnRegistry registry, ExpressionFactory factory, PlanShapes shapes) {
+    this.shapes = shapes;
     this.registry = registry;
     this.factory = factory;
   }
@@ -83,12 +84,15 @@ final class RowKeys {
   }
 
   KeyedPlan addToSharedRead(SharedRead read, KeyedPlan source) {
-    ColumnReference alias = createKeyColumn();
+    int index = read.sourceColumns().indexOf(source.keyColumn());
+    ColumnReference alias = index < 0 ? createKeyColumn() : read.columns().get(index);
     SharedRead keyed =
-        new SharedRead(
-            read.source(),
-            Lists.append(read.sourceColumns(), source.keyColumn()),
-            Lists.append(read.columns(), alias));
+        index >= 0
+            ? read
+            : new SharedRead(
+                read.source(),
+                Lists.append(read.sourceColumns(), source.keyColumn()),
+                Lists.append(read.columns(), alias));
     return source
         .withKeyColumn(keyed, alias)
         .withKey(

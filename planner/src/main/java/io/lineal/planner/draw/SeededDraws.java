@@ -9,6 +9,7 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -25,8 +26,10 @@ public final class SeededDraws {
       List<QueryOutput> outputs, ColumnRegistry registry, ExpressionFactory factory) {
     List<Call> calls = findUnboundCalls(outputs);
     List<QueryOutput> result = outputs;
+    PlanShapes shapes = new PlanShapes();
+    IdentityHashMap<LogicalNode, KeyedPlan> commonKeys = new IdentityHashMap<>();
     for (DrawSequence sequence : Lists.removeDuplicates(Lists.map(calls, DrawSequence::create))) {
-      result = bindSequence(result, sequence, new RowKeys(registry, factory));
+      result = bindSequence(result, sequence, new RowKeys(registry, factory, shapes), commonKeys);
     }
     List<Call> unboundCalls = calls.isEmpty() ? calls : findUnboundCalls(result);
     if (!unboundCalls.isEmpty()) {
@@ -38,12 +41,15 @@ public final class SeededDraws {
   }
 
   private static List<QueryOutput> bindSequence(
-      List<QueryOutput> outputs, DrawSequence sequence, RowKeys keys) {
+      List<QueryOutput> outputs,
+      DrawSequence sequence,
+      RowKeys keys,
+      IdentityHashMap<LogicalNode, KeyedPlan> commonKeys) {
     List<LogicalNode> drawingNodes = Lists.filter(listAllNodes(outputs), sequence::isBindableIn);
     drawingNodes.forEach(node -> RepeatedSeeds.checkGuards(node, sequence));
     Set<SharedPlan> keyedPlans = Set.copyOf(Plans.listSharedPlans(drawingNodes));
     List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
-    DrawBinder binder = new DrawBinder(sequence, keys, sharedPlans);
+    DrawBinder binder = new DrawBinder(sequence, keys, sharedPlans, commonKeys);
     sharedPlans
         .reversed()
         .forEach(shared -> binder.rewriteSharedPlan(shared, keyedPlans.contains(shared)));

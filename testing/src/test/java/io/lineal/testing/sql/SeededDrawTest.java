@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,40 @@ class SeededDrawTest {
       assertThat(spilled.fingerprints()).isEqualTo(expected.fingerprints());
       assertThat(countRows(splitRows).equals(countRows(expected.rows()))).isTrue();
     }
+  }
+
+  @Test
+  void seedsShareTheKeyColumnOfAView() {
+    String query =
+        IntStream.range(0, 20)
+            .mapToObj("SELECT k FROM joined WHERE rand(%d) < 0.5"::formatted)
+            .collect(
+                Collectors.joining(
+                    " UNION ALL ",
+                    ", joined AS (SELECT k FROM scattered JOIN range(7) ON k = id) ",
+                    ""));
+
+    assertThat(planQuery(query, 5, "0").stages())
+        .allMatch(stage -> stage.root().outputTypes().size() <= 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, rand(%s) * 0, rand(2) FROM scattered JOIN range(7) ON k = id",
+        "SELECT k, rand(2) FROM (SELECT k, rand(%s) r FROM scattered) WHERE r < 2",
+        "SELECT k, rand(%s) * 0 FROM scattered UNION ALL SELECT k, rand(2) FROM scattered WHERE rand(2) < 0.5",
+        "SELECT k, rand(2) FROM (SELECT k, max(rand(%s)) r FROM scattered GROUP BY k) WHERE r < 2",
+        "SELECT a.k, rand(2) FROM (SELECT k FROM scattered WHERE rand(%s) < 2) a JOIN (SELECT DISTINCT k FROM scattered) b USING (k)"
+      })
+  void drawsDoNotDependOnOtherSeeds(String query) {
+    List<List<Object>> expected =
+        PlanRunner.runPlanWithSplits(planQuery(query.formatted(""), 5, "0"), 3, directory);
+
+    List<List<Object>> rows =
+        PlanRunner.runPlanWithSplits(planQuery(query.formatted("1"), 5, "0"), 3, directory);
+
+    assertThat(countRows(rows).equals(countRows(expected))).isTrue();
   }
 
   @Test
