@@ -35,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plans a script, lets another writer commit, and then commits the script's targets without rows.
@@ -234,6 +235,20 @@ class SerializableWriteTest {
     assertThat(planTargets(sql))
         .extracting(TableTarget::name)
         .containsExactly(expectedOrder.split(" ", -1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A subquery in the filter of an INSERT counts as a source of rows",
+      withExceptions = LinealException.class)
+  void tableIsPublishedBeforeItsWatermark() {
+    table = "b";
+
+    assertThat(
+            planTargets(
+                "INSERT INTO a SELECT * FROM c WHERE id > (SELECT max(id) FROM b); INSERT OVERWRITE b SELECT max(id) FROM a; INSERT OVERWRITE a SELECT DISTINCT * FROM a"))
+        .extracting(TableTarget::name)
+        .containsExactly("a", "b");
   }
 
   @Test
