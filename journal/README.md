@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options with their measurements, and what failed. Its figures date
 from the time of the decision; the current ones are in [Performance](../docs/performance.md).
 
+Each `bug-*.md` records one bug, or several with one cause: who found it, how it showed, the fix and its test.
+
 ## Consistency and recovery
 
 | Entry | Subject |

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readings of plain files that depend on the script. */
 class FileInputTest {
@@ -68,15 +69,13 @@ class FileInputTest {
     assertThatThrownBy(() -> warehouse.readRows(script)).hasMessageContaining("does not exist");
   }
 
-  /** A known bug: each file has the bytes of an ordinary one, and the script names no column. */
   @Test
-  void firstRowThatResemblesTheOtherKindIsExpectedToFail() {
-    assertThat(warehouse.readRows("SELECT count(*) FROM ages"))
-        .as("3 if fixed")
-        .containsExactly("2");
-    assertThat(warehouse.readRows("SELECT count(*) FROM sizes"))
-        .as("2 if fixed")
-        .containsExactly("3");
+  @ExpectedToFail(
+      value = "Each file has the bytes of an ordinary one, and the script names no column",
+      withExceptions = AssertionError.class)
+  void firstRowThatResemblesTheOtherKindIsCounted() {
+    assertThat(warehouse.readRows("SELECT count(*) FROM ages")).containsExactly("3");
+    assertThat(warehouse.readRows("SELECT count(*) FROM sizes")).containsExactly("2");
   }
 
   @Test

@@ -1,9 +1,8 @@
 package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers of one view get together the rows that each gets alone. */
 class SharedViewTest {
@@ -58,16 +58,15 @@ class SharedViewTest {
     }
   }
 
-  /**
-   * An aggregation that depends on the row order is evaluated once, for the rows of all readers.
-   */
   @Test
-  void castBelowAnUnrepeatableAggregateIsExpectedToFail() {
+  @ExpectedToFail(
+      value = "An aggregation that depends on the row order is evaluated once, for all rows",
+      withExceptions = LinealException.class)
+  void castBelowAnUnrepeatableAggregateSkipsRowsThatNoReaderNeeds() {
     String view = "SELECT id, kind, first(int(value)) n FROM r GROUP BY 1, 2";
 
-    assertThat(runQuery(view, READERS.getFirst())).hasSize(20);
-    assertThatThrownBy(() -> runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast()))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_CAST);
+    assertThat(runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast()))
+        .hasSizeGreaterThanOrEqualTo(20);
   }
 
   private List<String> runQuery(String view, String query) {
