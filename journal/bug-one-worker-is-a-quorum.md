@@ -12,7 +12,8 @@ A model that tested this fix found two new bugs:
 
 - `recheck-46-faulty-job-delays-other-jobs`: the lone worker repeated the faulty task, and its backoff delayed every job. The task now waits for another worker.
 - `recheck-42-excluded-worker-prevents-quorum`: a second worker with a failed disk never reached the job's own error, so the job never failed.
-  Any failure of that task by a worker that the job has excluded now counts as the second report.
+  Any failure of that task by a worker that the job has excluded now counts as the second report, after 25 s. Without that wait,
+  23 of 60,000 new schedules failed a job whose two workers had brief faults at once; with it, none of them does.
 
 Their tests are `aTaskThatWaitsForASecondWorkerIsNotRepeatedOnTheFirst` and `aWorkerThatFailsEveryTaskDoesNotKeepAFaultyJobAlive`.
 

@@ -79,7 +79,7 @@ public final class JobRun {
   private long slotWaitMillis;
 
   private final Outbox outbox;
-  private final Timers timers;
+  final Timers timers;
   private final Consumer<JobRun> changeListener;
   private final CoordinatorMessage.StartJob startMessage;
   private final @Nullable StageRun[] runs;

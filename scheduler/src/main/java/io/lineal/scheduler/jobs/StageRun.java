@@ -92,7 +92,7 @@ public final class StageRun {
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());
-    this.failures = new TaskFailures(job.exclusions);
+    this.failures = new TaskFailures(job.timers, job.exclusions);
     this.claims = new TaskClaims(workers, job, attempt, weights);
     sizer.addMeasurement(
         weights.getTotalWeight() - claims.pending.getWeight(), attempt.getMetrics());

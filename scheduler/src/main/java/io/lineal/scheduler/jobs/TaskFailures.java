@@ -1,5 +1,7 @@
 package io.lineal.scheduler.jobs;
 
+import io.lineal.scheduler.effects.Timers;
+import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.workers.Worker;
@@ -37,19 +39,25 @@ public final class TaskFailures {
     String lastError = "";
   }
 
+  private record UnconfirmedError(ErrorCode code, long timeMillis) {}
+
+  private static final long LASTING_FAULT_MILLIS = 25_000;
+
   // The keys are worker ids, which outlive a connection.
   private final Map<String, WorkerFailures> failures = new LinkedHashMap<>();
   private final Map<String, Outcome> outcomes = new HashMap<>();
   private final BitSet failedTasks = new BitSet();
+  private final Timers timers;
   private final WorkerExclusions exclusions;
 
   /** By task, the error that would fail the job if more than one worker had reported it. */
-  private final NavigableMap<Integer, ErrorCode> unconfirmedCodes = new TreeMap<>();
+  private final NavigableMap<Integer, UnconfirmedError> unconfirmedErrors = new TreeMap<>();
 
   /** The worker that last reported a damaged checkpoint of the input. */
   private @Nullable String lastDamageReporterId;
 
-  TaskFailures(WorkerExclusions exclusions) {
+  TaskFailures(Timers timers, WorkerExclusions exclusions) {
+    this.timers = timers;
     this.exclusions = exclusions;
   }
 
@@ -77,7 +85,7 @@ public final class TaskFailures {
       return Map.of();
     }
     failedTasks.clear(tasks.start(), tasks.end());
-    unconfirmedCodes.subMap(tasks.start(), tasks.end()).clear();
+    unconfirmedErrors.subMap(tasks.start(), tasks.end()).clear();
     Map<String, String> errors = new LinkedHashMap<>();
     failures.forEach(
         (workerId, entry) -> {
@@ -116,21 +124,22 @@ public final class TaskFailures {
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
       Set<String> reporterIds = findReporterIds(taskIndex, code);
       if (majorities.computeIfAbsent(reporterIds, exclusions::containsMajority)) {
+        unconfirmedErrors.putIfAbsent(taskIndex, new UnconfirmedError(code, timers.getNowMillis()));
         if (!needsSecondWorker(taskIndex, reporterIds)) {
           return true;
         }
-        unconfirmedCodes.put(taskIndex, code);
       }
     }
     return false;
   }
 
-  /** A worker that is known to be faulty may never get as far as the same error. */
+  /** A worker with a lasting fault of its own may never get as far as the same error. */
   private boolean needsSecondWorker(int taskIndex, Set<String> reporterIds) {
+    long waitMillis = timers.getNowMillis() - Objects.requireNonNull(unconfirmedErrors.get(taskIndex)).timeMillis();
     return exclusions.needsSecondWorker(reporterIds)
-        && exclusions.listExcludedWorkers().stream()
-            .noneMatch(
-                worker -> !reporterIds.contains(worker.getId()) && hasFailed(worker, taskIndex));
+        && (waitMillis < LASTING_FAULT_MILLIS
+            || exclusions.listExcludedWorkers().stream()
+                .noneMatch(worker -> !reporterIds.contains(worker.getId()) && hasFailed(worker, taskIndex)));
   }
 
   private Set<String> findReporterIds(int taskIndex, ErrorCode code) {
@@ -156,9 +165,9 @@ public final class TaskFailures {
     }
     List<Worker> untried =
         exclusions.listVoters().stream().filter(voter -> !hasFailed(voter, taskIndex)).toList();
-    ErrorCode unconfirmedCode = unconfirmedCodes.get(taskIndex);
-    if (untried.isEmpty() && unconfirmedCode != null) {
-      Set<String> reporterIds = findReporterIds(taskIndex, unconfirmedCode);
+    UnconfirmedError unconfirmed = unconfirmedErrors.get(taskIndex);
+    if (untried.isEmpty() && unconfirmed != null) {
+      Set<String> reporterIds = findReporterIds(taskIndex, unconfirmed.code());
       if (needsSecondWorker(taskIndex, reporterIds)) {
         // Further failures would prove nothing, and their backoff would delay every job.
         return worker -> !reporterIds.contains(worker.getId());
