@@ -24,3 +24,10 @@ A new REST table keeps unused files if a dropped table with expired snapshots ha
 
 **Tests.** `RestCommitTest.restoredLogKeepsATableThatItsJobCreatedBeforeARename`, `JobLifecycleTest.aStoppedJobOfARestoredLog*`,
 `RestoredStateContract` (`expiredSecondCommitIsMadeOnlyOnce`, `searchFindsOnlyACommitThatTheLogLacks`, `expiryDuringTheSearch*`).
+
+## Still open
+
+A restored log whose job created a table finds no evidence if that table was moved and its data is in a `data_directory`, or if it was renamed in a
+REST catalog that keeps its metadata files elsewhere. Cleanup then takes the job for one that never committed.
+`DirectoryCommitTest.restoredLogKeepsTheDataDirectoryOfANewTableThatWasMoved` shows the first case as an expected failure.
+Not tried yet: a permanent marker in the job's data directory, written before a commit that creates its table.

@@ -18,6 +18,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.table.files.Globs;
 import io.lineal.table.iceberg.CommitBlockedException;
@@ -28,9 +29,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryCommitTest extends RestoredStateContract {
   private Path directory;
@@ -114,6 +117,22 @@ class DirectoryCommitTest extends RestoredStateContract {
     new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit));
 
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither the log nor the data directory shows that the job created a table",
+      withExceptions = AssertionError.class)
+  void restoredLogKeepsTheDataDirectoryOfANewTableThatWasMoved(@TempDir Path other)
+      throws IOException {
+    TableTarget target = planWriteWithDataDirectory(other.resolve("data").toString());
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    warehouse.commitFiles(target, "a", file);
+    Files.move(Uris.convertToPath(target.location()), other.resolve("moved"));
+
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+
+    assertThat(Uris.convertToPath(file.uri())).exists();
   }
 
   private TableTarget planWriteWithDataDirectory(String dataDirectory) {

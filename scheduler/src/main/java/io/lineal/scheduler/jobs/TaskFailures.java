@@ -1,9 +1,8 @@
 package io.lineal.scheduler.jobs;
 
-import io.lineal.scheduler.effects.Timers;
-import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.workers.Worker;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -135,11 +135,15 @@ public final class TaskFailures {
 
   /** A worker with a lasting fault of its own may never get as far as the same error. */
   private boolean needsSecondWorker(int taskIndex, Set<String> reporterIds) {
-    long waitMillis = timers.getNowMillis() - Objects.requireNonNull(unconfirmedErrors.get(taskIndex)).timeMillis();
+    long waitMillis =
+        timers.getNowMillis()
+            - Objects.requireNonNull(unconfirmedErrors.get(taskIndex)).timeMillis();
     return exclusions.needsSecondWorker(reporterIds)
         && (waitMillis < LASTING_FAULT_MILLIS
             || exclusions.listExcludedWorkers().stream()
-                .noneMatch(worker -> !reporterIds.contains(worker.getId()) && hasFailed(worker, taskIndex)));
+                .noneMatch(
+                    worker ->
+                        !reporterIds.contains(worker.getId()) && hasFailed(worker, taskIndex)));
   }
 
   private Set<String> findReporterIds(int taskIndex, ErrorCode code) {
