@@ -1,10 +1,11 @@
-# An archive script was refused as a cycle
+# An archive script is refused as a cycle (open)
 
 Script: `recheck-22-archive-script-refused-as-cycle`. Found by a model that tested [the order of commits](bug-delete-published-before-archive.md).
 
-- **Symptom.** Archiving, deleting `WHERE id IN (SELECT id FROM archive)` and then changing the archive was refused.
-- **Cause.** Every table that a statement read counted as a source of rows, and every `UPDATE` and `MERGE` as a removal.
-- **Fix.** An insert-only `MERGE` removes nothing. In a cycle, the reads of `DELETE` yield first, and then the dependencies of `UPDATE`; the order of first writes decides the rest.
-- **Rejected.** Dropping these dependencies always could publish the emptying of a queue before the `DELETE` that it drives. Ignoring the subqueries of `INSERT` could publish a watermark before its rows, so a script that overwrites a table, its watermark and the table again can still be refused.
-- **Cost.** None.
-- **Test.** `SerializableWriteTest.destinationOfMovedRowsIsPublishedBeforeTheirSource`.
+- **Symptom.** Archiving, deleting `WHERE id IN (SELECT id FROM archive)` and then changing the archive is refused. So is a script that overwrites a table, its watermark and the table again.
+- **Cause.** Every table that a statement reads counts as a source of rows, and every `UPDATE` and `MERGE` as a removal.
+- **Failed attempt.** In a cycle, commit `3aeb3a5c` dropped the reads of all `DELETE` statements, then those of `UPDATE`, and ordered the rest by first write. Another model showed that
+  this loses data when the second commit fails: values that an `UPDATE` erased were in neither table (`recheck-51-update-published-before-its-archive`), and a queue was emptied
+  before the `DELETE` that it drives (`recheck-52-queue-emptied-before-its-delete`). A refusal is the lesser bug, so the commit was undone.
+- **Not tried.** Dropping only the one dependency that closes the cycle, where a `DELETE` reads the table that received its rows.
+- **Tests.** `SerializableWriteTest.publishesNoRemovalBeforeTheTableThatNeedsItsRows` has both losses. The script and `tableIsPublishedBeforeItsWatermark` are expected failures.

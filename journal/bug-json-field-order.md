@@ -18,3 +18,6 @@ the refusal covers only the structs of input tables.
 **Cost.** `SELECT *` over JSON has another column order if the first row omits a key. The order differs from Spark's. A load into an existing table may need `BY NAME` or a declared schema.
 
 **Tests.** `TextInferenceTest.infersTheOrderOfJsonKeysThatSomeRowsOmit`, `FileInputTest.unionRefusesJsonKeysInAnotherOrderThanTheOtherTables`, `FileInputTest.insertRefusesJsonFieldsInAnotherOrderThanTheTables`.
+
+A model that tested the check of set operations showed that one further column with another name disabled it
+(`recheck-53-json-union-with-literal-swaps-values`). It now applies if any name that both operands have changes its position.

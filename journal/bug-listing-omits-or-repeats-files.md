@@ -14,7 +14,8 @@ The store does not throw for such a name, because one odd directory would then b
 Two leads were confirmed by tests and fixed too: `TABLE/data` as a plain table showed uncommitted files, and an empty S3 object hid the directory of its name.
 
 The first fix merged all entries with one real path. A model that tested it showed that this drops rows where two daily files link to one
-blob outside the table (`recheck-38-links-to-one-blob-lose-rows`). A link is now a duplicate only if the table also lists its target.
+blob outside the table (`recheck-38-links-to-one-blob-lose-rows`). A link is now a duplicate only if the table also lists its target,
+or a later link of its chain (`recheck-54-link-to-listed-link-is-read-twice`).
 
 Cost: two calls of `realpath` per local file at planning.
 

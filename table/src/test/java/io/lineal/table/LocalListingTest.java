@@ -65,6 +65,7 @@ class LocalListingTest {
     for (String link : links) {
       createLink(link, "../../blobs/1");
     }
+    createLink("t/day=1/latest.jsonl", "b.jsonl");
 
     assertThat(listFiles("t")).hasSize(5).containsAll(links);
   }

@@ -37,7 +37,11 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
   private void checkNames(List<String> leftNames, List<String> rightNames) {
     List<String> left = toLowerCase(leftNames);
     List<String> right = toLowerCase(rightNames);
-    if (isPermutation(left, right) && (hasJsonOrder(left, right) || hasJsonOrder(right, left))) {
+    // Other columns, such as a literal that only the first operand names, do not hide the swap.
+    boolean movesName =
+        left.stream()
+            .anyMatch(name -> right.contains(name) && right.indexOf(name) != left.indexOf(name));
+    if (movesName && (hasJsonOrder(left, right) || hasJsonOrder(right, left))) {
       throw SqlErrors.createInvalid(
           operation,
           "The fields %s would be matched by position with %s, because a JSON table has its keys in another order; list the fields in one order, or declare the option schema"

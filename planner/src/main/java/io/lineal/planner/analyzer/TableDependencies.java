@@ -11,8 +11,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -30,29 +28,9 @@ final class TableDependencies {
     ALL
   }
 
-  /** DELETE and UPDATE add no row to their table, whichever tables they read. */
-  enum Kind {
-    DELETE,
-    UPDATE,
-    OTHER
-  }
-
   /** {@code writtenKey} is null for a query. */
   private record Access(
-      int commitGroup,
-      Set<String> readKeys,
-      @Nullable String writtenKey,
-      Removal removal,
-      Kind kind) {
-    /**
-     * If this access has {@code ignoredKind}, returns it without reads and with {@code newRemoval}.
-     */
-    Access dropReads(Kind ignoredKind, Removal newRemoval) {
-      return kind == ignoredKind
-          ? new Access(commitGroup, Set.of(), writtenKey, newRemoval, kind)
-          : this;
-    }
-  }
+      int commitGroup, Set<String> readKeys, @Nullable String writtenKey, Removal removal) {}
 
   private final Catalog catalog;
   private final List<Access> accesses = new ArrayList<>();
@@ -62,12 +40,11 @@ final class TableDependencies {
   }
 
   void addQuery(int commitGroup, Set<String> readKeys) {
-    accesses.add(new Access(commitGroup, readKeys, null, Removal.NONE, Kind.OTHER));
+    accesses.add(new Access(commitGroup, readKeys, null, Removal.NONE));
   }
 
-  void addWrite(
-      int commitGroup, Set<String> readKeys, String writtenKey, Removal removal, Kind kind) {
-    accesses.add(new Access(commitGroup, readKeys, writtenKey, removal, kind));
+  void addWrite(int commitGroup, Set<String> readKeys, String writtenKey, Removal removal) {
+    accesses.add(new Access(commitGroup, readKeys, writtenKey, removal));
   }
 
   /** Returns whether the script depends on what the table holds before its commit in the group. */
@@ -92,42 +69,25 @@ final class TableDependencies {
    * receives rows precedes the one from which the script removes them.
    */
   List<String> orderCommits(int commitGroup) {
-    List<Access> group = Lists.filter(accesses, access -> access.commitGroup() == commitGroup);
-    List<String> firstWrites =
-        group.stream().map(Access::writtenKey).filter(Objects::nonNull).distinct().toList();
-    SequencedMap<String, Set<String>> moves = findMoves(group);
-    // In a cycle, the dependencies that move no row yield: first those of DELETE, then of UPDATE.
-    List<Access> withoutDeleteReads =
-        Lists.map(group, access -> access.dropReads(Kind.DELETE, access.removal()));
-    Map<String, Set<String>> valueMoves = findMoves(withoutDeleteReads);
-    Map<String, Set<String>> rowMoves =
-        findMoves(
-            Lists.map(withoutDeleteReads, access -> access.dropReads(Kind.UPDATE, Removal.NONE)));
-    List<String> remaining = new ArrayList<>(moves.keySet());
+    SequencedMap<String, Set<String>> movedKeysByTable = findMoves(commitGroup);
     List<String> order = new ArrayList<>();
-    while (!remaining.isEmpty()) {
-      List<String> byFirstWrite = Lists.filter(firstWrites, remaining::contains);
+    while (!movedKeysByTable.isEmpty()) {
+      Set<String> blockedKeys = new HashSet<>();
+      movedKeysByTable.values().forEach(blockedKeys::addAll);
       String next =
-          findUnblockedKey(remaining, moves)
-              .or(() -> findUnblockedKey(remaining, valueMoves))
-              .or(() -> findUnblockedKey(byFirstWrite, rowMoves))
-              .orElseThrow(() -> createCycleError(remaining));
-      remaining.remove(next);
+          movedKeysByTable.keySet().stream()
+              .filter(key -> !blockedKeys.contains(key))
+              .findFirst()
+              .orElseThrow(() -> createCycleError(movedKeysByTable.keySet()));
+      movedKeysByTable.remove(next);
       order.add(next);
     }
     return order;
   }
 
-  /** Returns the first of {@code keys} whose removed rows none of the others may hold. */
-  private static Optional<String> findUnblockedKey(
-      List<String> keys, Map<String, Set<String>> movedKeysByTable) {
-    Set<String> blockedKeys =
-        Set.copyOf(Lists.flatMap(keys, key -> movedKeysByTable.getOrDefault(key, Set.of())));
-    return keys.stream().filter(key -> !blockedKeys.contains(key)).findFirst();
-  }
-
   /** Returns, for each written table, the other tables whose removed rows it may hold. */
-  private SequencedMap<String, Set<String>> findMoves(List<Access> group) {
+  private SequencedMap<String, Set<String>> findMoves(int commitGroup) {
+    List<Access> group = Lists.filter(accesses, access -> access.commitGroup() == commitGroup);
     // The tables from whose stored rows the content of a table derives.
     Map<String, Set<String>> sourcesByName = new HashMap<>();
     for (Access access : group) {
@@ -168,7 +128,7 @@ final class TableDependencies {
     return new HashSet<>(Lists.append(catalog.findAliases(key), key));
   }
 
-  private static LinealException createCycleError(List<String> keys) {
+  private static LinealException createCycleError(Set<String> keys) {
     return new LinealException(
         ErrorCode.SQL_UNSUPPORTED,
         "The script moves rows in a cycle among the tables %s, so a failure between their commits could lose rows in any order; split it into several jobs"

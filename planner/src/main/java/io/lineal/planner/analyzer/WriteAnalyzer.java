@@ -119,8 +119,7 @@ final class WriteAnalyzer {
         Namespace.getKey(name),
         target.mode() == WriteMode.APPEND
             ? Removal.NONE
-            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL,
-        TableDependencies.Kind.OTHER);
+            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL);
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
@@ -176,20 +175,13 @@ final class WriteAnalyzer {
         .setTableContent(
             name,
             hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
-    boolean onlyDeletes = statement.clauses().stream().allMatch(RowChange::deletes);
-    boolean onlyInserts =
-        statement.clauses().stream()
-            .allMatch(clause -> clause.match() == RowChange.Match.SOURCE_ONLY);
+    boolean deletesAllRows =
+        statement.condition() == null && statement.clauses().stream().allMatch(RowChange::deletes);
     dependencies.addWrite(
         commitGroup,
         context.namespace().takeReadKeys(),
         key,
-        onlyDeletes && statement.condition() == null
-            ? Removal.ALL
-            : onlyInserts ? Removal.NONE : Removal.SOME,
-        onlyDeletes
-            ? TableDependencies.Kind.DELETE
-            : source == null ? TableDependencies.Kind.UPDATE : TableDependencies.Kind.OTHER);
+        deletesAllRows ? Removal.ALL : Removal.SOME);
     writes.remove(earlier);
     writes.add(
         new PendingWrite(

@@ -27,9 +27,9 @@ public final class LinkedFiles {
     Set<String> ownUris = Set.copyOf(entryUris);
     Map<String, ListedFile> filesByTarget = new LinkedHashMap<>();
     for (int index = 0; index < files.size(); index++) {
-      String targetUri = resolveLinks(files.get(index).object().uri());
+      resolveLinks(files.get(index).object().uri());
       filesByTarget.merge(
-          ownUris.contains(targetUri) ? targetUri : entryUris.get(index),
+          findLastOwnUri(entryUris.get(index), ownUris),
           files.get(index),
           LinkedFiles::selectEntry);
     }
@@ -61,6 +61,23 @@ public final class LinkedFiles {
       // It was deleted after the listing, which a read of it reports.
       return uri;
     }
+  }
+
+  /** Follows a chain of links that is known to end, and returns its last entry in the table. */
+  private static String findLastOwnUri(String entryUri, Set<String> ownUris) {
+    String lastUri = entryUri;
+    for (String uri = entryUri;
+        uri.startsWith(Uris.FILE_PREFIX) && Files.isSymbolicLink(Uris.convertToPath(uri)); ) {
+      Path link = Uris.convertToPath(uri);
+      try {
+        uri = resolveParent(Uris.FILE_PREFIX + link.resolveSibling(Files.readSymbolicLink(link)));
+      } catch (IOException e) {
+        throw new LinealException(
+            ErrorCode.INPUT_CHANGED, "Cannot read the symbolic link " + link + ": " + e, e);
+      }
+      lastUri = ownUris.contains(uri) ? uri : lastUri;
+    }
+    return lastUri;
   }
 
   private static String resolveParent(String uri) {

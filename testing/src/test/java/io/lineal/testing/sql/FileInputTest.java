@@ -108,10 +108,17 @@ class FileInputTest {
 
   @Test
   void unionRefusesJsonKeysInAnotherOrderThanTheOtherTables() throws IOException {
+    writeFile("monday/a.json", "{\"clicks\":1,\"cost\":100}\n");
+    writeFile("tuesday/a.json", "{\"cost\":200,\"clicks\":2}\n");
     writeFile("first_day/a.json", "{\"y\":1,\"x\":2,\"s\":{\"b\":3,\"a\":4}}\n");
     writeFile("second_day/a.json", "{\"x\":2,\"y\":1,\"s\":{\"a\":4,\"b\":3}}\n");
     String union = "SELECT %1$s FROM first_day UNION SELECT %1$s FROM second_day";
 
+    assertThatThrownBy(
+            () ->
+                warehouse.readRows(
+                    "SELECT *, 1 AS day FROM monday UNION ALL SELECT *, 2 FROM tuesday"))
+        .hasMessageContaining("list the fields in one order");
     for (String columns : List.of("*", "x, s")) {
       assertThatThrownBy(() -> warehouse.readRows(union.formatted(columns)))
           .hasMessageContaining("list the fields in one order");
