@@ -1,8 +1,5 @@
 package io.lineal.planner.draw;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -33,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +53,11 @@ final class DrawBinder {
    */
   private final Set<ColumnReference> drawnColumns = new HashSet<>();
 
-  /** The key formulas of the calls in another join input on which a drawn column depends. */
-  private final SetMultimap<ColumnReference, Long> joinedDrawsByColumn = HashMultimap.create();
+  /**
+   * The columns that depend on a draw by the present key in another join input, and the key columns
+   * of rows that are sorted by one.
+   */
+  private final Set<ColumnReference> sampleColumns = new HashSet<>();
 
   /** The keyed plans that all sequences share, by the identity of their root. */
   private final IdentityHashMap<LogicalNode, KeyedPlan> commonKeys;
@@ -149,9 +150,8 @@ final class DrawBinder {
     List<Expression> conjuncts = new ArrayList<>();
     for (Expression conjunct : filter.conjuncts()) {
       conjuncts.add(bindCalls(conjunct, rows));
-      if (readsDraw(conjunct)) {
-        rows = separateKey(rows, getJoinedDraws(Expressions.getColumns(List.of(conjunct))));
-      }
+      rows = rows.markSampleMatchIf(readsSample(conjunct));
+      rows = readsDraw(conjunct) ? separateKey(rows) : rows;
     }
     return rows.withPlan(new Filter(rows.plan(), conjuncts));
   }
@@ -188,7 +188,7 @@ final class DrawBinder {
     KeyedPlan left = addKey(join.left());
     Set<ColumnReference> examined = Expressions.getColumns(join.getExpressions());
     KeyedPlan result;
-    Set<Long> joinedDraws;
+    boolean matchesSample;
     if (rightTarget == null
         && join.kind() != JoinKind.INNER
         && UniqueRows.isIdentifiedByLeft(join)) {
@@ -197,16 +197,12 @@ final class DrawBinder {
       examined.retainAll(Set.copyOf(join.left().getColumns()));
       // The semi join below a MERGE only prunes its target.
       boolean prunesTarget = leftTarget != null && join.kind() == JoinKind.SEMI;
-      joinedDraws = prunesTarget ? Set.of() : findJoinedDraws(join, left, right);
-      if (!joinedDraws.isEmpty() && join.kind() != JoinKind.SEMI && join.kind() != JoinKind.ANTI) {
+      matchesSample = !prunesTarget && joinsSample(join, left, right);
+      if (matchesSample && join.kind() != JoinKind.SEMI && join.kind() != JoinKind.ANTI) {
         // All left rows remain until an operator selects them by an added column.
-        for (ColumnReference column : join.getColumns()) {
-          if (!join.left().getColumns().contains(column)) {
-            drawnColumns.add(column);
-            joinedDrawsByColumn.putAll(column, joinedDraws);
-          }
-        }
-        joinedDraws = Set.of();
+        sampleColumns.addAll(
+            Lists.filter(join.getColumns(), column -> !join.left().getColumns().contains(column)));
+        matchesSample = false;
       }
     } else {
       KeyedPlan right = addKey(join.right());
@@ -224,26 +220,26 @@ final class DrawBinder {
         usesRight = UniqueRows.isIdentifiedByRight(join);
         result = keys.addToJoin(join, left, right);
       }
-      joinedDraws =
-          usesLeft == usesRight
-              ? Set.of()
-              : usesLeft
-                  ? findJoinedDraws(join, left, right.plan())
-                  : findJoinedDraws(join, right, left.plan());
+      matchesSample =
+          usesLeft != usesRight
+              && (usesLeft
+                  ? joinsSample(join, left, right.plan())
+                  : joinsSample(join, right, left.plan()));
     }
-    return !joinedDraws.isEmpty() || examined.stream().anyMatch(drawnColumns::contains)
-        ? separateKey(result, Sets.union(joinedDraws, getJoinedDraws(examined)))
-        : result;
+    result =
+        result.markSampleMatchIf(
+            matchesSample || examined.stream().anyMatch(sampleColumns::contains));
+    return examined.stream().anyMatch(drawnColumns::contains) ? separateKey(result) : result;
   }
 
   /**
-   * Returns the key formulas of all calls below {@code other}, if one of them draws by the keys of
-   * {@code kept}: the matches of {@code join} then depend on those draws. A row keeps its key
-   * through the writes of its own table, so their calls do not count.
+   * Returns whether a call below {@code other} draws by the keys of {@code kept}: the matches of
+   * {@code join} can then depend on those draws. A row keeps its key through the writes of its own
+   * table, so their calls do not count.
    */
-  private Set<Long> findJoinedDraws(Join join, KeyedPlan kept, LogicalNode other) {
+  private boolean joinsSample(Join join, KeyedPlan kept, LogicalNode other) {
     if (UniqueRows.appendsSingleRow(join)) {
-      return Set.of();
+      return false;
     }
     Set<SharedPlan> visited =
         Stream.concat(
@@ -251,10 +247,8 @@ final class DrawBinder {
                 Plans.listSharedReads(other).stream().map(SharedRead::source))
             .filter(shared -> shared.holdsRemovedRows() || keepsRows(shared))
             .collect(Collectors.toCollection(HashSet::new));
-    List<KeyOrigins> origins = repeatedSeeds.findOrigins(listCalls(other, visited));
-    return origins.stream().anyMatch(kept.origins()::sharesSourceWith)
-        ? Set.copyOf(Lists.map(origins, KeyOrigins::getFormula))
-        : Set.of();
+    return repeatedSeeds.findOrigins(listCalls(other, visited)).stream()
+        .anyMatch(kept.origins()::sharesSourceWith);
   }
 
   private static boolean keepsRows(SharedPlan shared) {
@@ -275,10 +269,6 @@ final class DrawBinder {
     return calls;
   }
 
-  private Set<Long> getJoinedDraws(Set<ColumnReference> columns) {
-    return Set.copyOf(Lists.flatMap(List.copyOf(columns), joinedDrawsByColumn::get));
-  }
-
   /** Returns the table whose rows {@code plan} has, if DELETE, UPDATE or MERGE changes them. */
   private @Nullable String findTargetName(LogicalNode plan) {
     return plan.getColumns().stream()
@@ -293,25 +283,34 @@ final class DrawBinder {
     if (!result.keyColumn().equals(input.keyColumn())) {
       // The operator forms new rows, whose keys are hashed anew.
       forgetDraws(result);
-    } else if (node.getExpressions().stream().anyMatch(this::readsDraw)) {
-      drawnColumns.addAll(
-          node instanceof Sort ? List.of(input.keyColumn()) : node.getDefinedColumns());
-    } else if (node instanceof Sort) {
-      drawnColumns.remove(input.keyColumn());
+    } else {
+      markUnaryColumns(node, input, drawnColumns, this::readsDraw);
+      markUnaryColumns(node, input, sampleColumns, this::readsSample);
     }
-    return node instanceof Limit && readsDraw(input.keyColumn())
-        ? separateKey(result, Set.of())
-        : result;
+    result = result.markSampleMatchIf(node instanceof Limit && readsSample(input.keyColumn()));
+    return node instanceof Limit && readsDraw(input.keyColumn()) ? separateKey(result) : result;
   }
 
-  private KeyedPlan separateKey(KeyedPlan rows, Set<Long> joinedDraws) {
+  private static void markUnaryColumns(
+      LogicalNode node,
+      KeyedPlan input,
+      Set<ColumnReference> marked,
+      Predicate<Expression> isMarked) {
+    if (node.getExpressions().stream().anyMatch(isMarked)) {
+      marked.addAll(node instanceof Sort ? List.of(input.keyColumn()) : node.getDefinedColumns());
+    } else if (node instanceof Sort) {
+      marked.remove(input.keyColumn());
+    }
+  }
+
+  private KeyedPlan separateKey(KeyedPlan rows) {
     forgetDraws(rows);
-    return keys.separateKey(rows, joinedDraws);
+    return keys.separateKey(rows);
   }
 
   private void forgetDraws(KeyedPlan rows) {
     rows.plan().getColumns().forEach(drawnColumns::remove);
-    rows.plan().getColumns().forEach(joinedDrawsByColumn::removeAll);
+    rows.plan().getColumns().forEach(sampleColumns::remove);
   }
 
   private Expression bindCalls(Expression expression, KeyedPlan input) {
@@ -321,11 +320,12 @@ final class DrawBinder {
   }
 
   private void markDrawnColumns(List<ColumnReference> columns, List<? extends Expression> sources) {
-    for (int i : Lists.findIndexes(sources, this::readsDraw)) {
-      drawnColumns.add(columns.get(i));
-      joinedDrawsByColumn.putAll(
-          columns.get(i), getJoinedDraws(Expressions.getColumns(List.of(sources.get(i)))));
-    }
+    Lists.findIndexes(sources, this::readsDraw).forEach(i -> drawnColumns.add(columns.get(i)));
+    Lists.findIndexes(sources, this::readsSample).forEach(i -> sampleColumns.add(columns.get(i)));
+  }
+
+  private boolean readsSample(Expression expression) {
+    return Expressions.usesAny(expression, sampleColumns);
   }
 
   private boolean readsDraw(Expression expression) {

@@ -14,19 +14,22 @@ import java.util.Set;
  * @param key an expression over {@code keyColumn} alone. It is not the column itself if draws have
  *     selected the rows, since later draws must be independent of those
  * @param earlierCalls the seeded calls that the rows have passed
+ * @param matchesSample whether a join has selected the rows by draws with their keys in its other
+ *     input. A later call could be meant to equal those draws or to be independent of them
  */
 record KeyedPlan(
     LogicalNode plan,
     ColumnReference keyColumn,
     Expression key,
     KeyOrigins origins,
-    Set<SourcePosition> earlierCalls) {
+    Set<SourcePosition> earlierCalls,
+    boolean matchesSample) {
   KeyedPlan withPlan(LogicalNode newPlan) {
-    return new KeyedPlan(newPlan, keyColumn, key, origins, earlierCalls);
+    return new KeyedPlan(newPlan, keyColumn, key, origins, earlierCalls, matchesSample);
   }
 
   KeyedPlan withKey(Expression newKey, KeyOrigins newOrigins) {
-    return new KeyedPlan(plan, keyColumn, newKey, newOrigins, earlierCalls);
+    return new KeyedPlan(plan, keyColumn, newKey, newOrigins, earlierCalls, matchesSample);
   }
 
   KeyedPlan withOrigins(KeyOrigins newOrigins) {
@@ -34,11 +37,15 @@ record KeyedPlan(
   }
 
   KeyedPlan withKeyColumn(LogicalNode newPlan, ColumnReference column) {
-    return new KeyedPlan(newPlan, column, column, origins, earlierCalls);
+    return new KeyedPlan(newPlan, column, column, origins, earlierCalls, matchesSample);
   }
 
   KeyedPlan addEarlierCalls(Set<SourcePosition> calls) {
     return new KeyedPlan(
-        plan, keyColumn, key, origins, Set.copyOf(Sets.union(earlierCalls, calls)));
+        plan, keyColumn, key, origins, Set.copyOf(Sets.union(earlierCalls, calls)), matchesSample);
+  }
+
+  KeyedPlan markSampleMatchIf(boolean condition) {
+    return new KeyedPlan(plan, keyColumn, key, origins, earlierCalls, matchesSample || condition);
   }
 }

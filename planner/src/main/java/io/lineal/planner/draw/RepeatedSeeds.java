@@ -32,6 +32,12 @@ final class RepeatedSeeds {
 
   /** Registers a call over the rows of {@code input}, and compares their keys with other calls'. */
   void addCall(Call call, KeyedPlan input) {
+    if (input.matchesSample()) {
+      throw DrawSequence.createError(
+          call,
+          "is repeated above a join, subquery or MERGE whose other input draws from the same table with this seed, so it is ambiguous whether the calls are equal or independent"
+              + ADVICE);
+    }
     SourcePosition position = Objects.requireNonNull(call.volatilePosition());
     callsByOrigins.forEach(
         (origins, positions) -> {

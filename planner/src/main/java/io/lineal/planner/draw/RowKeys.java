@@ -116,7 +116,12 @@ final class RowKeys {
     }
     KeyedPlan keyed = computeKey(rows, key);
     return new KeyedPlan(
-        keyed.plan(), keyed.keyColumn(), keyed.key(), KeyOrigins.createSource(sourceId), Set.of());
+        keyed.plan(),
+        keyed.keyColumn(),
+        keyed.key(),
+        KeyOrigins.createSource(sourceId),
+        Set.of(),
+        false);
   }
 
   /** Ties are broken by the key, since the other columns differ between statements. */
@@ -182,7 +187,8 @@ final class RowKeys {
       result =
           result
               .withOrigins(result.origins().uniteWith(input.origins()))
-              .addEarlierCalls(input.earlierCalls());
+              .addEarlierCalls(input.earlierCalls())
+              .markSampleMatchIf(input.matchesSample());
     }
     ColumnReference key = createKeyColumn();
     return result.withKeyColumn(
@@ -212,7 +218,8 @@ final class RowKeys {
                 : factory.createCall("coalesce", right.key(), zero));
     return computeKey(left.withPlan(join.withInputs(List.of(left.plan(), right.plan()))), key)
         .withOrigins(left.origins().joinWith(right.origins()))
-        .addEarlierCalls(right.earlierCalls());
+        .addEarlierCalls(right.earlierCalls())
+        .markSampleMatchIf(right.matchesSample());
   }
 
   /** A pair of rows has the key of the table's row; only a row without a match has the source's. */
@@ -226,17 +233,13 @@ final class RowKeys {
             .withOrigins(target.origins().addUnusedInput(source.origins(), "merge " + tableName));
     return join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && !isTargetLeft)
         ? computeKey(result, factory.createCall("coalesce", target.keyColumn(), source.key()))
+            .markSampleMatchIf(source.matchesSample())
         : result;
   }
 
-  /**
-   * Returns {@code rows} with keys that are independent of their present ones, and of those that
-   * have the formulas {@code joinedDraws}.
-   */
-  KeyedPlan separateKey(KeyedPlan rows, Set<Long> joinedDraws) {
-    long formula =
-        rows.origins().getFormula() + joinedDraws.stream().mapToLong(Long::longValue).sum();
-    long sourceId = KeyOrigins.hashValues("selection", formula);
+  /** Returns {@code rows} with keys that are independent of their present ones. */
+  KeyedPlan separateKey(KeyedPlan rows) {
+    long sourceId = KeyOrigins.hashValues("selection", rows.origins().getFormula());
     return rows.withKey(saltKey(rows.key(), sourceId), KeyOrigins.createSource(sourceId));
   }
 
@@ -251,7 +254,8 @@ final class RowKeys {
   }
 
   private KeyedPlan createSource(LogicalNode plan, ColumnReference index, long sourceId) {
-    KeyedPlan rows = new KeyedPlan(plan, index, index, KeyOrigins.createSource(sourceId), Set.of());
+    KeyedPlan rows =
+        new KeyedPlan(plan, index, index, KeyOrigins.createSource(sourceId), Set.of(), false);
     return computeKey(rows, saltKey(index, sourceId));
   }
 

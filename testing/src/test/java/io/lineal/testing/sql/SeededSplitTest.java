@@ -1,6 +1,7 @@
 package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
@@ -267,16 +268,38 @@ class SeededSplitTest {
         "SELECT rand(7) r FROM t JOIN (SELECT DISTINCT id FROM low) USING (id)",
         "SELECT rand(7) r FROM (SELECT DISTINCT id FROM low) JOIN t USING (id)",
         "SELECT rand(7) r FROM t LEFT JOIN (SELECT id, count(*) n FROM low GROUP BY id) USING (id) WHERE n IS NULL",
+        "SELECT rand(7) r FROM (SELECT id FROM t LEFT JOIN (SELECT id, count(*) n FROM low GROUP BY id) USING (id) ORDER BY n LIMIT 200)",
+        "SELECT rand(7) r FROM (TABLE part UNION ALL SELECT id FROM t ANTI JOIN low USING (id))",
+        "SELECT rand(7) r FROM part, (SELECT id FROM t ANTI JOIN low USING (id))",
         "CREATE OR REPLACE TABLE part AS TABLE low; SELECT rand(7) r FROM t ANTI JOIN part USING (id)",
         "INSERT INTO part TABLE low; SELECT rand(7) r FROM t ANTI JOIN part USING (id)",
-        "CREATE TEMP VIEW second AS SELECT id FROM (SELECT * FROM t WHERE id NOT IN (TABLE low)) WHERE rand(7) < 0.3; SELECT rand(7) r FROM t WHERE id NOT IN (TABLE low UNION ALL TABLE second)",
         "MERGE INTO t USING low s ON t.id = s.id WHEN MATCHED THEN UPDATE SET r = rand(7); SELECT r FROM t WHERE r >= 0",
         "MERGE INTO t USING low s ON t.id = s.id WHEN MATCHED THEN UPDATE SET r = rand(7) WHEN NOT MATCHED THEN INSERT (id) VALUES (0); SELECT r FROM t WHERE r >= 0"
       })
-  void drawIsIndependentOfTheSampleThatAJoinMatched(String script) {
-    List<Double> draws = readDrawsBesideHalves(script);
+  void refusesTheSeedOfTheSampleThatAJoinMatched(String script) {
+    assertSeedIsRefused(script);
 
-    assertThat(draws).anyMatch(draw -> draw < 0.1).anyMatch(draw -> draw > 0.9);
+    assertThat(readDrawsBesideHalves(script.replace("rand(7)", "rand(8)")))
+        .anyMatch(draw -> draw < 0.1)
+        .anyMatch(draw -> draw > 0.9);
+  }
+
+  /** Each script moves rows from {@code t} to {@code part}. Its format argument is the seed. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE part AS SELECT id FROM t ANTI JOIN low USING (id) WHERE rand(%1$d) < 0.7; DELETE FROM t WHERE rand(%1$d) < 0.7 AND id NOT IN (TABLE low)",
+        "CREATE OR REPLACE TABLE part AS SELECT id FROM t WHERE rand(%1$d) < 0.3 AND id IN (TABLE low); MERGE INTO t USING low s ON t.id = s.id WHEN MATCHED AND rand(%1$d) < 0.3 THEN DELETE",
+        "CREATE OR REPLACE TABLE part AS SELECT id FROM t JOIN (SELECT r, count(*) n FROM t WHERE rand(7) < 0.8 GROUP BY r) USING (r) WHERE rand(%1$d) >= 0.8; DELETE FROM t WHERE rand(%1$d) >= 0.8"
+      })
+  void splitAboveAJoinWithASampleNeedsAnotherSeed(String split) {
+    String script = split + "; SELECT id FROM t UNION ALL TABLE part";
+
+    assertSeedIsRefused(script.formatted(7));
+
+    assertThat(readDrawsBesideHalves(script.formatted(8)))
+        .hasSize(ROW_COUNT)
+        .doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
@@ -307,6 +330,14 @@ class SeededSplitTest {
             warehouse.getUri()));
 
     assertThat(warehouse.readRows("TABLE draws")).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  private static void assertSeedIsRefused(String script) {
+    assertThatThrownBy(() -> readDrawsBesideHalves(script))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.SQL_UNSUPPORTED))
+        .hasMessageContainingAll("rand(7) is repeated above a join", "use different seeds");
   }
 
   private static List<Double> readDrawsBesideHalves(String script) {
