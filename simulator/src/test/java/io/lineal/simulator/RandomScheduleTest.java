@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed quick subset of the random schedules. */
 class RandomScheduleTest {
@@ -39,6 +40,15 @@ class RandomScheduleTest {
   @ValueSource(longs = {706_019, 2_345_209})
   void twoReadersOfADamagedCheckpointFormAQuorum(long seed) {
     assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A reader repeats a failed fetch", withExceptions = AssertionError.class)
+  void jobEndsOnceItsFaultsHaveStopped() {
+    assertThat(
+            ScheduleSummary.runSchedules(52_163_367, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
         .isEmpty();
   }
 
