@@ -6,10 +6,13 @@
 - **Cause:** The report was emptied after the options were parsed, and the signal action was installed with the job.
 - **Fix:** `bin/lineal` first empties an old report that the command line names, and traps signals. `Main` catches them from its
   first line, so a signal before the submit gives 3 and `CANCELLED`. A usage error replaces a report, also a configured one, but
-  no other file. **Not fixed:** while the JVM starts, for about 0.25 s, the code is still 130 or 143, so `leads-10` still fails.
-  Nothing is submitted then, and the reference lists these codes. In that interval a report that only the configuration file names
-  stays.
-- **Rejected:** By reasoning, not tried: HotSpot unblocks a blocked signal before any Java code runs, and installs no handler for
-  an ignored one. With the shell as a permanent parent, SIGKILL and SIGSTOP to the command's process id would miss the JVM.
-- **Cost:** None.
-- **Test:** `CommandOutcomeTest.usageErrorReplacesAnOldReportButNoScript` and `signalBeforeTheScriptIsReadCancelsTheRun`.
+  no other file. While the JVM starts, the signals are both blocked and ignored: HotSpot then neither unblocks nor handles them,
+  and Linux keeps a blocked signal pending although it is ignored. `BlockedSignals` restores the default disposition, installs the
+  handlers and unblocks. The launched process is still the JVM, so SIGKILL and SIGSTOP reach it.
+- **Left:** `exec` resets a trap, so for about 1 ms, until `env` has blocked the signals, one still ends the process, as it does before Bash
+  has set the trap. Nothing is submitted then. An `env` older than coreutils 8.31 leaves the whole 0.3 s open.
+- **Rejected:** By reasoning: blocking alone, which HotSpot undoes; `-Xrs`, with which SIGQUIT kills the run; a shell as a permanent parent,
+  with which SIGKILL and SIGSTOP would miss the JVM.
+- **Cost:** Two more starts of `env` and two native calls per `run`, `query` or `explain`.
+- **Test:** `CommandOutcomeTest.usageErrorReplacesAnOldReportButNoScript` and `signalBeforeTheScriptIsReadCancelsTheRun`;
+  `LauncherTest.signalWhileTheJvmStartsCancelsTheRun`.

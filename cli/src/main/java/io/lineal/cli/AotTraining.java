@@ -44,6 +44,7 @@ public final class AotTraining {
 
     /** The arguments are a script, a {@code --report} option and the options of all commands. */
     public static void main(String[] arguments) {
+      trainSignalSetup();
       ClientOptions.preloadClient(arguments);
       List<String> options = List.of(arguments).subList(2, arguments.length);
       runCommand(options, "run", arguments[0], arguments[1]);
@@ -54,6 +55,7 @@ public final class AotTraining {
 
   /** The arguments are the {@code java} command, without a main class, that runs {@link Client}. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
+    trainSignalSetup();
     try (ScratchDirectory scratch = ScratchDirectory.create(null)) {
       Path data = scratch.getPath();
       String job =
@@ -81,6 +83,10 @@ public final class AotTraining {
     }
     S3Training.sendRequests();
     Termination.exitProcess(ExitCodes.SUCCESS);
+  }
+
+  private static void trainSignalSetup() {
+    BlockedSignals.unblockSignals("15", () -> {});
   }
 
   /** Returns the options of a job that reads the generated tables. */

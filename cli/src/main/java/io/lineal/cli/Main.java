@@ -91,7 +91,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     if (arguments.length > 0 && JOB_COMMAND_NAMES.contains(arguments[0])) {
-      Termination.catchSignals();
+      BlockedSignals.unblockSignals(Termination::catchSignals);
     }
     ClientOptions.preloadClient(arguments);
     Termination.exitProcess(executeCommand(arguments));

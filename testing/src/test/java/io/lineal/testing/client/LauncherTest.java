@@ -14,7 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 class LauncherTest {
@@ -50,25 +51,31 @@ class LauncherTest {
     assertThat(result.exitCode()).isEqualTo(137);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "No handler exists between the launcher's exec and Main",
-      withExceptions = AssertionError.class)
-  void signalWhileTheJvmStartsCancelsTheRun() throws InterruptedException {
+  @ParameterizedTest
+  @CsvSource({
+    "--default-signal=INT, INT, 3",
+    "--default-signal=INT, TERM, 3",
+    "--ignore-signal=INT, TERM, 3",
+    "--ignore-signal=INT, INT, 0",
+    "--default-signal=INT, KILL, 137"
+  })
+  void signalWhileTheJvmStartsCancelsTheRun(
+      String callerDisposition, String signalName, int expectedExitCode)
+      throws InterruptedException {
     Path pauseFile = directory.resolve("pause");
     LinealCommand.Execution run =
         new LinealCommand(
                 Map.of(
                     "LINEAL_JAVA_OPTIONS",
                     "-XX:+PauseAtStartup -XX:PauseAtStartupFile=" + pauseFile))
-            .startCommand(List.of("query", "SELECT 1"));
+            .startProgram("env", List.of(callerDisposition, LAUNCHER, "query", "SELECT 1"));
     while (run.process().isAlive() && !Files.exists(pauseFile)) {
       Thread.sleep(20);
     }
-    run.process().toHandle().destroy();
+    LinealCommand.sendSignal(signalName, List.of(run.process().pid()));
     var _ = pauseFile.toFile().delete();
 
-    assertThat(run.waitForExit().exitCode()).isEqualTo(3);
+    assertThat(run.waitForExit().exitCode()).isEqualTo(expectedExitCode);
   }
 
   /** A fake JDK records what the training run gets, because a real one takes a minute. */
