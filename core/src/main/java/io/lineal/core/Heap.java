@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,8 +21,11 @@ public final class Heap {
   /** The rest of the heap is for small allocations and for the collector. */
   private static final long LIMIT_BYTES = MAX_BYTES / 100 * 85;
 
+  /** Higher than the engine's limit, so that the engine's arrays alone fail no user function. */
+  private static final long USER_CODE_LIMIT_BYTES = MAX_BYTES / 100 * 90;
+
   /** Smaller allocations are not reserved. */
-  private static final long LARGE_BYTES = Math.min(MAX_BYTES / 256, 8 << 20);
+  public static final long LARGE_BYTES = Math.min(MAX_BYTES / 256, 8 << 20);
 
   /** A UTF-16 string, a builder that has doubled, and the builder's result. */
   private static final int CONVERSION_FACTOR = 8;
@@ -31,6 +35,18 @@ public final class Heap {
   /** Returns whether {@code byteCount} bytes could be reserved now. */
   public static boolean hasAvailableBytes(long byteCount) {
     return Reservations.hasAvailableBytes(byteCount);
+  }
+
+  /** Returns whether a user function may allocate {@code byteCount} bytes now. */
+  public static boolean hasBytesForUserCode(long byteCount) {
+    return Reservations.hasBytesForUserCode(byteCount);
+  }
+
+  /** Returns a reference whose value yields to reservations. */
+  public static <T> SoftReference<T> createSoftReference(T value) {
+    SoftReference<T> reference = new SoftReference<>(value);
+    SoftReferences.addReference(reference);
+    return reference;
   }
 
   /**
@@ -108,6 +124,11 @@ public final class Heap {
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .toList();
 
+    private static final HeapSentinel SENTINEL = new HeapSentinel(MAX_BYTES);
+
+    /** The usage at which the collector last found the heap full, until there is room again. */
+    private static long exhaustedBytes = Long.MAX_VALUE;
+
     /** Reserved, but not yet allocated. */
     private static long pendingBytes;
 
@@ -118,27 +139,56 @@ public final class Heap {
             "A large row or group, such as a SEQUENCE or COLLECT_LIST, needs another %d MiB, and %d MiB of the heap's %d MiB are available"
                 .formatted(
                     Math.ceilDiv(byteCount, 1 << 20),
-                    Math.max(getAvailableBytes(), 0) >> 20,
+                    Math.max(LIMIT_BYTES - getUsedBytes(), 0) >> 20,
                     MAX_BYTES >> 20));
       }
       pendingBytes += byteCount;
     }
 
+    static synchronized boolean hasBytesForUserCode(long byteCount) {
+      // The collector has cleared the caches too, which alone may have made enough room.
+      if (SENTINEL.takeExhaustion() && getUsedBytes() > MAX_BYTES / 2) {
+        exhaustedBytes = getUsedBytes();
+      }
+      long limitBytes = Math.min(USER_CODE_LIMIT_BYTES, exhaustedBytes - SENTINEL.getByteCount());
+      if (!makeRoom(byteCount, limitBytes)) {
+        return false;
+      }
+      exhaustedBytes = Long.MAX_VALUE;
+      if (getUsedBytes() + byteCount + SENTINEL.getByteCount() <= limitBytes) {
+        SENTINEL.allocateIfNeeded();
+      }
+      return true;
+    }
+
     static synchronized boolean hasAvailableBytes(long byteCount) {
-      if (byteCount <= LIMIT_BYTES && byteCount > getAvailableBytes()) {
+      return makeRoom(byteCount, LIMIT_BYTES)
+          || (SENTINEL.releaseMemory() && makeRoom(byteCount, LIMIT_BYTES));
+    }
+
+    /** Returns whether the usage plus {@code byteCount} is then within {@code limitBytes}. */
+    private static boolean makeRoom(long byteCount, long limitBytes) {
+      long maxUsedBytes = limitBytes - byteCount;
+      if (maxUsedBytes < 0) {
+        return false;
+      }
+      if (getUsedBytes() > maxUsedBytes) {
         // Garbage counts as used until it is collected.
         System.gc();
+        if (getUsedBytes() > maxUsedBytes && SoftReferences.clearReferences()) {
+          System.gc();
+        }
       }
-      return byteCount <= getAvailableBytes();
+      return getUsedBytes() <= maxUsedBytes;
     }
 
     static synchronized void releaseBytes(long byteCount) {
       pendingBytes -= byteCount;
     }
 
-    private static long getAvailableBytes() {
+    private static long getUsedBytes() {
       long usedBytes = OLD_POOLS.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-      return LIMIT_BYTES - usedBytes - pendingBytes;
+      return usedBytes + pendingBytes;
     }
   }
 }

@@ -68,10 +68,12 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
     }
     try {
       Object result = method.invoke(null, values);
+      checkRefusal(row);
       // A batch that was cancelled during a long call may already be reported, and must not go on.
       Cancellation.checkCancelled();
       return JavaType.convertResult(resultType.sqlType(), result);
     } catch (ReflectiveOperationException | LinkageError e) {
+      checkRefusal(row);
       Throwable cause =
           e instanceof InvocationTargetException || e instanceof ExceptionInInitializerError
               ? e.getCause()
@@ -86,6 +88,18 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
     } finally {
       // An interrupt flag that the method leaves set would close the batch's next file channel.
       Thread.interrupted();
+    }
+  }
+
+  /** A method that catches the refusal would return a value that depends on the free memory. */
+  private static void checkRefusal(Arguments row) {
+    OutOfMemoryError refusal = AllocationChecks.takeRefusal();
+    if (refusal != null) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "User function %s was stopped: %s"
+              .formatted(RowErrors.formatCall(row), refusal.getMessage()),
+          refusal);
     }
   }
 

@@ -8,11 +8,16 @@ import java.io.OutputStream;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.security.CodeSource;
+import java.util.jar.Manifest;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the CRC32 of each class and resource that it finds in a jar, which the JDK does not. */
+/**
+ * Checks the CRC32 of each class and resource that it finds in a jar, which the JDK does not, and
+ * adds {@link AllocationChecks} to each class.
+ */
 final class VerifyingClassLoader extends URLClassLoader {
   static {
     registerAsParallelCapable();
@@ -24,8 +29,31 @@ final class VerifyingClassLoader extends URLClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    var _ = findResource(name.replace('.', '/') + ".class");
-    return super.findClass(name);
+    URL url = findResource(name.replace('.', '/') + ".class");
+    try {
+      if (url == null || !(url.openConnection() instanceof JarURLConnection connection)) {
+        return super.findClass(name);
+      }
+      connection.setUseCaches(false);
+      try (InputStream input = connection.getInputStream()) {
+        byte[] bytes = AllocationCheckInserter.insertChecks(input.readAllBytes());
+        URL jar = connection.getJarFileURL();
+        definePackageOfClass(name, connection.getManifest(), jar);
+        CodeSource source = new CodeSource(jar, connection.getJarEntry().getCodeSigners());
+        return defineClass(name, bytes, 0, bytes.length, source);
+      }
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  /** Libraries read their version from the package, which takes it from the manifest. */
+  private synchronized void definePackageOfClass(
+      String className, @Nullable Manifest manifest, URL jar) {
+    String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+    if (!name.isEmpty() && getDefinedPackage(name) == null) {
+      definePackage(name, manifest == null ? new Manifest() : manifest, jar);
+    }
   }
 
   @Override

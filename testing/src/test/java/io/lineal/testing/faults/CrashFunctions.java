@@ -30,9 +30,4 @@ public final class CrashFunctions {
     }
     return value;
   }
-
-  @UserFunction(name = "allocate_mebibytes", determinism = Determinism.DETERMINISTIC)
-  public static long allocateMebibytes(long count) {
-    return new byte[Math.toIntExact(64 * count)][16 << 10].length;
-  }
 }

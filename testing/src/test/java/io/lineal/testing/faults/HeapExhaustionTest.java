@@ -1,7 +1,6 @@
 package io.lineal.testing.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.core.error.ErrorCode;
@@ -17,49 +16,85 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.fail;
+import io.lineal.client.JobStatus;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HeapExhaustionTest {
-  @TempDir Path directory;
+  private Path jar;
+  private ProcessCluster cluster;
 
-  @Test
-  @ExpectedToFail(
-      value = "A user function's allocations are not reserved",
-      withExceptions = AssertionError.class)
-  void aFunctionThatExhaustsTheHeapFailsOnlyItsJob() throws Exception {
-    Path jar =
-        Files.write(directory.resolve("crash.jar"), FunctionJars.createJar(CrashFunctions.class));
-    try (ProcessCluster cluster =
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    jar =
+        Files.write(
+            directory.resolve("functions.jar"), FunctionJars.createJar(AllocatingFunctions.class));
+    cluster =
         new ProcessCluster(
             LinealCommand.DEFAULT,
             directory.resolve("cluster"),
             "--workers=1",
             "--worker-cores=1",
-            "--worker-memory=256m")) {
-      JobService client = cluster.createClient();
-      cluster.waitForWorkers();
-      long processId = client.getClusterStatus().workers().getFirst().pid();
-      ProcessHandle worker = ProcessHandle.of(processId).orElseThrow();
-      String sql = "SELECT allocate_mebibytes(id + 1000) FROM range(1)";
-      String jobId =
-          client
-              .submitJob(
-                  new JobRequest(
-                      sql,
-                      Map.of(),
-                      null,
-                      Map.of(),
-                      Map.of(),
-                      List.of(Uris.convertToUri(jar)),
-                      null))
-              .jobId();
+            "--worker-memory=256m");
+  }
 
-      ErrorCode code = null;
-      while (code == null && worker.isAlive()) {
-        code = client.waitForJob(jobId, Duration.ofMillis(100)).errorCode();
-      }
+  @AfterAll
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
 
-      assertThat(worker.isAlive()).isTrue();
-      assertThat(code).isEqualTo(ErrorCode.OUT_OF_MEMORY);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "array",
+        "nested_arrays",
+        "small_arrays",
+        "large_arrays",
+        "list",
+        "map",
+        "builder",
+        "output_stream",
+        "repeat",
+        "stream",
+        "caught",
+        "medium_arrays"
+      })
+  void aFunctionThatExhaustsTheHeapFailsOnlyItsJob(String method) throws Exception {
+    assertThat(runAllocation(method, 20)).isNull();
+    assertThat(runAllocation(method, 1000)).isEqualTo(ErrorCode.OUT_OF_MEMORY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"garbage, 1000", "soft_cache, 1000", "small_arrays, 70"})
+  void aFunctionWhoseLiveDataFitsSucceeds(String method, int mebibytes) throws Exception {
+    assertThat(runAllocation(method, mebibytes)).isNull();
+  }
+
+  /** Returns the job's error code, and requires that the worker survives. */
+  private @Nullable ErrorCode runAllocation(String method, int mebibytes) throws Exception {
+    JobService client = cluster.createClient();
+    cluster.waitForWorkers();
+    long processId = client.getClusterStatus().workers().getFirst().pid();
+    ProcessHandle worker = ProcessHandle.of(processId).orElseThrow();
+    String sql = "SELECT allocate('%s', id + %d) FROM range(1)".formatted(method, mebibytes);
+    JobStatus status =
+        client.submitJob(
+            new JobRequest(
+                sql, Map.of(), null, Map.of(), Map.of(), List.of(Uris.convertToUri(jar)), null));
+    while (!status.state().isTerminal() && worker.isAlive()) {
+      status = client.waitForJob(status.jobId(), Duration.ofMillis(100));
     }
+    if (!worker.isAlive()) {
+      client.cancelJob(status.jobId());
+      fail("The worker died");
+    }
+    return status.errorCode();
   }
 }

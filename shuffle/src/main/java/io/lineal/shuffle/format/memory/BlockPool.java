@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.memory;
 
+import io.lineal.core.Heap;
 import io.lineal.core.BufferPool;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
@@ -23,7 +24,7 @@ public final class BlockPool {
   }
 
   public synchronized void returnSortArrays(SortArrays arrays) {
-    freeSortArrays.push(new SoftReference<>(arrays));
+    freeSortArrays.push(Heap.createSoftReference(arrays));
   }
 
   /** Returns a block with arbitrary content. */

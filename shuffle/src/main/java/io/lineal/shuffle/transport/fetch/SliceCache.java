@@ -1,5 +1,6 @@
 package io.lineal.shuffle.transport.fetch;
 
+import io.lineal.core.Heap;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
@@ -27,7 +28,7 @@ final class SliceCache implements AutoCloseable {
 
   SliceCache(BlockPool pool, MemoryBudget budget) {
     this.budget = budget;
-    content = new SoftReference<>(new Content(new BlockArena(pool), new PrefetchedSegments<>()));
+    content = Heap.createSoftReference(new Content(new BlockArena(pool), new PrefetchedSegments<>()));
   }
 
   boolean isOpen() {

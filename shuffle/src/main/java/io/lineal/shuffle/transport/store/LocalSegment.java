@@ -1,5 +1,6 @@
 package io.lineal.shuffle.transport.store;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.task.MemoryBudget;
@@ -50,7 +51,7 @@ public final class LocalSegment {
     this.file = file;
     this.byteCount = byteCount;
     readAhead = new ReadAhead(byteCount, System::nanoTime);
-    cachedIndex = new SoftReference<>(index);
+    cachedIndex = Heap.createSoftReference(index);
   }
 
   public BatchId getId() {
@@ -93,7 +94,7 @@ public final class LocalSegment {
     SegmentIndex index = cachedIndex.get();
     if (index == null) {
       index = SegmentIndex.readIndex(source, id);
-      cachedIndex = new SoftReference<>(index);
+      cachedIndex = Heap.createSoftReference(index);
     }
     return index;
   }
