@@ -53,7 +53,7 @@ public final class Coordinator implements AutoCloseable {
             UUID.randomUUID().toString(),
             config.standalone() ? store : MountedStore.guardDirectory(store, config.stateUri()),
             new StateLayout(config.stateUri()),
-            SchedulerConfig.DEFAULT,
+            SchedulerConfig.DEFAULT.withStateUri(config.stateUri()),
             new CoordinatorMetrics(),
             false);
     try {

@@ -4,56 +4,104 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps space free on every file system, because it may hold the job log. A job that filled it
- * could not log its end, which must precede the deletion of its files.
+ * Keeps space free on the file system of the job log. A job that filled it could not log its end,
+ * which must precede the deletion of its files.
  */
 public final class DiskSpace {
   public static final long RESERVED_BYTES = 32L << 20;
 
-  private static final String NO_SPACE = "No space left on device";
+  /** An empty file system already uses about this part of its size for metadata. */
+  private static final int METADATA_DIVISOR = 50;
+
+  private static final class ReserveException extends IOException {
+    ReserveException(long minFreeBytes) {
+      super(
+          "No space left on device: the file system has less than %d MiB free; add space or delete files"
+              .formatted(minFreeBytes >> 20));
+    }
+  }
+
+  private static volatile @Nullable File stateDirectory;
 
   private DiskSpace() {}
 
+  /** Sets the directory of the job log for this process; null if the log is not in files. */
+  public static void setStateDirectory(@Nullable File directory) {
+    stateDirectory = directory;
+  }
+
   /** Throws if the file system of {@code directory} has less than {@code minFreeBytes} free. */
   public static void checkFreeSpace(File directory, long minFreeBytes) throws IOException {
+    if (hasLessFreeSpace(directory, minFreeBytes)) {
+      throw new ReserveException(minFreeBytes);
+    }
+  }
+
+  private static boolean hasLessFreeSpace(File directory, long byteCount) {
     // A total size of 0 means that the file system does not report its sizes.
-    if (minFreeBytes > 0
-        && directory.getUsableSpace() < minFreeBytes
-        && directory.getTotalSpace() > 0) {
-      throw new IOException(
-          "%s: the file system has less than %d MiB free; add space or delete files"
-              .formatted(NO_SPACE, minFreeBytes >> 20));
+    return byteCount > 0 && directory.getUsableSpace() < byteCount && directory.getTotalSpace() > 0;
+  }
+
+  /** Throws if appending {@code byteCount} bytes to a worker's file would use the log's reserve. */
+  public static void checkTemporaryWrite(Path file, long byteCount) throws IOException {
+    File state = stateDirectory;
+    if (state != null) {
+      checkReserve(file.resolveSibling(".").toFile(), state, byteCount);
     }
   }
 
   /**
-   * Throws if appending {@code byteCount} bytes to a worker's file would use the reserved space,
-   * which is at most half of a small file system.
+   * Compares sizes, because subvolumes and overlays share a disk under different device numbers. A
+   * state that this process cannot see may be on the same disk.
    */
-  public static void checkTemporaryWrite(Path file, long byteCount) throws IOException {
-    checkReserve(file.resolveSibling(".").toFile(), byteCount);
+  static void checkReserve(File directory, File state, long byteCount) throws IOException {
+    long minFreeBytes = getReservedBytes(directory) + byteCount;
+    if (hasLessFreeSpace(directory, minFreeBytes)
+        && (state.getTotalSpace() == 0
+            || (state.getTotalSpace() == directory.getTotalSpace()
+                && state.getUsableSpace() < minFreeBytes))) {
+      throw new ReserveException(minFreeBytes);
+    }
   }
 
-  static void checkReserve(File directory, long byteCount) throws IOException {
-    checkFreeSpace(directory, Math.min(RESERVED_BYTES, directory.getTotalSpace() / 2) + byteCount);
+  private static long getReservedBytes(File directory) {
+    return Math.min(RESERVED_BYTES, directory.getTotalSpace() / 2);
+  }
+
+  /** Returns whether deleting files outside {@code directory} could free no space for it. */
+  public static boolean isSoleUser(File directory) {
+    long totalBytes = directory.getTotalSpace();
+    long usedBytes = totalBytes - directory.getFreeSpace();
+    try (Stream<Path> paths = Files.walk(directory.toPath())) {
+      long ownBytes = paths.map(Path::toFile).filter(File::isFile).mapToLong(File::length).sum();
+      return usedBytes - ownBytes < totalBytes / METADATA_DIVISOR;
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
   }
 
   /** Returns the failure of a batch that cannot write to its worker's disk. */
   public static LinealException createWriteFailure(Path path, IOException cause) {
-    String reason = String.valueOf(cause.getMessage());
+    return createWriteFailure(path, path.resolveSibling(".").toFile(), cause);
+  }
+
+  /** The JDK reports no error number, so the free space tells a full disk from other causes. */
+  static LinealException createWriteFailure(Path path, File directory, IOException cause) {
     String message = "Cannot write %s: %s. ".formatted(path, cause);
-    if (reason.contains(NO_SPACE) || reason.contains("quota exceeded")) {
-      return new LinealException(
-          ErrorCode.DISK_FULL, message + "Add space to the worker's data directory", cause);
-    }
-    if (reason.contains("Too many open files")) {
-      return new LinealException(
-          ErrorCode.TOO_MANY_OPEN_FILES, message + "Raise the worker's limit of open files", cause);
-    }
-    return new LinealException(
-        ErrorCode.DISK_FAILED, message + "Check the worker's data directory", cause);
+    return cause instanceof ReserveException
+            || hasLessFreeSpace(directory, getReservedBytes(directory))
+        ? new LinealException(
+            ErrorCode.DISK_FULL, message + "Add space to the worker's data directory", cause)
+        : new LinealException(
+            ErrorCode.DISK_WRITE_FAILED,
+            message + "Check the worker's data directory, its quota and its limit of open files",
+            cause);
   }
 }

@@ -1,5 +1,9 @@
 package io.lineal.core;
 
+import io.lineal.core.error.LinealException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -11,25 +15,44 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskSpaceTest {
-  @ParameterizedTest
-  @CsvSource({"1000, 33, false", "1000, 32, true", "8, 5, false", "8, 4, true", "0, 0, false"})
-  void refusesAWriteThatWouldUseTheReserve(
-      long totalMebibytes, long freeMebibytes, boolean refused) {
-    File directory =
-        new File("data") {
-          @Override
-          public long getTotalSpace() {
-            return totalMebibytes << 20;
-          }
+  private static File createDisk(Path directory, long totalMebibytes, long freeMebibytes) {
+    return new File(directory.toString()) {
+      @Override
+      public long getTotalSpace() {
+        return totalMebibytes << 20;
+      }
 
-          @Override
-          public long getUsableSpace() {
-            return freeMebibytes << 20;
-          }
-        };
+      @Override
+      public long getFreeSpace() {
+        return freeMebibytes << 20;
+      }
+
+      @Override
+      public long getUsableSpace() {
+        return getFreeSpace();
+      }
+    };
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1000, 33, 1000, 33, false",
+    "1000, 32, 1000, 32, true",
+    "8, 5, 8, 5, false",
+    "8, 4, 8, 4, true",
+    "0, 0, 0, 0, false",
+    "1000, 2, 2000, 2, false",
+    "1000, 2, 1000, 500, false",
+    "1000, 2, 0, 0, true"
+  })
+  void refusesOnlyAWriteThatMayUseTheReserveOfTheLog(
+      long dataTotal, long dataFree, long stateTotal, long stateFree, boolean refused) {
+    File directory = createDisk(Path.of("data"), dataTotal, dataFree);
+    File state = createDisk(Path.of("state"), stateTotal, stateFree);
 
     IOException failure =
-        catchThrowableOfType(IOException.class, () -> DiskSpace.checkReserve(directory, 1 << 20));
+        catchThrowableOfType(
+            IOException.class, () -> DiskSpace.checkReserve(directory, state, 1 << 20));
 
     assertThat(
             failure == null
@@ -40,14 +63,28 @@ class DiskSpaceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "No space left on device, DISK_FULL",
-    "Disk quota exceeded, DISK_FULL",
-    "Too many open files, TOO_MANY_OPEN_FILES",
-    "Too many levels of symbolic links, DISK_FAILED",
-    "Input/output error, DISK_FAILED"
+    "1000, 0, Kein Speicherplatz, DISK_FULL",
+    "1000, 500, Too many open files, DISK_WRITE_FAILED",
+    "0, 0, Too many levels of symbolic links, DISK_WRITE_FAILED",
+    "1000, 500, Input/output error, DISK_WRITE_FAILED"
   })
-  void namesTheCauseOfAFailedWrite(String reason, ErrorCode expectedCode) {
-    assertThat(DiskSpace.createWriteFailure(Path.of("data"), new IOException(reason)).getCode())
-        .isEqualTo(expectedCode);
+  void namesTheCauseOfAFailedWrite(
+      long totalMebibytes, long freeMebibytes, String reason, ErrorCode expectedCode) {
+    Path path = Path.of("data");
+    File disk = createDisk(path, totalMebibytes, freeMebibytes);
+
+    assertThat(DiskSpace.createWriteFailure(path, disk, new IOException(reason)))
+        .hasMessageContaining(reason)
+        .returns(expectedCode, LinealException::getCode);
+  }
+
+  @Test
+  void aDirectoryIsTheSoleUserOnlyOfADiskWithoutOtherFiles(@TempDir Path directory)
+      throws IOException {
+    Files.write(directory.resolve("segment"), new byte[4 << 20]);
+
+    assertThat(DiskSpace.isSoleUser(createDisk(directory, 4, 0))).isTrue();
+    assertThat(DiskSpace.isSoleUser(createDisk(directory, 5, 0))).isFalse();
+    assertThat(DiskSpace.isSoleUser(createDisk(directory, 0, 0))).isFalse();
   }
 }

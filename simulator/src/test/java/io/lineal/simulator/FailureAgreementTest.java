@@ -41,15 +41,18 @@ class FailureAgreementTest {
 
   @ParameterizedTest
   @CsvSource({
-    "never, false, 20000, RUNNING",
-    "never, false, 120000, FAILED",
-    "never, true, 120000, FAILED",
-    "auto, true, 120000, RUNNING",
-    "auto, false, 20000, RUNNING",
-    "auto, false, 120000, FAILED"
+    "DISK_FULL, never, false, 600000, RUNNING",
+    "DISK_FULL, never, true, 600000, RUNNING",
+    "DISK_FULL, auto, false, 600000, RUNNING",
+    "DISK_FULL, auto, true, 600000, RUNNING",
+    "DISK_WRITE_FAILED, never, true, 600000, RUNNING",
+    "DISK_WRITE_FAILED, auto, false, 600000, RUNNING",
+    "DISK_TOO_SMALL, never, false, 20000, RUNNING",
+    "DISK_TOO_SMALL, never, false, 120000, FAILED",
+    "DISK_TOO_SMALL, never, true, 120000, FAILED"
   })
   void fullDisksFailAJobOnlyIfNothingCanFreeThem(
-      String checkpoint, boolean hasSegments, long fullMillis, JobState expected) {
+      ErrorCode code, String checkpoint, boolean hasSegments, long fullMillis, JobState expected) {
     ManualCluster cluster = new ManualCluster(2);
     PlanBuilder plan = new PlanBuilder(1).setSetting("checkpoint", checkpoint);
     plan.addStage(DETERMINISTIC);
@@ -61,13 +64,19 @@ class FailureAgreementTest {
 
     for (long millis = 0; millis < fullMillis; millis += 1000) {
       List.copyOf(cluster.assignments)
-          .forEach(batch -> cluster.reportFailure(batch, ErrorCode.DISK_FULL));
+          .forEach(batch -> cluster.reportFailure(batch, code));
       cluster.advanceTime(1000);
     }
 
     assertThat(cluster.getStatus().state()).isEqualTo(expected);
     assertThat(cluster.getStatus().errorCode())
-        .isEqualTo(expected == JobState.FAILED ? ErrorCode.DISK_FULL : null);
+        .isEqualTo(expected == JobState.FAILED ? code : null);
+    if (expected == JobState.RUNNING) {
+      cluster.advanceTime(10_000);
+      cluster.completeBatches(_ -> true);
+      cluster.completeCommit();
+      assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
+    }
   }
 
   @Test

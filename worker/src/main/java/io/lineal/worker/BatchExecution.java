@@ -1,5 +1,7 @@
 package io.lineal.worker;
 
+import io.lineal.core.DiskSpace;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -54,6 +56,7 @@ final class BatchExecution {
   private final CoordinatorMessage.RunBatch command;
   private final StageState stage;
   private final MountCheck mountCheck;
+  private final Settings.CheckpointMode checkpointMode;
   private final JobExchange exchange;
   private final WorkerResources resources;
   private final BatchInputs inputs;
@@ -86,6 +89,7 @@ final class BatchExecution {
             resources.memory().getFetchBudget());
     inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
     mountCheck = job.getMountCheck();
+    checkpointMode = job.getPlan().settings().getValue(Settings.CHECKPOINT);
     stage = job.acquireStage(command.batch().stage());
   }
 
@@ -297,6 +301,11 @@ final class BatchExecution {
           case OutOfMemoryError _ -> ErrorCode.OUT_OF_MEMORY;
           default -> ErrorCode.INTERNAL;
         };
+    if (code == ErrorCode.DISK_FULL
+        && checkpointMode == Settings.CheckpointMode.NEVER
+        && DiskSpace.isSoleUser(resources.directory().getPath().toFile())) {
+      code = ErrorCode.DISK_TOO_SMALL;
+    }
     if (code == ErrorCode.INTERNAL || code == ErrorCode.OUT_OF_MEMORY) {
       LOG.log(Level.ERROR, "Batch failed: " + getId(), failure);
     }

@@ -1,5 +1,7 @@
 package io.lineal.worker;
 
+import io.lineal.core.DiskSpace;
+import io.lineal.storage.Uris;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
@@ -68,6 +70,9 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
   @Override
   public synchronized void onMessage(CoordinatorMessage message) {
     if (message instanceof CoordinatorMessage.Registered registered && !timer.isShutdown()) {
+      String stateUri = registered.stateUri();
+      DiskSpace.setStateDirectory(
+          stateUri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(stateUri).toFile() : null);
       timerTask.cancel(false);
       long intervalMillis = registered.heartbeatIntervalMillis();
       timerTask =

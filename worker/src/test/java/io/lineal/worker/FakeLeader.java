@@ -39,7 +39,7 @@ final class FakeLeader implements AutoCloseable {
   WorkerMessage.Register becomeLeader(long newEpoch) throws InterruptedException {
     epoch.complete(newEpoch);
     WorkerMessage.Register registration = receiveMessage(WorkerMessage.Register.class);
-    sendMessage(new CoordinatorMessage.Registered(newEpoch, 50));
+    sendMessage(new CoordinatorMessage.Registered(newEpoch, 50, ""));
     return registration;
   }
 

@@ -40,7 +40,8 @@ public enum ErrorCode {
   DISK_FAILED(Category.TRANSIENT),
   OUT_OF_MEMORY(Category.TRANSIENT),
   INTERNAL(Category.TRANSIENT),
-  TOO_MANY_OPEN_FILES(Category.TRANSIENT);
+  DISK_WRITE_FAILED(Category.TRANSIENT),
+  DISK_TOO_SMALL(Category.TRANSIENT);
 
   /** Only a TRANSIENT failure of a batch is retried. */
   public enum Category {

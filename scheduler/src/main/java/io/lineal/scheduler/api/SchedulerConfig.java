@@ -17,6 +17,7 @@ import java.util.Set;
  * @param restoresCheckpoints whether a lost worker's checkpoints are restored onto other workers.
  *     False only in a test that shows what direct reads cost
  * @param disabledProtections empty, except in tests
+ * @param stateUri the directory of the job log, for which workers on its disk leave space
  */
 public record SchedulerConfig(
     long heartbeatIntervalMillis,
@@ -28,7 +29,7 @@ public record SchedulerConfig(
     long minSliceBytes,
     long minSkewSplitBytes,
     boolean restoresCheckpoints,
-    Set<Protection> disabledProtections) {
+    Set<Protection> disabledProtections, String stateUri) {
   public static final long TICK_INTERVAL_MILLIS = 50;
 
   /** The encoded size of the ended jobs beyond which the log leaves their reports to history. */
@@ -36,22 +37,26 @@ public record SchedulerConfig(
 
   public static final SchedulerConfig DEFAULT =
       new SchedulerConfig(
-          250, 750, 10_000, 1_000, 3_000, 600_000, 16 << 10, 16 << 20, true, Set.of());
+          250, 750, 10_000, 1_000, 3_000, 600_000, 16 << 10, 16 << 20, true, Set.of(), "");
 
   /** Returns this configuration without some protections, for tests. */
   public SchedulerConfig disableProtections(Set<Protection> protections) {
-    return copyWith(minSliceBytes, restoresCheckpoints, protections);
+    return copyWith(minSliceBytes, restoresCheckpoints, protections, stateUri);
   }
 
   public SchedulerConfig withMinSliceBytes(long bytes) {
-    return copyWith(bytes, restoresCheckpoints, disabledProtections);
+    return copyWith(bytes, restoresCheckpoints, disabledProtections, stateUri);
   }
 
   public SchedulerConfig disableRestores() {
-    return copyWith(minSliceBytes, false, disabledProtections);
+    return copyWith(minSliceBytes, false, disabledProtections, stateUri);
   }
 
-  private SchedulerConfig copyWith(long sliceBytes, boolean restores, Set<Protection> protections) {
+  public SchedulerConfig withStateUri(String uri) {
+    return copyWith(minSliceBytes, restoresCheckpoints, disabledProtections, uri);
+  }
+
+  private SchedulerConfig copyWith(long sliceBytes, boolean restores, Set<Protection> protections, String uri) {
     return new SchedulerConfig(
         heartbeatIntervalMillis,
         reactionMillis,
@@ -62,7 +67,7 @@ public record SchedulerConfig(
         sliceBytes,
         minSkewSplitBytes,
         restores,
-        Set.copyOf(protections));
+        Set.copyOf(protections), uri);
   }
 
   public boolean isEnabled(Protection protection) {

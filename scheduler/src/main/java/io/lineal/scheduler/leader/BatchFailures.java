@@ -119,8 +119,10 @@ final class BatchFailures {
     }
     run.recordFailureTime(code, timers.getNowMillis());
     switch (code) {
-      case DISK_FULL -> handleFullDisk(run, worker, batch.tasks(), description);
-      case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE, TOO_MANY_OPEN_FILES -> {}
+      // An exceeded quota is a write failure, which moving segments also ends.
+      case DISK_FULL, DISK_WRITE_FAILED -> replicas.markDiskFull(worker);
+      case DISK_TOO_SMALL -> handleSmallDisk(run, worker, batch.tasks(), description);
+      case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE -> {}
       default -> {
         if (transientFailure) {
           countFailure(run, batch.tasks(), code, description);
@@ -129,30 +131,26 @@ final class BatchFailures {
     }
   }
 
-  /** Waits for space as long as a checkpoint or the end of another job can free some. */
-  private void handleFullDisk(StageRun run, Worker worker, TaskRange tasks, String description) {
+  /**
+   * Fails the job only if no space can return: the disks hold nothing but the workers' files, no
+   * segment may move to the store, and no other job can end.
+   */
+  private void handleSmallDisk(StageRun run, Worker worker, TaskRange tasks, String description) {
     replicas.markDiskFull(worker);
-    if (hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL)
-        && run.failures.hasQuorum(tasks, ErrorCode.DISK_FULL)
-        && jobs.getJobs().stream().allMatch(this::isBlockedByFullDisks)) {
+    if (hasDiskTimeoutExpired(run, ErrorCode.DISK_TOO_SMALL)
+        && run.failures.hasQuorum(tasks, ErrorCode.DISK_TOO_SMALL)
+        && jobs.getJobs().stream().allMatch(this::isBlockedBySmallDisks)) {
       lifecycle.stopJob(
           run.job,
-          ErrorCode.DISK_FULL,
-          "The workers' disks have been full for %d s, and %s; the last time, %s"
-              .formatted(
-                  DISK_TIMEOUT_MILLIS / 1000,
-                  run.job.checkpointMode == Settings.CheckpointMode.NEVER
-                      ? "checkpoint=never keeps segments from moving to the store"
-                      : "the job has no segment to move to the store",
-                  description));
+          ErrorCode.DISK_TOO_SMALL,
+          "The workers' own files fill their disks, and checkpoint=never keeps segments from moving to the store; the last time, "
+              + description);
     }
   }
 
-  /** Returns whether {@code job} waits for disk space and can move no segment to the store. */
-  private boolean isBlockedByFullDisks(JobRun job) {
-    return job.getRuns().stream().anyMatch(run -> hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL))
-        && (job.checkpointMode == Settings.CheckpointMode.NEVER
-            || job.getRuns().stream().allMatch(run -> run.attempt.getSegments().isEmpty()));
+  private boolean isBlockedBySmallDisks(JobRun job) {
+    return job.getRuns().stream()
+        .anyMatch(run -> hasDiskTimeoutExpired(run, ErrorCode.DISK_TOO_SMALL));
   }
 
   private boolean hasDiskTimeoutExpired(StageRun run, ErrorCode code) {
