@@ -81,7 +81,7 @@ public final class DiskSpace {
     long usedBytes = totalBytes - directory.getFreeSpace();
     try (Stream<Path> paths = Files.walk(directory.toPath())) {
       long ownBytes = paths.map(Path::toFile).filter(File::isFile).mapToLong(File::length).sum();
-      return usedBytes - ownBytes < totalBytes / METADATA_DIVISOR;
+      return totalBytes > 0 && usedBytes - ownBytes < totalBytes / METADATA_DIVISOR;
     } catch (IOException | UncheckedIOException _) {
       return false;
     }

@@ -1,5 +1,7 @@
 package io.lineal.shuffle;
 
+import io.lineal.shuffle.transport.store.MemoryCopies;
+import io.lineal.core.task.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -259,7 +261,7 @@ class ShuffleFailureTest {
     Files.createFile(node.segments.getDirectory());
     assertThatThrownBy(() -> checkRows(node, ALL_COLUMNS))
         .isInstanceOfSatisfying(
-            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FAILED));
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
     assertThat(node.failures).isEmpty();
   }
 
@@ -281,6 +283,27 @@ class ShuffleFailureTest {
     firstReaders.forEach(ShuffleNode::close);
     checkBroadcast(reader);
     assertThat(reader.failures).isEmpty();
+  }
+
+  @Test
+  void copiesASegmentFromMemoryOnceItsFileIsDamaged() throws IOException {
+    LocalSegment segment = segments.getFirst();
+    MemoryCopies copies = new MemoryCopies(new MemoryBudget(1 << 30));
+    copies.recordDamage(segment.getId().stage());
+    copies.copyIfNeeded(segment);
+    Damage.TRUNCATE.damageFile(segment.getFile());
+
+    SegmentCopier.copySegments(
+        reader.environment.client(),
+        reader.segments,
+        writer.address,
+        List.of(segment.getId()),
+        null,
+        () -> Duration.ofMinutes(1));
+    assertThat(reader.segments.findSegment(segment.getId())).isNotNull();
+
+    checkpointSegments(null);
+    assertThat(checkRows(fixture.startNode(), ALL_COLUMNS)).isEqualTo(3);
   }
 
   @Test

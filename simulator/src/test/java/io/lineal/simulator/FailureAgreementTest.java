@@ -80,9 +80,6 @@ class FailureAgreementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A job is isolated only after its first batches have killed workers",
-      withExceptions = AssertionError.class)
   void aJobThatKillsWorkersCostsAnotherJobNoRollback() {
     for (int seed = 0; seed < 60; seed++) {
       Simulation simulation = new Simulation(seed, 3, 2, RemovedProtection.NONE, true);
@@ -90,11 +87,12 @@ class FailureAgreementTest {
           simulation.submitJob(PlanBuilder.createAttributionJob(96).buildPlan());
       simulation.getLoop().runFor(50L * seed);
 
-      PlanBuilder plan = new PlanBuilder(48);
+      PlanBuilder plan = new PlanBuilder(48).addJar();
       plan.addStage(DETERMINISTIC).writeTable("fatal", 0);
       simulation.submitJob(plan.buildPlan()).setFatalBatches(_ -> true);
 
-      assertThat(awaitStatus(simulation, client).rollbackCount()).as("seed %d", seed).isZero();
+      JobStatus status = awaitStatus(simulation, client);
+      assertThat(status.rollbackCount()).as("seed %d: %s", seed, status.timeline()).isZero();
     }
   }
 

@@ -145,7 +145,7 @@ final class BatchExecution {
   void prefetchInputs() {
     try {
       inputs.prefetchInputs();
-    } catch (LinealException e) {
+    } catch (RuntimeException e) {
       LOG.log(Level.DEBUG, "The batch will report this failure when it opens the input", e);
     }
   }

@@ -1,5 +1,7 @@
 package io.lineal.worker;
 
+import io.lineal.core.task.DelayedTasks;
+import java.time.Duration;
 import io.lineal.functions.user.UserFunction;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * engine's own code is never interrupted, because that closes file channels.
  */
 final class UserCodeWatchdog {
-  private static final long POLL_MILLIS = 500;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int ABANDON_POLL_COUNT = 6;
   private static final int MAX_INTERRUPT_COUNT = 6;
   private static final String USER_CODE_PREFIX = UserFunction.class.getPackageName() + ".";
@@ -52,8 +54,7 @@ final class UserCodeWatchdog {
   }
 
   private void schedulePoll() {
-    CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS)
-        .execute(
+    DelayedTasks.scheduleTask(POLL_INTERVAL,
             () -> {
               Runnable listener = pollThread();
               if (listener != null) {

@@ -1,5 +1,9 @@
 package io.lineal.worker;
 
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ForkJoinPool;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +13,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class UserCodeWatchdogTest {
+  private final Semaphore commonPoolPermits = new Semaphore(0);
+
+  /** A user function's parallel stream can occupy every thread of the common pool. */
+  @BeforeEach
+  void blockCommonPool() {
+    for (int index = 0; index < 2 * ForkJoinPool.getCommonPoolParallelism() + 2; index++) {
+      ForkJoinPool.commonPool().execute(commonPoolPermits::acquireUninterruptibly);
+    }
+  }
+
+  @AfterEach
+  void releaseCommonPool() {
+    commonPoolPermits.release(Integer.MAX_VALUE);
+  }
+
   @Test
   void releasesTheSlotButInterruptsOnlyOnceTheJobHasEnded() throws Exception {
     AtomicBoolean jobEnded = new AtomicBoolean();

@@ -27,23 +27,41 @@ public final class CrashIsolation {
   private final WorkerPool workers;
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
+  private final ExposedSegments exposed;
+  private final UserCodeTrials trials;
   private final Map<Worker, JobRun> reservations = new HashMap<>();
 
-  public CrashIsolation(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
+  public CrashIsolation(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas, UserCodeTrials trials) {
+    this.trials = trials;
     this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
     this.replicas = replicas;
+    exposed = new ExposedSegments(jobs, replicas);
   }
 
   /** Returns the workers that may run a batch of {@code run} that starts at {@code taskIndex}. */
   public Predicate<Worker> createWorkerFilter(StageRun run, int taskIndex) {
-    Predicate<Worker> filter = run.createWorkerFilter(taskIndex);
-    if (needsIsolation(run, taskIndex)) {
-      return filter.and(
-          worker -> run.job.equals(reservations.get(worker)) && isReady(worker, run.job));
-    }
-    return filter.and(worker -> run.job.equals(reservations.getOrDefault(worker, run.job)));
+    Predicate<Worker> permitted =
+        needsIsolation(run, taskIndex)
+            ? worker -> run.job.equals(reservations.get(worker)) && isReady(worker, run.job)
+            : trials
+                .createWorkerFilter(run)
+                .and(worker -> run.job.equals(reservations.getOrDefault(worker, run.job)));
+    return run.createWorkerFilter(taskIndex)
+        .and(permitted.or(worker -> isAwaitedRepair(run, worker)));
+  }
+
+  /**
+   * A reservation waits for the worker's batches of other jobs, and those may wait for a repair. If
+   * every worker is reserved, that repair can run nowhere else.
+   */
+  private boolean isAwaitedRepair(StageRun run, Worker worker) {
+    return run.attempt.isSealed()
+        && !run.job.equals(reservations.getOrDefault(worker, run.job))
+        && worker.getExecutions().values().stream()
+            .anyMatch(execution -> execution.getBatch().stage().jobId().equals(run.job.getId()))
+        && workers.findLeastLoadedWorker(other -> !reservations.containsKey(other)) == null;
   }
 
   private boolean needsIsolation(StageRun run, int taskIndex) {
@@ -52,10 +70,7 @@ public final class CrashIsolation {
 
   /** Returns whether the worker's crash would cause no other job a retry or a rollback. */
   private boolean isReady(Worker worker, JobRun job) {
-    return countOtherExecutions(worker, job) == 0
-        && replicas.getPendingUploads(worker).stream()
-            .map(jobs::getHeldRun)
-            .allMatch(run -> run.job.equals(job) || run.isRecomputable());
+    return countOtherExecutions(worker, job) == 0 && exposed.countSegments(worker, job) == 0;
   }
 
   private static long countOtherExecutions(Worker worker, JobRun job) {

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.scheduler.dispatch.UserCodeTrials;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -45,6 +46,7 @@ final class BatchAcceptance {
   private final CopySpeeds copySpeeds;
   private final JobLifecycle lifecycle;
   private final Rollbacks rollbacks;
+  private final UserCodeTrials trials;
 
   BatchAcceptance(
       SchedulerConfig config,
@@ -57,7 +59,8 @@ final class BatchAcceptance {
       ReplicaReports reports,
       CopySpeeds copySpeeds,
       JobLifecycle lifecycle,
-      Rollbacks rollbacks) {
+      Rollbacks rollbacks,
+ UserCodeTrials trials) {
     this.config = config;
     this.outbox = outbox;
     this.timers = timers;
@@ -69,6 +72,7 @@ final class BatchAcceptance {
     this.copySpeeds = copySpeeds;
     this.lifecycle = lifecycle;
     this.rollbacks = rollbacks;
+    this.trials = trials;
   }
 
   /** Handles the first terminal report of a running execution. */
@@ -92,9 +96,10 @@ final class BatchAcceptance {
   private void acceptOrCopyBatch(
       StageRun run, Execution execution, WorkerMessage.BatchSucceeded report) {
     copySpeeds.addScannedBytes(report.metrics().scanBytes());
-    if (CheckpointScopes.isRequiredBeforeAcceptance(run)) {
+    boolean besideTrial = trials.requiresCopy(run, execution.getWorker());
+    if (besideTrial || CheckpointScopes.isRequiredBeforeAcceptance(run)) {
       workers.holdReport(execution, report);
-      replicas.addHeldBatch(execution, true);
+      replicas.addHeldBatch(execution, !besideTrial);
     } else {
       acceptBatch(run, execution, report);
     }

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.scheduler.dispatch.UserCodeTrials;
 import io.lineal.client.JobStatus;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
@@ -61,6 +62,7 @@ public final class Leader {
   private final JobLifecycle lifecycle;
   private final Commits commits;
   private final JobReconciler jobReconciler;
+  private final UserCodeTrials trials;
   private final CrashIsolation isolation;
   private final SlotWaits slotWaits;
   private final Dispatcher dispatcher;
@@ -105,7 +107,8 @@ public final class Leader {
     commits = new Commits(config, timers, ids, jobs, replicas, lifecycle);
     jobReconciler =
         new JobReconciler(config, timers, workers, jobs, replicas, lifecycle, rollbacks, commits);
-    isolation = new CrashIsolation(timers, workers, jobs, replicas);
+    trials = new UserCodeTrials(timers, workers, jobs, replicas);
+    isolation = new CrashIsolation(timers, workers, jobs, replicas, trials);
     slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
     dispatcher = new Dispatcher(ids, timers, workers, detector, jobs, replicas, isolation);
     speculator = new Speculator(timers, workers, detector, replicas, copySpeeds, dispatcher);
@@ -148,7 +151,8 @@ public final class Leader {
             reports,
             copySpeeds,
             lifecycle,
-            rollbacks);
+            rollbacks,
+            trials);
     failures =
         new BatchFailures(
             timers, workers, jobs, replicas, reports, slowSources, lifecycle, membership, backoffs);
@@ -190,6 +194,7 @@ public final class Leader {
       case Event.HistoryWriteFinished finished -> retention.handleFinishedWrite(finished);
     }
     reconcileState();
+    trials.updateTrials();
     dispatcher.dispatchBatches();
   }
 

@@ -117,6 +117,7 @@ public final class PlanBuilder {
   private final int partitionCount;
   private final List<Stage> stages = new ArrayList<>();
   private final Map<String, String> settings = new HashMap<>();
+  private List<String> jarUris = List.of();
   private final Set<Integer> mislabelledStageIds = new HashSet<>();
   private final Set<Integer> skewedStageIds = new HashSet<>();
 
@@ -150,6 +151,12 @@ public final class PlanBuilder {
     return stages.get(stageId - 1);
   }
 
+  /** Makes the job one whose stages may call user functions. */
+  public PlanBuilder addJar() {
+    jarUris = List.of("functions.jar");
+    return this;
+  }
+
   public PlanBuilder setSetting(String name, String value) {
     settings.put(name, value);
     return this;
@@ -169,7 +176,7 @@ public final class PlanBuilder {
             stages.stream().map(Stage::buildStage).toList(),
             Settings.parse(settings),
             0,
-            List.of()),
+            jarUris),
         Set.copyOf(mislabelledStageIds),
         Set.copyOf(skewedStageIds));
   }

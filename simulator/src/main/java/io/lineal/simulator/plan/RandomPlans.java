@@ -23,6 +23,9 @@ public final class RandomPlans {
     builder.setSetting(
         "checkpoint.target", List.of("peer", "store", "auto").get(random.nextInt(3)));
     int shuffleCount = random.nextInt(1, 6);
+    if (shuffleCount % 2 == 0) {
+      builder.addJar();
+    }
     BitSet unreadIds = new BitSet();
     for (int stageId = 1; stageId <= shuffleCount; stageId++) {
       PlanBuilder.Stage stage =

@@ -1,5 +1,6 @@
 package io.lineal.storage.file;
 
+import io.lineal.core.task.DelayedTasks;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -38,8 +39,7 @@ public final class Deletions {
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot delete " + path + ": " + e);
       if (retryDelay.compareTo(MAX_RETRY_DELAY) <= 0) {
-        CompletableFuture.delayedExecutor(retryDelay.toMillis(), TimeUnit.MILLISECONDS)
-            .execute(() -> deleteWithRetries(path, deleter, retryDelay.multipliedBy(2)));
+        DelayedTasks.scheduleTask(retryDelay, () -> deleteWithRetries(path, deleter, retryDelay.multipliedBy(2)));
       }
     }
   }

@@ -179,10 +179,15 @@ public final class ShuffleServer implements Closeable {
       connection.getOutput().writeByte(ResponseTag.SEGMENT_DAMAGED);
       return;
     }
-    try (SegmentFile file = segment.openFile()) {
+    LocalSegment.MemoryCopy copy = segment.findMemoryCopy();
+    try (SegmentFile file = copy == null ? segment.openFile() : null) {
       connection.getOutput().writeByte(ResponseTag.FILE);
       connection.getOutput().writeLong(segment.getByteCount());
-      connection.transferFile(file.channel(), 0, segment.getByteCount());
+      if (file != null) {
+        connection.transferFile(file.channel(), 0, segment.getByteCount());
+      } else {
+        connection.getOutput().write(Objects.requireNonNull(copy).bytes());
+      }
     }
   }
 }

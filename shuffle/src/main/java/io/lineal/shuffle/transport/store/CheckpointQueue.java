@@ -1,5 +1,6 @@
 package io.lineal.shuffle.transport.store;
 
+import io.lineal.core.task.DelayedTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -123,9 +124,7 @@ public final class CheckpointQueue {
   private void schedulePoll() {
     if (!pollScheduled && !uploads.isEmpty()) {
       pollScheduled = true;
-      CompletableFuture.delayedExecutor(
-              diskTimeout.toNanos() / POLLS_PER_TIMEOUT, TimeUnit.NANOSECONDS)
-          .execute(() -> pollUploads().forEach(this::reportTimeout));
+      DelayedTasks.scheduleTask(diskTimeout.dividedBy(POLLS_PER_TIMEOUT), () -> pollUploads().forEach(this::reportTimeout));
     }
   }
 

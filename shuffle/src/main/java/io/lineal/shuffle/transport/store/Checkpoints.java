@@ -1,5 +1,6 @@
 package io.lineal.shuffle.transport.store;
 
+import java.util.Objects;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -29,7 +30,7 @@ public final class Checkpoints {
   private static final int READ_BYTES = 2 << 20;
 
   /** Reads in short steps, so that the listener can tell a slow disk from a blocked one. */
-  private record ObservedFile(SegmentFile file, UploadListener listener) implements SegmentBytes {
+  private record ObservedFile(SegmentBytes file, UploadListener listener) implements SegmentBytes {
     @Override
     public void readBytes(long offset, ByteBuffer target) throws IOException {
       for (long position = offset; target.hasRemaining(); position += READ_BYTES) {
@@ -69,9 +70,10 @@ public final class Checkpoints {
    */
   public void writeCheckpoint(LocalSegment segment, UploadListener listener) {
     listener.beforeDiskRead();
-    try (SegmentFile file = segment.openFile();
+    SegmentBytes copy = segment.findMemoryCopy();
+    try (SegmentFile file = copy == null ? segment.openFile() : null;
         Arena arena = Arena.ofShared()) {
-      SegmentBytes source = new ObservedFile(file, listener);
+      SegmentBytes source = new ObservedFile(Objects.requireNonNullElse(copy, file), listener);
       // A mapping would save a copy, but turns a disk fault into an InternalError in the store's
       // client.
       long byteCount = segment.getByteCount();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete segment file on this worker. Thread-safe. */
 public final class LocalSegment {
-  private record MemoryCopy(byte[] bytes, MemoryBudget budget) implements SegmentBytes {
+  public record MemoryCopy(byte[] bytes, MemoryBudget budget) implements SegmentBytes {
     @Override
     public void readBytes(long offset, ByteBuffer target) throws EOFException {
       if (offset < 0 || offset + target.remaining() > bytes.length) {
@@ -76,6 +76,11 @@ public final class LocalSegment {
           "File " + file + " has " + actualByteCount + " bytes, expected " + byteCount);
     }
     return source;
+  }
+
+  /** Returns the verified copy in memory, which outlives damage to the file, or null. */
+  public @Nullable MemoryCopy findMemoryCopy() {
+    return memoryCopy.get();
   }
 
   public void readSlices(SliceReader reader, SliceSink sink) throws IOException {

@@ -1,0 +1,30 @@
+package io.lineal.scheduler.dispatch;
+
+import io.lineal.core.plan.Settings;
+import io.lineal.scheduler.jobs.JobRun;
+import io.lineal.scheduler.jobs.RunningJobs;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.replicas.ReplicaMap;
+import io.lineal.scheduler.workers.Worker;
+
+/** Finds the segments whose loss would be a rollback that a checkpoint can prevent. */
+record ExposedSegments(RunningJobs jobs, ReplicaMap replicas) {
+  static boolean needsCopies(StageRun run) {
+    return run.stage.isShuffle()
+        && !run.isRecomputable()
+        && run.job.checkpointMode != Settings.CheckpointMode.NEVER;
+  }
+
+  /** Counts those that {@code worker} holds for other jobs than {@code job}. */
+  long countSegments(Worker worker, JobRun job) {
+    return replicas.getSegments(worker).stream()
+        .filter(
+            id -> {
+              StageRun run = jobs.getHeldRun(id);
+              return !run.job.equals(job)
+                  && needsCopies(run)
+                  && !run.getHeldSegment(id).checkpointed();
+            })
+        .count();
+  }
+}

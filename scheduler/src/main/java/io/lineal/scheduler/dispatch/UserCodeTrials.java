@@ -1,0 +1,107 @@
+package io.lineal.scheduler.dispatch;
+
+import io.lineal.core.plan.Settings;
+import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.JobRun;
+import io.lineal.scheduler.jobs.RunningJobs;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.replicas.ReplicaMap;
+import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the first batches of a stage that may call user functions on one worker, whose crash would
+ * roll back no other job. A stage is suspected only after a crash, and by then its first wave could
+ * have killed every worker. Other jobs keep using that worker, so a trial waits for no long batch.
+ */
+public final class UserCodeTrials {
+  private record Trial(Worker worker, long endTimeMillis) {}
+
+  /** Bounds the delay by a slow store or a long first batch. */
+  private static final long TIMEOUT_MILLIS = 5000;
+
+  private final Timers timers;
+  private final WorkerPool workers;
+  private final RunningJobs jobs;
+  private final ReplicaMap replicas;
+  private final ExposedSegments exposed;
+
+  /** The stages without an accepted task, also after their timeout. */
+  private final Map<StageRun, Trial> trials = new LinkedHashMap<>();
+
+  public UserCodeTrials(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
+    this.timers = timers;
+    this.workers = workers;
+    this.jobs = jobs;
+    this.replicas = replicas;
+    exposed = new ExposedSegments(jobs, replicas);
+  }
+
+  /** Must precede each assignment of batches. */
+  public void updateTrials() {
+    trials
+        .keySet()
+        .removeIf(run -> !run.equals(jobs.findCurrentRun(run.getId())) || !needsTrial(run));
+    for (JobRun job : jobs.getJobs()) {
+      if (!job.state.getSubmission().plan().jarUris().isEmpty()) {
+        job.runnableStages.forEach(this::startTrialIfNeeded);
+      }
+    }
+    for (StageRun run : trials.keySet()) {
+      Worker worker = findTrialWorker(run);
+      if (worker != null) {
+        replicas.requireIrreplaceableUploads(worker);
+      }
+    }
+  }
+
+  private boolean needsTrial(StageRun run) {
+    return run.attempt.getAcceptedTaskCount() == 0
+        && jobs.getJobs().stream()
+            .filter(job -> !job.equals(run.job))
+            .flatMap(job -> job.getRuns().stream())
+            .anyMatch(ExposedSegments::needsCopies);
+  }
+
+  private void startTrialIfNeeded(StageRun run) {
+    if (trials.containsKey(run)
+        || run.claims.pending.getCount() == 0
+        || !run.claims.getClaims().isEmpty()
+        || !needsTrial(run)) {
+      return;
+    }
+    workers.getWorkers().stream()
+        .filter(run.createWorkerFilter(run.getNextTaskIndex()).and(Worker::isEligible))
+        .min(
+            Comparator.<Worker, Boolean>comparing(worker -> !worker.hasFreeSlot())
+                .thenComparingLong(worker -> exposed.countSegments(worker, run.job)))
+        .ifPresent(
+            worker -> trials.put(run, new Trial(worker, timers.getNowMillis() + TIMEOUT_MILLIS)));
+  }
+
+  private @Nullable Worker findTrialWorker(StageRun run) {
+    Trial trial = trials.get(run);
+    return trial != null && timers.getNowMillis() < trial.endTimeMillis() ? trial.worker() : null;
+  }
+
+  /** Returns the workers that may run a batch of {@code run}. */
+  Predicate<Worker> createWorkerFilter(StageRun run) {
+    Worker trialWorker = findTrialWorker(run);
+    if (trialWorker == null) {
+      return _ -> true;
+    }
+    return exposed.countSegments(trialWorker, run.job) == 0 ? trialWorker::equals : _ -> false;
+  }
+
+  /** Returns whether a batch of {@code run} on {@code worker} is accepted only after its copy. */
+  public boolean requiresCopy(StageRun run, Worker worker) {
+    return ExposedSegments.needsCopies(run)
+        && trials.keySet().stream()
+            .anyMatch(other -> !other.job.equals(run.job) && worker.equals(findTrialWorker(other)));
+  }
+}

@@ -1,0 +1,89 @@
+package io.lineal.simulator;
+
+import io.lineal.core.error.ErrorCode;
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.RANDOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Isolation delays a job only briefly, and stops none. */
+class CrashIsolationTest {
+  private static PlanBuilder createWrite(int taskCount) {
+    PlanBuilder plan = new PlanBuilder(taskCount);
+    plan.addStage(DETERMINISTIC).writeTable("other", 0);
+    return plan;
+  }
+
+  private static List<Assignment> listAssignments(ManualCluster cluster, String jobId) {
+    return cluster.assignments.stream()
+        .filter(assignment -> assignment.getBatch().stage().jobId().equals(jobId))
+        .toList();
+  }
+
+  /** Returns a cluster whose every worker holds uncopied random output of a running job. */
+  private static ManualCluster startRandomJob() {
+    ManualCluster cluster = new ManualCluster(3);
+    PlanBuilder plan = new PlanBuilder(6);
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    return cluster;
+  }
+
+  @Test
+  void userCodeRunsOnOneCopiedWorkerUntilItsFirstSuccess() {
+    ManualCluster cluster = startRandomJob();
+    cluster.submitJob("user", createWrite(48).addJar());
+    cluster.advanceTime(250);
+    assertThat(listAssignments(cluster, "user")).isEmpty();
+
+    cluster.completeCheckpoints();
+    cluster.completeBatches(assignment -> assignment.getStageId() == 2 && assignment.workerId() != 3);
+    List<Assignment> trial = listAssignments(cluster, "user");
+    assertThat(trial.stream().map(Assignment::workerId).distinct()).hasSize(1);
+
+    cluster.reportSuccess(trial.getFirst());
+    assertThat(listAssignments(cluster, "user").stream().map(Assignment::workerId).distinct())
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void userCodeStartsAfterATimeoutIfTheCopiesStall() {
+    ManualCluster cluster = startRandomJob();
+    cluster.submitJob("user", createWrite(48).addJar());
+
+    cluster.advanceTime(5250);
+
+    assertThat(listAssignments(cluster, "user")).isNotEmpty();
+  }
+
+  @Test
+  void aReservedWorkerRunsTheRepairThatItsOtherBatchesWaitFor() {
+    ManualCluster cluster = new ManualCluster(2);
+    PlanBuilder plan = new PlanBuilder(2).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    cluster.submitJob("suspect", createWrite(1));
+    long lostId = listAssignments(cluster, "suspect").getFirst().workerId();
+    cluster.killWorker(lostId);
+
+    // The first repair starts before the reservation, and fails.
+    cluster.assignments.stream()
+        .filter(assignment -> assignment.getStageId() == 1)
+        .toList()
+        .forEach(
+            repair ->
+                cluster.reportFailure(repair, ErrorCode.STORE_UNAVAILABLE));
+    cluster.advanceTime(60_000);
+
+    assertThat(listAssignments(cluster, ManualCluster.JOB_ID))
+        .anyMatch(assignment -> assignment.getStageId() == 1);
+  }
+}
