@@ -60,13 +60,13 @@ class FailureTest {
   }
 
   @Test
-  void unwritableSpillDirectoryIsAFailedDisk() throws IOException {
+  void unwritableSpillDirectoryIsAFailedWrite() throws IOException {
     TestStage stage = new TestStage(Files.createFile(directory.resolve("file"))).setBudget(0);
 
     assertThatThrownBy(() -> stage.run(SORT))
         .hasMessageContaining("Cannot write")
         .isInstanceOfSatisfying(
-            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FAILED));
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
   }
 
   enum Damage {

@@ -43,13 +43,16 @@ final class ChunkFetcher implements AutoCloseable {
 
   private final PinnedFile file;
   private final boolean usesOffsetIndexes;
+  private final int maxOpenBytes;
 
   /** The announced row groups at the two ends of the batch, whose selections took a request. */
   private final List<PartialGroup> partialGroups = new ArrayList<>();
 
   private byte[] buffer = new byte[0];
 
-  ChunkFetcher(PinnedFile file, boolean usesOffsetIndexes) {
+  /** The compressed bytes take at most a quarter of the scan's {@code limitBytes}, or one window. */
+  ChunkFetcher(PinnedFile file, boolean usesOffsetIndexes, long limitBytes) {
+    maxOpenBytes = Math.clamp(limitBytes / 4, MAX_WINDOW_BYTES, PinnedFile.MAX_OPEN_BYTES);
     this.usesOffsetIndexes = usesOffsetIndexes;
     this.file = file;
   }
@@ -247,8 +250,8 @@ final class ChunkFetcher implements AutoCloseable {
   }
 
   /** Returns whether the ranges are read through one window each, instead of at once. */
-  private static boolean needsWindows(List<FileRange> ranges) {
-    return FileRange.sumLengths(ranges) > PinnedFile.MAX_OPEN_BYTES;
+  private boolean needsWindows(List<FileRange> ranges) {
+    return FileRange.sumLengths(ranges) > maxOpenBytes;
   }
 
   /** Returns a factory of inputs for {@code ranges}, which are valid until the next call. */
@@ -256,9 +259,9 @@ final class ChunkFetcher implements AutoCloseable {
     ranges.forEach(range -> checkRange(file, range));
     long totalBytes = FileRange.sumLengths(ranges);
     if (needsWindows(ranges)) {
-      double share = (double) PinnedFile.MAX_OPEN_BYTES / totalBytes;
+      double share = (double) maxOpenBytes / totalBytes;
       int minWindowBytes =
-          Math.clamp(PinnedFile.MAX_OPEN_BYTES / ranges.size(), 1, MIN_WINDOW_BYTES);
+          Math.clamp(maxOpenBytes / ranges.size(), 1, MIN_WINDOW_BYTES);
       return range ->
           new ChunkInput(
               file,
