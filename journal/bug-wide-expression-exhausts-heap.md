@@ -1,10 +1,9 @@
 # A wide expression exhausted a worker's heap
 
-Script: `stress-K4-unreserved-memory-kills-worker`, which still fails in its third case. A documented limit, reproduced by a model that ran stress tests.
+Script: `stress-K4-unreserved-memory-kills-worker`; its third case is in [a user function exhausts the heap](bug-user-function-exhausts-heap.md). A documented limit, reproduced by a model that ran stress tests.
 
 - **Symptom.** A CASE with 30,000 branches, or 10,000 sums, ended a worker of 512 MiB.
 - **Cause.** Each expression node holds an array of a page's length, such as an expanded constant. None is large enough to be reserved.
 - **Fix.** Above 1,024 nodes, projections and filters run in slices whose rows times nodes are bounded. Sizing slices by their allocations alone cannot work, because a reused array allocates nothing.
 - **Cost.** Such expressions run on shorter pages. The 10,000 sums no longer end the worker within the script's 60 s, but had not finished by then.
-- **Open.** A user function that exhausts the heap still ends the process.
 - **Test.** `QueryLimitsTest.evaluatesAWideExpressionWithinTheHeap`.

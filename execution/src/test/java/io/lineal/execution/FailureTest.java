@@ -66,7 +66,8 @@ class FailureTest {
     assertThatThrownBy(() -> stage.run(SORT))
         .hasMessageContaining("Cannot write")
         .isInstanceOfSatisfying(
-            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
   }
 
   enum Damage {

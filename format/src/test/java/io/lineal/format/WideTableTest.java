@@ -133,6 +133,30 @@ class WideTableTest {
   }
 
   @Test
+  void fetchesAtMostAQuarterOfItsLimitAtOnce() {
+    TableScan scan =
+        planScan(
+            writeWithDuckDb(
+                directory.resolve("t.parquet"),
+                "SELECT %s FROM range(20000)"
+                    .formatted(
+                        String.join(
+                            ",",
+                            IntStream.range(0, 50)
+                                .mapToObj(i -> "hash(range, %d)::DOUBLE AS c%d".formatted(i, i))
+                                .toList())),
+                "FORMAT parquet"));
+    RecordingStore store = new RecordingStore();
+    ScanMemory memory = new ScanMemory(16 << 20, MemoryPageFile::new, new MemoryBudget(0));
+
+    try (TaskInput input = FileScans.open(store, scan, 1, new TaskRange(0, 1), memory)) {
+      assertThat(readTask(input, 0, scan.schema())).isEqualTo(readRows(scan));
+    }
+
+    assertThat(store.getReadLengths()).isNotEmpty().allMatch(length -> length <= 4 << 20);
+  }
+
+  @Test
   void reassemblesNestedFieldsThatTheSchemaReordersAddsOrOmits() {
     Path path =
         writeWithDuckDb(

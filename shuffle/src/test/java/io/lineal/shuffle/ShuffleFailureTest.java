@@ -1,7 +1,5 @@
 package io.lineal.shuffle;
 
-import io.lineal.shuffle.transport.store.MemoryCopies;
-import io.lineal.core.task.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,7 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.core.message.WorkerMessage.FetchFailed;
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.protocol.Listener;
@@ -23,6 +22,7 @@ import io.lineal.shuffle.transport.fetch.ShuffleInput;
 import io.lineal.shuffle.transport.network.SegmentCopier;
 import io.lineal.shuffle.transport.store.CheckpointQueue;
 import io.lineal.shuffle.transport.store.LocalSegment;
+import io.lineal.shuffle.transport.store.MemoryCopies;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -261,7 +261,8 @@ class ShuffleFailureTest {
     Files.createFile(node.segments.getDirectory());
     assertThatThrownBy(() -> checkRows(node, ALL_COLUMNS))
         .isInstanceOfSatisfying(
-            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
     assertThat(node.failures).isEmpty();
   }
 

@@ -1,10 +1,10 @@
 package io.lineal.simulator;
 
-import io.lineal.core.error.ErrorCode;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
@@ -43,7 +43,8 @@ class CrashIsolationTest {
     assertThat(listAssignments(cluster, "user")).isEmpty();
 
     cluster.completeCheckpoints();
-    cluster.completeBatches(assignment -> assignment.getStageId() == 2 && assignment.workerId() != 3);
+    cluster.completeBatches(
+        assignment -> assignment.getStageId() == 2 && assignment.workerId() != 3);
     List<Assignment> trial = listAssignments(cluster, "user");
     assertThat(trial.stream().map(Assignment::workerId).distinct()).hasSize(1);
 
@@ -78,9 +79,7 @@ class CrashIsolationTest {
     cluster.assignments.stream()
         .filter(assignment -> assignment.getStageId() == 1)
         .toList()
-        .forEach(
-            repair ->
-                cluster.reportFailure(repair, ErrorCode.STORE_UNAVAILABLE));
+        .forEach(repair -> cluster.reportFailure(repair, ErrorCode.STORE_UNAVAILABLE));
     cluster.advanceTime(60_000);
 
     assertThat(listAssignments(cluster, ManualCluster.JOB_ID))

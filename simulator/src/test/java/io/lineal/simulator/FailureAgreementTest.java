@@ -63,8 +63,7 @@ class FailureAgreementTest {
     }
 
     for (long millis = 0; millis < fullMillis; millis += 1000) {
-      List.copyOf(cluster.assignments)
-          .forEach(batch -> cluster.reportFailure(batch, code));
+      List.copyOf(cluster.assignments).forEach(batch -> cluster.reportFailure(batch, code));
       cluster.advanceTime(1000);
     }
 

@@ -1,7 +1,6 @@
 package io.lineal.worker;
 
 import io.lineal.core.DiskSpace;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -12,6 +11,7 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableScan;

@@ -1,13 +1,13 @@
 package io.lineal.worker;
 
 import io.lineal.core.DiskSpace;
-import io.lineal.storage.Uris;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.protocol.LeaderLink;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.shuffle.api.Exchange;
+import io.lineal.storage.Uris;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.time.Duration;

@@ -1,11 +1,9 @@
 package io.lineal.worker;
 
 import io.lineal.core.task.DelayedTasks;
-import java.time.Duration;
 import io.lineal.functions.user.UserFunction;
+import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +52,14 @@ final class UserCodeWatchdog {
   }
 
   private void schedulePoll() {
-    DelayedTasks.scheduleTask(POLL_INTERVAL,
-            () -> {
-              Runnable listener = pollThread();
-              if (listener != null) {
-                listener.run();
-              }
-            });
+    DelayedTasks.scheduleTask(
+        POLL_INTERVAL,
+        () -> {
+          Runnable listener = pollThread();
+          if (listener != null) {
+            listener.run();
+          }
+        });
   }
 
   /** Returns the listener if the thread is now abandoned. */

@@ -14,7 +14,8 @@ public sealed interface CoordinatorMessage {
    * The first message on each connection. A worker closes a connection whose {@code epoch} is below
    * the highest that it has seen, which fences an old leader.
    */
-  record Registered(long epoch, long heartbeatIntervalMillis, String stateUri) implements CoordinatorMessage {}
+  record Registered(long epoch, long heartbeatIntervalMillis, String stateUri)
+      implements CoordinatorMessage {}
 
   /**
    * Precedes the job's other messages on a connection. A worker that knows the job keeps its state.

@@ -29,7 +29,8 @@ public record SchedulerConfig(
     long minSliceBytes,
     long minSkewSplitBytes,
     boolean restoresCheckpoints,
-    Set<Protection> disabledProtections, String stateUri) {
+    Set<Protection> disabledProtections,
+    String stateUri) {
   public static final long TICK_INTERVAL_MILLIS = 50;
 
   /** The encoded size of the ended jobs beyond which the log leaves their reports to history. */
@@ -56,7 +57,8 @@ public record SchedulerConfig(
     return copyWith(minSliceBytes, restoresCheckpoints, disabledProtections, uri);
   }
 
-  private SchedulerConfig copyWith(long sliceBytes, boolean restores, Set<Protection> protections, String uri) {
+  private SchedulerConfig copyWith(
+      long sliceBytes, boolean restores, Set<Protection> protections, String uri) {
     return new SchedulerConfig(
         heartbeatIntervalMillis,
         reactionMillis,
@@ -67,7 +69,8 @@ public record SchedulerConfig(
         sliceBytes,
         minSkewSplitBytes,
         restores,
-        Set.copyOf(protections), uri);
+        Set.copyOf(protections),
+        uri);
   }
 
   public boolean isEnabled(Protection protection) {

@@ -31,7 +31,12 @@ public final class CrashIsolation {
   private final UserCodeTrials trials;
   private final Map<Worker, JobRun> reservations = new HashMap<>();
 
-  public CrashIsolation(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas, UserCodeTrials trials) {
+  public CrashIsolation(
+      Timers timers,
+      WorkerPool workers,
+      RunningJobs jobs,
+      ReplicaMap replicas,
+      UserCodeTrials trials) {
     this.trials = trials;
     this.timers = timers;
     this.workers = workers;

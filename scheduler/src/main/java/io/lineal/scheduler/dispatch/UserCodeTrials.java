@@ -1,6 +1,5 @@
 package io.lineal.scheduler.dispatch;
 
-import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;

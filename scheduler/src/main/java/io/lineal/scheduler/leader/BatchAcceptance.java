@@ -1,6 +1,5 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.scheduler.dispatch.UserCodeTrials;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -10,6 +9,7 @@ import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.scheduler.dispatch.UserCodeTrials;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
@@ -60,7 +60,7 @@ final class BatchAcceptance {
       CopySpeeds copySpeeds,
       JobLifecycle lifecycle,
       Rollbacks rollbacks,
- UserCodeTrials trials) {
+      UserCodeTrials trials) {
     this.config = config;
     this.outbox = outbox;
     this.timers = timers;

@@ -1,6 +1,5 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.scheduler.dispatch.UserCodeTrials;
 import io.lineal.client.JobStatus;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
@@ -14,6 +13,7 @@ import io.lineal.scheduler.dispatch.CrashIsolation;
 import io.lineal.scheduler.dispatch.Dispatcher;
 import io.lineal.scheduler.dispatch.SlotWaits;
 import io.lineal.scheduler.dispatch.Speculator;
+import io.lineal.scheduler.dispatch.UserCodeTrials;
 import io.lineal.scheduler.effects.IdAllocator;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;

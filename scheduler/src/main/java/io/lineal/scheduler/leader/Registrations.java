@@ -86,7 +86,8 @@ final class Registrations {
     outbox.issueNow(
         new Command.SendMessage(
             List.of(connectionId),
-            new CoordinatorMessage.Registered(ids.getEpoch(), config.heartbeatIntervalMillis(), config.stateUri())));
+            new CoordinatorMessage.Registered(
+                ids.getEpoch(), config.heartbeatIntervalMillis(), config.stateUri())));
     registration.jobIds().forEach(jobId -> reconcileJob(worker, jobId));
     registration.endedJobIds().forEach(cleanup::extendCleanup);
     Set<BatchId> runningBatches = new HashSet<>(registration.runningBatches());

@@ -61,7 +61,8 @@ public final class World {
             16 << 10,
             1,
             true,
-            removedProtection.getSchedulerProtections(), "");
+            removedProtection.getSchedulerProtections(),
+            "");
     this.partitionBytes = random.nextInt(3) == 0 ? 10_000_000 : 100;
     this.warehouse = new Warehouse(this);
     this.store = new FaultyStore(this);

@@ -5,8 +5,6 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Deletes temporary local files. It retries in the background after a failure, because an I/O error
@@ -39,7 +37,8 @@ public final class Deletions {
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot delete " + path + ": " + e);
       if (retryDelay.compareTo(MAX_RETRY_DELAY) <= 0) {
-        DelayedTasks.scheduleTask(retryDelay, () -> deleteWithRetries(path, deleter, retryDelay.multipliedBy(2)));
+        DelayedTasks.scheduleTask(
+            retryDelay, () -> deleteWithRetries(path, deleter, retryDelay.multipliedBy(2)));
       }
     }
   }

@@ -4,6 +4,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.functions.user.UserFunction;
 import java.io.ByteArrayOutputStream;
 import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class AllocatingFunctions {
       case "builder" -> fillBuilder(byteCount);
       case "output_stream" -> fillOutputStream(byteCount);
       case "repeat" -> "x".repeat((int) byteCount).length();
+      case "buffer" -> ByteBuffer.allocate((int) byteCount).capacity();
       case "stream" ->
           LongStream.range(0, byteCount >> 12).mapToObj(_ -> new byte[4096]).toList().size();
       case "caught" -> allocateOrReturnZero(byteCount);

@@ -1,8 +1,11 @@
 package io.lineal.testing.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.workload.FunctionJars;
@@ -13,18 +16,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.fail;
-import io.lineal.client.JobStatus;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HeapExhaustionTest {
@@ -69,6 +70,12 @@ class HeapExhaustionTest {
   void aFunctionThatExhaustsTheHeapFailsOnlyItsJob(String method) throws Exception {
     assertThat(runAllocation(method, 20)).isNull();
     assertThat(runAllocation(method, 1000)).isEqualTo(ErrorCode.OUT_OF_MEMORY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The JDK's classes have no checks", withExceptions = AssertionError.class)
+  void oneCallThatExhaustsTheHeapInsideTheJdkFailsOnlyItsJob() throws Exception {
+    assertThat(runAllocation("buffer", 1000)).isEqualTo(ErrorCode.OUT_OF_MEMORY);
   }
 
   @ParameterizedTest

@@ -50,7 +50,9 @@ final class ChunkFetcher implements AutoCloseable {
 
   private byte[] buffer = new byte[0];
 
-  /** The compressed bytes take at most a quarter of the scan's {@code limitBytes}, or one window. */
+  /**
+   * The compressed bytes take at most a quarter of the scan's {@code limitBytes}, or one window.
+   */
   ChunkFetcher(PinnedFile file, boolean usesOffsetIndexes, long limitBytes) {
     maxOpenBytes = Math.clamp(limitBytes / 4, MAX_WINDOW_BYTES, PinnedFile.MAX_OPEN_BYTES);
     this.usesOffsetIndexes = usesOffsetIndexes;
@@ -260,8 +262,7 @@ final class ChunkFetcher implements AutoCloseable {
     long totalBytes = FileRange.sumLengths(ranges);
     if (needsWindows(ranges)) {
       double share = (double) maxOpenBytes / totalBytes;
-      int minWindowBytes =
-          Math.clamp(maxOpenBytes / ranges.size(), 1, MIN_WINDOW_BYTES);
+      int minWindowBytes = Math.clamp(maxOpenBytes / ranges.size(), 1, MIN_WINDOW_BYTES);
       return range ->
           new ChunkInput(
               file,

@@ -61,7 +61,9 @@ public final class ParquetReader implements FileReader {
     pruningPredicate = request.scan().pruningPredicate();
     file = new ParquetFile(request.file());
     locator = new RowLocator(file, request);
-    fetcher = new ChunkFetcher(request.file(), file.getWriterTrust() == WriterTrust.FULL, memory.limitBytes());
+    fetcher =
+        new ChunkFetcher(
+            request.file(), file.getWriterTrust() == WriterTrust.FULL, memory.limitBytes());
     ReadOptions options = new ReadOptions(request.scan().options());
     // Only an Iceberg table has field ids. Its calendar is proleptic, also in its manifests.
     boolean isIceberg = !request.scan().fieldIds().isEmpty();

@@ -1,7 +1,7 @@
 package io.lineal.shuffle.format.memory;
 
-import io.lineal.core.Heap;
 import io.lineal.core.BufferPool;
+import io.lineal.core.Heap;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -28,7 +28,8 @@ final class SliceCache implements AutoCloseable {
 
   SliceCache(BlockPool pool, MemoryBudget budget) {
     this.budget = budget;
-    content = Heap.createSoftReference(new Content(new BlockArena(pool), new PrefetchedSegments<>()));
+    content =
+        Heap.createSoftReference(new Content(new BlockArena(pool), new PrefetchedSegments<>()));
   }
 
   boolean isOpen() {

@@ -1,11 +1,11 @@
 package io.lineal.shuffle.transport.store;
 
-import io.lineal.core.task.DelayedTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.task.DelayedTasks;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,8 +13,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -124,7 +122,9 @@ public final class CheckpointQueue {
   private void schedulePoll() {
     if (!pollScheduled && !uploads.isEmpty()) {
       pollScheduled = true;
-      DelayedTasks.scheduleTask(diskTimeout.dividedBy(POLLS_PER_TIMEOUT), () -> pollUploads().forEach(this::reportTimeout));
+      DelayedTasks.scheduleTask(
+          diskTimeout.dividedBy(POLLS_PER_TIMEOUT),
+          () -> pollUploads().forEach(this::reportTimeout));
     }
   }
 

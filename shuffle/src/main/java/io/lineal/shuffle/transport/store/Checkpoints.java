@@ -1,6 +1,5 @@
 package io.lineal.shuffle.transport.store;
 
-import java.util.Objects;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;

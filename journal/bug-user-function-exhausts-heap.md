@@ -1,0 +1,16 @@
+# A user function exhausted the heap, and its first batches killed every worker
+
+Scripts: `stress-K4-unreserved-memory-kills-worker` (third case) and `stress-K5-fatal-job-kills-every-worker`. Documented limits, reproduced by a model that ran stress tests.
+
+- **Symptom.** A function that allocated 1,000 MiB killed all three workers, 13 in all, and another job was rolled back.
+- **Cause.** Nothing bounded user code, and any `OutOfMemoryError` of the JVM ends the process, because it can strike any thread. A stage was isolated only after a death.
+- **Fix in the worker.** The class loader inserts `AllocationChecks` into users' classes. They throw on the function's own thread at 90% of the heap.
+- **Fix in the scheduler,** for crashes of any kind. `UserCodeTrials` starts a stage of a job with jars on one worker, once the other jobs' nondeterministic output there is copied.
+  A reserved worker also counted as ready before the tick that requests its copies; it now looks at the segments themselves.
+- **Failed attempts.** The heap's usage alone missed arrays of 64 and 350 KiB: the ends of regions that they leave unusable do not count as used. `HeapSentinel` adds soft memory, whose clearing shows a full heap.
+  The trial alone failed seed 20 of the simulator test, by the second cause above. Not tried: reserving the trial's worker, which would make every such stage wait for other jobs' batches.
+- **Cost.** A thread-local counter per call or loop iteration that may allocate. A function has about 84% of the heap, and a growing container needs room for its next growth.
+  Beside a nondeterministic job, each stage of a job with jars can be delayed by up to 5 s, because the scheduler does not know which stages call the jars.
+- **Open.** One call into the JDK that allocates more than the free heap still ends the process. Surviving that needs a JVM that exits on an `OutOfMemoryError` of some threads only.
+  A task that crashes after its stage's trial can still kill several workers.
+- **Tests.** `HeapExhaustionTest`, `CrashIsolationTest`, `FailureAgreementTest.aJobThatKillsWorkersCostsAnotherJobNoRollback`. That test's fatal job now has a jar, as in the script.
