@@ -21,3 +21,7 @@ the refusal covers only the structs of input tables.
 
 A model that tested the check of set operations showed that one further column with another name disabled it
 (`recheck-53-json-union-with-literal-swaps-values`). It now applies if any name that both operands have changes its position.
+
+A model that tested scripts then showed that `* EXCEPT`, `USING` or a table with another key disabled it too (`scripts-3-json-union-variants-swap-values`),
+because the operands had to contain two tables' whole schemas. It now looks for any two names that the operands and two tables have in opposite orders.
+Two operands that both list their columns are never refused for these. Test: `FileInputTest.unionRefusesJsonKeysInAnotherOrderBesideAddedOrOmittedColumns`.

@@ -1,5 +1,9 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.planner.parser.Syntax;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlSelect;
+import java.util.Arrays;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.type.DataType;
@@ -20,8 +24,21 @@ import org.apache.calcite.sql.SqlNode;
  * does not show it.
  */
 record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
-  void checkOperands(Relation left, Relation right) {
-    checkNames(left.getNames(), right.getNames());
+  /** Returns whether the text of {@code query} shows the order of its columns. */
+  static boolean listsColumns(SqlNode query) {
+    return query instanceof SqlSelect select
+        && select.getSelectList().stream()
+            .noneMatch(
+                node ->
+                    Syntax.unwrap(node) instanceof Syntax.SelectItem item
+                        && item.expression() instanceof SqlIdentifier name
+                        && name.isStar());
+  }
+
+  void checkOperands(Relation left, Relation right, boolean areColumnsListed) {
+    if (!areColumnsListed) {
+      checkNames(left.getNames(), right.getNames());
+    }
     for (int i = 0; i < Math.min(left.getColumns().size(), right.getColumns().size()); i++) {
       checkTypes(left.getColumns().get(i).type(), right.getColumns().get(i).type());
     }
@@ -37,11 +54,7 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
   private void checkNames(List<String> leftNames, List<String> rightNames) {
     List<String> left = toLowerCase(leftNames);
     List<String> right = toLowerCase(rightNames);
-    // Other columns, such as a literal that only the first operand names, do not hide the swap.
-    boolean movesName =
-        left.stream()
-            .anyMatch(name -> right.contains(name) && right.indexOf(name) != left.indexOf(name));
-    if (movesName && (hasJsonOrder(left, right) || hasJsonOrder(right, left))) {
+    if (!haveSameOrder(left, right) && (hasJsonOrder(left, right) || hasJsonOrder(right, left))) {
       throw SqlErrors.createInvalid(
           operation,
           "The fields %s would be matched by position with %s, because a JSON table has its keys in another order; list the fields in one order, or declare the option schema"
@@ -49,29 +62,46 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
     }
   }
 
-  /** Returns whether {@code names} has a JSON table's order, and {@code others} another table's. */
+  /**
+   * Returns whether two names have a JSON table's order in {@code names}, and the opposite order
+   * both in {@code others} and in a table. Further names, added or omitted, make no difference.
+   */
   private boolean hasJsonOrder(List<String> names, List<String> others) {
-    List<List<String>> otherOrders = Lists.flatMap(tables, table -> findOrders(table, others));
+    List<List<String>> orders = tables.stream().flatMap(table -> streamOrders(table.getSchema())).toList();
     return tables.stream()
         .filter(
             table ->
-                findOrders(table, names).stream()
+                streamOrders(table.getSchema())
                     .anyMatch(
                         order ->
-                            otherOrders.stream().anyMatch(other -> isPermutation(order, other))))
+                            orders.stream()
+                                .anyMatch(other -> hasSwappedPair(names, order, others, other))))
         .map(table -> table.planScan(List.of(), Expressions.FALSE))
         .anyMatch(
             scan ->
                 scan.format() == FileFormat.JSON_LINES && !scan.options().containsKey("schema"));
   }
 
-  /**
-   * Returns the name lists of the table's schema and structs that are sublists of {@code names}.
-   */
-  private static List<List<String>> findOrders(Catalog.Table table, List<String> names) {
-    return streamOrders(table.getSchema())
-        .filter(order -> Collections.indexOfSubList(names, order) >= 0)
-        .toList();
+  /** Returns whether two names have one order in the first two lists, and another in the last two. */
+  private static boolean hasSwappedPair(
+      List<String> names, List<String> order, List<String> others, List<String> otherOrder) {
+    if (haveSameOrder(order, otherOrder)) {
+      return false;
+    }
+    List<int[]> positions =
+        names.stream()
+            .map(name -> new int[] {order.indexOf(name), others.indexOf(name), otherOrder.indexOf(name)})
+            .filter(indexes -> Arrays.stream(indexes).allMatch(index -> index >= 0))
+            .toList();
+    for (int i = 0; i < positions.size(); i++) {
+      int[] first = positions.get(i);
+      for (int[] second : positions.subList(i + 1, positions.size())) {
+        if (first[0] < second[0] && first[1] > second[1] && first[2] > second[2]) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static Stream<List<String>> streamOrders(List<Field> fields) {
@@ -80,8 +110,9 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
         fields.stream().flatMap(field -> streamOrders(field.type().children())));
   }
 
-  private static boolean isPermutation(List<String> left, List<String> right) {
-    return !left.equals(right) && Set.copyOf(left).equals(Set.copyOf(right));
+  /** Compares only the names that both lists have. */
+  private static boolean haveSameOrder(List<String> left, List<String> right) {
+    return Lists.filter(left, Set.copyOf(right)::contains).equals(Lists.filter(right, Set.copyOf(left)::contains));
   }
 
   private static List<String> toLowerCase(List<String> names) {

@@ -128,6 +128,27 @@ class FileInputTest {
         .hasSize(2);
   }
 
+  @Test
+  void unionRefusesJsonKeysInAnotherOrderBesideAddedOrOmittedColumns() throws IOException {
+    writeFile("recent/a.json", "{\"clicks\":1,\"cost\":100,\"site\":7}\n");
+    writeFile("legacy/a.json", "{\"cost\":200,\"clicks\":2}\n");
+    String joined = "SELECT * FROM %s JOIN VALUES (7) s(site) USING (site)";
+
+    for (String query :
+        List.of(
+            "SELECT * EXCEPT (site) FROM recent UNION ALL SELECT * FROM legacy",
+            "SELECT * FROM recent UNION ALL SELECT *, NULL AS site FROM legacy",
+            "SELECT clicks, cost FROM recent UNION ALL TABLE legacy",
+            "SELECT 0 a, 0 b UNION ALL SELECT clicks, cost FROM recent UNION ALL TABLE legacy",
+            joined.formatted("recent") + " UNION ALL " + joined.formatted("(SELECT *, 7 site FROM legacy)"))) {
+      assertThatThrownBy(() -> warehouse.readRows(query), query)
+          .hasMessageContaining("list the fields in one order");
+    }
+    assertThat(warehouse.readRows("SELECT clicks, cost FROM recent UNION SELECT cost, clicks FROM legacy"))
+        .containsExactly("1|100", "200|2");
+    assertThat(warehouse.readRows("TABLE legacy UNION SELECT clicks, cost FROM legacy")).hasSize(2);
+  }
+
   private static void writeFile(String relativePath, String text) throws IOException {
     Path path = warehouseDirectory.resolve(relativePath);
     Files.createDirectories(path.getParent());
