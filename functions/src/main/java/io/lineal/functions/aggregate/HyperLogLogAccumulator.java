@@ -20,7 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * APPROX_COUNT_DISTINCT with Spark's hash and register count. A state is empty, or the index width
+ * APPROX_COUNT_DISTINCT with Spark's hash, register count and estimate. A state is empty, or the index width
  * followed by either all registers or, when shorter, a 4-byte (index, rank) pair per used register.
  */
 final class HyperLogLogAccumulator extends GroupedAccumulator {
@@ -29,9 +29,6 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
   private static final double DEFAULT_DEVIATION = 0.05;
   private static final int MIN_INDEX_BITS = 4;
   private static final int MAX_INDEX_BITS = 18;
-
-  /** Below this multiple of the register count, linear counting is the better estimator. */
-  private static final double LINEAR_COUNTING_LIMIT = 0.78;
 
   private byte[][] registers = new byte[0][];
   private long registerBytes;
@@ -124,7 +121,7 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
       estimates[i] =
           registers[firstGroup + i] == null
               ? 0
-              : Math.round(estimateCardinality(registers[firstGroup + i]));
+              : HyperLogLogEstimator.estimateCardinality(registers[firstGroup + i]);
     }
     return new LongColumn(count, estimates, null);
   }
@@ -191,27 +188,5 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
       output.truncateTo(start);
       output.appendBytes(ranks);
     }
-  }
-
-  /** Ertl's correction for empty registers replaces the bias tables of HyperLogLog++. */
-  private static double estimateCardinality(byte[] ranks) {
-    double size = ranks.length;
-    int emptyCount = 0;
-    double inverseSum = 0;
-    for (byte rank : ranks) {
-      emptyCount += rank == 0 ? 1 : 0;
-      inverseSum += rank == 0 ? 0 : 1.0 / (1L << rank);
-    }
-    double linearEstimate = size * StrictMath.log(size / emptyCount);
-    if (linearEstimate <= LINEAR_COUNTING_LIMIT * size) {
-      return linearEstimate;
-    }
-    double power = emptyCount / size;
-    inverseSum += emptyCount;
-    for (double weight = size; power > 1e-20; weight *= 2) {
-      power *= power;
-      inverseSum += power * weight;
-    }
-    return 0.7213 / (1 + 1.079 / size) * size * size / inverseSum;
   }
 }

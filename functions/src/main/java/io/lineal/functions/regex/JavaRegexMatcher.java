@@ -35,8 +35,24 @@ final class JavaRegexMatcher implements RegexMatcher {
 
   @Override
   public boolean findNext() {
+    return findMatch(false);
+  }
+
+  @Override
+  public boolean findNextAtCharacter() {
+    return findMatch(true);
+  }
+
+  private boolean findMatch(boolean keepsPairs) {
     try {
-      return matcher.find();
+      boolean isFound = matcher.find();
+      while (keepsPairs
+          && isFound
+          && matcher.start() < decoded.length()
+          && Character.isLowSurrogate(decoded.charAt(matcher.start()))) {
+        isFound = matcher.find(matcher.start() + 1);
+      }
+      return isFound;
     } catch (StackOverflowError e) {
       throw RowErrors.createInvalidArgument(
           "the pattern repeats a group too often for this text. Use a character class or a possessive quantifier");

@@ -73,6 +73,11 @@ final class Regex implements RegexMatcher {
   }
 
   @Override
+  public boolean findNextAtCharacter() {
+    return matcher.findNextAtCharacter();
+  }
+
+  @Override
   public int getStart(int group) {
     return matcher.getStart(group);
   }

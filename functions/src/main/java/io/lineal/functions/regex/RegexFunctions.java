@@ -175,7 +175,7 @@ public final class RegexFunctions {
     }
     Slice text = matcher.getText();
     int start = text.start;
-    for (int partCount = 1; partCount != limit && matcher.findNext(); ) {
+    for (int partCount = 1; partCount != limit && matcher.findNextAtCharacter(); ) {
       // An empty match produces no empty part at the start.
       if (matcher.getEnd(0) > text.start) {
         elements.appendBytes(text.bytes, start, matcher.getStart(0) - start);
@@ -226,7 +226,7 @@ public final class RegexFunctions {
           int copied = text.start;
           text.start = Utf8.skipCharacters(text.bytes, text.start, text.end, row.getInt(3, 1) - 1L);
           matcher.resetText(text);
-          while ((text.start < text.end || row.getInt(3, 1) == 1) && matcher.findNext()) {
+          while ((text.start < text.end || row.getInt(3, 1) == 1) && matcher.findNextAtCharacter()) {
             output.appendBytes(text.bytes, copied, matcher.getStart(0));
             replacement.getValue(row).writeReplacement(matcher, text.bytes, output);
             copied = matcher.getEnd(0);

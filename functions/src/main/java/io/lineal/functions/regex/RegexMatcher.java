@@ -13,6 +13,11 @@ interface RegexMatcher {
   /** Finds the next match, as {@link Matcher#find()} does. */
   boolean findNext();
 
+  /** As {@link #findNext}, but no match starts between the two halves of a surrogate pair. */
+  default boolean findNextAtCharacter() {
+    return findNext();
+  }
+
   /** Returns -1 if the group did not take part in the match. */
   int getStart(int group);
 
