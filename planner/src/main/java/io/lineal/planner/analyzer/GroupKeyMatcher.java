@@ -28,7 +28,8 @@ final class GroupKeyMatcher {
   private final boolean nullableKeys;
   private final Map<List<Object>, ColumnReference> constantColumns = new HashMap<>();
   private final Set<Expression> foldedKeys = new HashSet<>();
-  private final Map<Expression, Object> formsByValue = new HashMap<>();
+  private final Map<Expression, Object> formsByValue;
+  private final boolean matchesConstants;
   private final Map<Expression, SqlNode> unmatchedFoldedValues = new LinkedHashMap<>();
 
   /** {@code nullableKeys} says that a grouping set can omit a key. */
@@ -37,6 +38,22 @@ final class GroupKeyMatcher {
     this.grouping = grouping;
     keysByForm = Lists.zipToMap(Lists.map(keys, syntax::getForm), keys);
     this.nullableKeys = nullableKeys;
+    formsByValue = new HashMap<>();
+    matchesConstants = true;
+  }
+
+  private GroupKeyMatcher(GroupKeyMatcher original) {
+    syntax = original.syntax;
+    grouping = original.grouping;
+    keysByForm = original.keysByForm;
+    nullableKeys = original.nullableKeys;
+    formsByValue = original.formsByValue;
+    matchesConstants = false;
+  }
+
+  /** In the arguments of a window function, a constant keeps its value in every grouping set. */
+  GroupKeyMatcher excludeConstants() {
+    return new GroupKeyMatcher(this);
   }
 
   boolean matchesKey(SqlNode node) {
@@ -61,7 +78,7 @@ final class GroupKeyMatcher {
     Expression written = keyAnalyzer.analyzeExpression(node);
     Expression value =
         written instanceof Literal ? written : unifyWithKey(node, written, keyAnalyzer);
-    if (nullableKeys && value instanceof Literal) {
+    if (nullableKeys && matchesConstants && value instanceof Literal) {
       if (isFolded(node, value)) {
         foldedKeys.add(value);
       }

@@ -104,10 +104,11 @@ final class WindowAnalyzer {
     Grouping.refuseMapKeys(Lists.concat(partitionKeys, sortKeys), node);
     WindowFrame.checkFrameUse(call.name(), window);
     // The argument of count(1) stays a literal, even if 1 is also a key of a grouping set.
+    GroupKeyMatcher keyMatcher = analyzer.clause().keyMatcher();
     Signature signature =
         resolveSignature(
             functionAnalyzer.analyzeArguments(
-                analyzer.withClause(analyzer.clause().withKeyMatcher(null))));
+                analyzer.withClause(analyzer.clause().withKeyMatcher(keyMatcher == null ? null : keyMatcher.excludeConstants()))));
     WindowFrame frame =
         WindowFrame.analyzeFrame(window, sortItems, sortKeys, analyzer)
             .simplifyFor(signature.name(), signature.ignoreNulls());
