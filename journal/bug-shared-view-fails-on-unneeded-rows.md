@@ -8,4 +8,6 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
   The copies still share each part that is not repeatable, such as a volatile call or row numbering.
   A `CASE` around the column would keep one plan, but cannot reach an expression below a join or in an aggregate.
 - **Cost.** Such a view is evaluated once per group of readers, as in Spark. **Tests.** `SharedViewTest`, and the queries with `'Oslo'` in `queries.txt` of `SqlSemanticsTest`.
-- **Not covered.** A cast below such a part, as in `first(CAST(...))`, is still evaluated for the rows of all readers. So is one in a view with more than 16 different filters.
+- **Aggregates that depend on the row order,** as in `first(CAST(...))` or a `sum` of doubles, cannot be copied. `SharedAggregateGuards` computes their argument only
+  in the groups that a reader of the result selects by its keys, unless an expression that can fail reads that result.
+- **Not covered.** A cast in a subquery further below such a part is still evaluated for the rows of all readers. So is one in a view with more than 16 different filters.

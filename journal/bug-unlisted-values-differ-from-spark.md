@@ -16,10 +16,15 @@ Known bugs K31 and K34, which models found in earlier comparisons with Spark, an
 
 Two rules of `accepted.txt` are gone. The generated queries had few times near the end of a month, so they missed the frames.
 
-**Open**, with scripts `sql-K31-cast-filter-at-clock-change` and `sql-K31-parquet-partition-values`. Equality would lose data, and the input is not ambiguous:
+Two scripts stay, because equality with Spark would lose data or text, and their input has one meaning:
 
-- Spark's optimizer rewrites `CAST(t AS TIMESTAMP_NTZ) <= constant`, and drops a row of the repeated hour that its own cast accepts.
-- Spark's directories for `USING parquet` store an empty partition value as NULL, and merge two timestamps of the repeated hour. Spark with Iceberg keeps them, as we do.
+- `sql-K31-parquet-partition-values`. Spark's directories store an empty partition value as NULL, and merge two timestamps of the repeated hour.
+  We tried it in Spark 4.3.0: a dynamic overwrite of the second 01:30 deleted the row of the first and changed its own timestamp, and one of `''` deleted the row of the NULL partition.
+  Lineal's table is an Iceberg table, in which Spark keeps both values too. A refusal would depend on the rows, and fail loads that released versions store exactly.
+- `sql-K33-named-group-in-replacement`. Spark replaces `${last}` by a variable, or by nothing, before it parses the script, even in a raw string. In standard SQL a literal is its text,
+  and given that text, as `'$' || '{last}'`, Spark's `regexp_replace` returns our value. The docs state it, and released versions recommend raw strings for this.
+
+`CAST(s AS CHAR(n))` is neither padded nor truncated in Spark either, also nested and in a comparison, which refutes that lead. A table column cannot be `CHAR(n)`.
 
 **Cost.** `keyed_hash` hashes a dictionary once per page, at most as many values as the page has rows; not measured.
 **Tests.** `SparkQueryTest`, `query_results.txt`, `query_refusals.txt`, `scalar-results.txt`, `KeyedHashNodeTest`.

@@ -1,5 +1,12 @@
 package io.lineal.functions;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import io.lineal.functions.expression.ShortCircuitNode;
+import io.lineal.functions.catalog.Overload;
+import io.lineal.functions.catalog.FunctionProperties.Failure;
+import io.lineal.functions.catalog.FunctionProperties;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
@@ -174,7 +181,20 @@ final class ExpressionCompiler {
         bound,
         function.nullOnError(),
         isDeterministic ? NO_COLUMN : VOLATILE,
-        resolution.overload()::createNode);
+        site -> createCallNode(resolution.overload(), site));
+  }
+
+  private static Node createCallNode(Overload overload, CallSite site) {
+    FunctionProperties properties = overload.getProperties();
+    if (!properties.hasTrait(Trait.PROPAGATES_NULL)
+        || properties.hasTrait(Trait.EVALUATES_ALL_ARGUMENTS)) {
+      return overload.createNode(site);
+    }
+    boolean isDivision =
+        site.resultType().isNumeric()
+            && (properties.failure() == Failure.ON_ZERO_DIVISOR
+                || properties.failure() == Failure.ON_ZERO_DIVISOR_OR_OVERFLOW);
+    return site.createShortCircuit(isDivision, overload::createNode);
   }
 
   private Compiled compileArguments(
@@ -233,6 +253,11 @@ final class ExpressionCompiler {
 
     Context(boolean isDeterministic) {
       this.isDeterministic = isDeterministic;
+    }
+
+    @Override
+    public boolean isDeterministic() {
+      return isDeterministic;
     }
 
     @Override

@@ -29,6 +29,10 @@ public record FunctionProperties(Determinism determinism, Failure failure, Set<T
     PROPAGATES_NULL,
     /** A NULL first argument gives NULL. */
     PROPAGATES_FIRST_NULL,
+    /** As in Spark, an error in an argument is raised although an earlier argument is NULL. */
+    EVALUATES_ALL_ARGUMENTS,
+    /** A call that exists for its error, so later conjuncts must not hide rows from it. */
+    ASSERTS,
     /** A cheap predicate that agrees on arguments that compare equal, such as 0.0 and -0.0. */
     COMPARES_VALUES,
     /** The second argument sets the size of the result, so a page is evaluated in slices. */

@@ -1,5 +1,11 @@
 package io.lineal.functions.kernel;
 
+import io.lineal.functions.expression.ShortCircuitNode;
+import io.lineal.core.plan.Lambdas;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
@@ -44,6 +50,37 @@ public record CallSite(
   public Node shareArgument(int argument, UnaryOperator<Node> bodyFactory) {
     int slot = context.allocateSlot();
     return new LetNode(slot, getNode(argument), bodyFactory.apply(frame -> frame.getSlot(slot)));
+  }
+
+  /**
+   * Returns the node of a call that is NULL if an argument is, and then ignores errors in the
+   * arguments that Spark evaluates later. Its order is NULL literals, constants, a divisor, the rest.
+   */
+  public Node createShortCircuit(boolean isDivision, Function<CallSite, Node> nodeFactory) {
+    List<Integer> indexes = IntStream.range(0, getArgumentCount()).boxed().toList();
+    List<Integer> order =
+        (isDivision ? indexes.reversed() : indexes)
+            .stream()
+            .sorted(Comparator.comparingInt(i -> isNullLiteral(i) ? 0 : isConstant(i) ? 1 : 2))
+            .toList();
+    // The evaluation after an error would repeat a volatile call.
+    if (!context.isDeterministic()
+        || arguments.stream().anyMatch(Lambdas::isLambda)
+        || order.stream().skip(1).noneMatch(i -> arguments.get(i) instanceof Expression.Call)) {
+      return nodeFactory.apply(this);
+    }
+    List<Node> operands = new ArrayList<>(nodes);
+    operands.replaceAll(
+        node -> node instanceof ConstantNode ? node : new ShortCircuitNode.Operand(node, context.allocateSlot()));
+    return new ShortCircuitNode(
+        nodeFactory.apply(
+            new CallSite(name, arguments, operands, resultType, environment, nullOnError, context)),
+        order.stream().map(operands::get).toList(),
+        resultType);
+  }
+
+  private boolean isNullLiteral(int argument) {
+    return arguments.get(argument) instanceof Expression.Literal literal && literal.value() == null;
   }
 
   /** Returns the site of a helper call on the first {@code count} arguments. */

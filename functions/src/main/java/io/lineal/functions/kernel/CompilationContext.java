@@ -6,6 +6,9 @@ import java.util.function.Supplier;
 
 /** The services of the expression compiler to a function that builds its own nodes. */
 public interface CompilationContext {
+  /** Returns whether the call and its arguments may be evaluated repeatedly. */
+  boolean isDeterministic();
+
   int allocateSlot();
 
   /**

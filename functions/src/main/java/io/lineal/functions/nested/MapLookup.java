@@ -1,5 +1,6 @@
 package io.lineal.functions.nested;
 
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import io.lineal.core.column.ArrayColumn;
@@ -38,7 +39,7 @@ record MapLookup(CallSite site, boolean returnsValue) implements Node {
       FunctionFamily family, String signature, boolean returnsValue) {
     Overload overload =
         family
-            .define(signature, TOTAL)
+            .define(signature, TOTAL.with(Trait.PROPAGATES_NULL))
             .resolveWith(arguments -> bindLookup(arguments, returnsValue));
     overload.implementNode(site -> new MapLookup(site, returnsValue));
     return overload;

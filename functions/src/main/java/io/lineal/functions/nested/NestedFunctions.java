@@ -1,5 +1,6 @@
 package io.lineal.functions.nested;
 
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
@@ -64,16 +65,16 @@ public final class NestedFunctions {
               return frame -> selectField(site.getNode(0).evaluate(frame), index);
             });
     family
-        .define("element_at(ARRAY<T>, INT) -> T", FALLIBLE)
+        .define("element_at(ARRAY<T>, INT) -> T", FALLIBLE.with(Trait.PROPAGATES_NULL))
         .requireLosslessCasts(1)
         .addTryVariant("try_element_at")
         .implementNode(site -> new ElementAccess(site, true, !site.nullOnError()));
     family
-        .define("get_item(ARRAY<T>, INT) -> T", FALLIBLE)
+        .define("get_item(ARRAY<T>, INT) -> T", FALLIBLE.with(Trait.PROPAGATES_NULL))
         .requireLosslessCasts(1)
         .implementNode(site -> new ElementAccess(site, false, true));
     family
-        .define("get(ARRAY<T>, INT) -> T", TOTAL)
+        .define("get(ARRAY<T>, INT) -> T", TOTAL.with(Trait.PROPAGATES_NULL))
         .implementNode(site -> new ElementAccess(site, false, false));
     family
         .define("size(ARRAY<T>) -> INT", TOTAL)

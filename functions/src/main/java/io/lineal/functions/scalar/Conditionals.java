@@ -1,5 +1,6 @@
 package io.lineal.functions.scalar;
 
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 /** Forms that choose among their arguments. Each evaluates an argument at most once per row. */
 final class Conditionals {
   private static final Expression ZERO = new Expression.Literal("0", DataType.INT);
+
+  private static final FunctionProperties ASSERTION =
+      FunctionProperties.createFallible(Determinism.RANDOM).with(Trait.ASSERTS);
 
   private Conditionals() {}
 
@@ -99,8 +103,7 @@ final class Conditionals {
                             DataType.STRING, List.of(formatType(site.getType(0))))));
     family
         .define(
-            "assert_true(BOOLEAN, STRING?) -> NULL",
-            FunctionProperties.createFallible(Determinism.RANDOM))
+            "assert_true(BOOLEAN, STRING?) -> NULL", ASSERTION)
         .requireLosslessCasts(0)
         .deriveResult(_ -> DataType.NULL)
         .acceptNulls()
@@ -114,7 +117,7 @@ final class Conditionals {
                 }));
     family
         .define(
-            "raise_error(STRING) -> NULL", FunctionProperties.createFallible(Determinism.RANDOM))
+            "raise_error(STRING) -> NULL", ASSERTION)
         .deriveResult(_ -> DataType.NULL)
         .acceptNulls()
         .implementKernel(

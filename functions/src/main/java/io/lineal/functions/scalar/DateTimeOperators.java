@@ -1,5 +1,6 @@
 package io.lineal.functions.scalar;
 
+import io.lineal.functions.expression.ConstantNode;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 
 import io.lineal.core.plan.Expression;
@@ -191,18 +192,17 @@ final class DateTimeOperators {
       CallSite site, int index, DataType operandType, DataType resultType, Kernel kernel) {
     List<Expression> operands = new ArrayList<>(site.arguments());
     List<Node> nodes = new ArrayList<>(site.nodes());
-    operands.set(index, new Expression.ColumnReference(0, operandType));
-    nodes.set(index, Casts.castNode(site, site.getNode(index), DataType.STRING, operandType));
-    return new KernelNode(
-        new CallSite(
+    operands.set(index, new Expression.Call("cast", List.of(operands.get(index)), operandType, null));
+    Node parsed = Casts.castNode(site, site.getNode(index), DataType.STRING, operandType);
+    nodes.set(index, site.isConstant(index) ? new ConstantNode(parsed) : parsed);
+    return new CallSite(
             site.name(),
             operands,
             nodes,
             resultType,
             site.environment(),
             site.nullOnError(),
-            site.context()),
-        kernel,
-        false);
+            site.context())
+        .createShortCircuit(resultType.isNumeric(), call -> new KernelNode(call, kernel, false));
   }
 }

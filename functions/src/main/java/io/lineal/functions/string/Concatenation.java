@@ -1,5 +1,6 @@
 package io.lineal.functions.string;
 
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.EXPANDING;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
@@ -34,11 +35,11 @@ final class Concatenation {
 
   static void defineFunctions(FunctionFamily family) {
     family
-        .define("concat(STRING...) -> STRING", TOTAL)
+        .define("concat(STRING...) -> STRING", TOTAL.with(Trait.EVALUATES_ALL_ARGUMENTS))
         .addAliases("||")
         .implementKernel(Concatenation::concatenateColumns);
     family
-        .define("concat(BINARY...) -> BINARY", TOTAL)
+        .define("concat(BINARY...) -> BINARY", TOTAL.with(Trait.EVALUATES_ALL_ARGUMENTS))
         .resolveWith(Concatenation::bindBinary)
         .implementKernel(Concatenation::concatenateColumns);
     family

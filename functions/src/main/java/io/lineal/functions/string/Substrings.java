@@ -1,5 +1,6 @@
 package io.lineal.functions.string;
 
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
@@ -38,7 +39,7 @@ final class Substrings {
         (row, output) ->
             writeSubstring(row.getSlice(0), -Math.max(row.getInt(1), 0), row.getInt(1), output));
     family.defineBytes(
-        "split_part(STRING, STRING, INT) -> STRING", FALLIBLE, Substrings::writePart);
+        "split_part(STRING, STRING, INT) -> STRING", FALLIBLE.with(Trait.EVALUATES_ALL_ARGUMENTS), Substrings::writePart);
     family.defineBytes(
         "substring_index(STRING, STRING, INT) -> STRING", TOTAL, Substrings::writeUpToDelimiter);
     family

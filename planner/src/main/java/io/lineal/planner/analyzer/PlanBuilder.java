@@ -1,5 +1,7 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
@@ -197,19 +199,36 @@ final class PlanBuilder {
     }
   }
 
-  /** Applies the conjuncts without a subquery first, so that the subqueries see fewer rows. */
+  /**
+   * Applies the conjuncts without a subquery first, so that the subqueries see fewer rows. One that
+   * can fail and follows a subquery is only a prefilter there, unless a join may need it as a key.
+   */
   void addFilter(Expression predicate, SqlNode node) {
     List<Expression> conjuncts =
         Expressions.splitConjuncts(Expressions.replaceSubexpressions(predicate, groupKeys));
     List<Expression> dependent =
         Lists.filter(conjuncts, conjunct -> Expressions.usesAny(conjunct, deferred.keySet()));
-    List<Expression> simple = Lists.filter(conjuncts, conjunct -> !dependent.contains(conjunct));
+    List<Expression> early = new ArrayList<>();
+    List<Expression> late = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (dependent.contains(conjunct)) {
+        late.add(conjunct);
+      } else if (!late.isEmpty()
+          && Fallibility.canFail(conjunct)
+          && !Expressions.isVolatile(conjunct)
+          && !EquiCondition.isKeyEquality(conjunct)) {
+        early.add(Fallibility.createPrefilter(conjunct));
+        late.add(Fallibility.createRecheck(conjunct));
+      } else {
+        early.add(conjunct);
+      }
+    }
     // A window function must see the rows that the other conjuncts of QUALIFY reject.
     if (usesWindow(predicate)) {
       prepareExpressions(dependent, node);
     }
-    addConjuncts(simple, node);
-    dependent.forEach(conjunct -> addConjuncts(List.of(conjunct), node));
+    addConjuncts(early, node);
+    late.forEach(conjunct -> addConjuncts(List.of(conjunct), node));
   }
 
   private void addConjuncts(List<Expression> conjuncts, SqlNode node) {

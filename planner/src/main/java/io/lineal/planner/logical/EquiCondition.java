@@ -1,5 +1,6 @@
 package io.lineal.planner.logical;
 
+import java.util.Collections;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -45,6 +46,15 @@ public record EquiCondition(Expression left, Expression right, boolean nullSafe)
       }
     }
     return result;
+  }
+
+  /** Returns whether the predicate equates expressions of different columns, as a hash join can. */
+  public static boolean isKeyEquality(Expression predicate) {
+    List<Set<ColumnReference>> columns =
+        Lists.map(Expressions.getArguments(predicate), Expressions::getColumns);
+    return columns.size() == 2
+        && Collections.disjoint(columns.getFirst(), columns.getLast())
+        && matchCondition(predicate, columns.getFirst(), columns.getLast()) != null;
   }
 
   private static boolean isComputedFrom(Expression operand, Collection<ColumnReference> columns) {

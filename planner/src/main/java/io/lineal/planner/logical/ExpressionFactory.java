@@ -1,5 +1,6 @@
 package io.lineal.planner.logical;
 
+import java.util.function.Predicate;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
@@ -28,6 +29,8 @@ public final class ExpressionFactory {
   private static final Page SINGLE_ROW = new Page(1, new Column[0]);
   private static final Set<String> COMPARISONS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "in");
+  private static final Set<String> TRY_OPERATORS =
+      Set.of("try_add", "try_subtract", "try_multiply", "try_divide", "try_mod");
   private static final int MAX_FOLDED_LENGTH = 1 << 16;
 
   private final Functions functions;
@@ -62,7 +65,28 @@ public final class ExpressionFactory {
       throw new LinealException(
           ErrorCode.SQL_INVALID, "The seed of " + call.function() + " must be a constant");
     }
-    return foldConstants(call);
+    return foldConstants(compareLocalTimes(call));
+  }
+
+  /**
+   * As Spark does, compares a TIMESTAMP_NTZ with the local time of a TIMESTAMP constant, which
+   * affects only local times that do not exist.
+   */
+  private Call compareLocalTimes(Call call) {
+    Literal constant = ClockChanges.findAmbiguousConstant(call, environment.timeZone());
+    return constant != null && constant.type().equals(DataType.TIMESTAMP)
+        ? unwrapCast(call, ClockChanges::isZoneCast)
+        : call;
+  }
+
+  private void checkClockChange(Call call) {
+    Literal constant = ClockChanges.findAmbiguousConstant(call, environment.timeZone());
+    if (constant != null) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "A cast between TIMESTAMP and TIMESTAMP_NTZ is compared with %s, which is ambiguous because time zone %s changes its clocks then. Compare the value without the cast, with a constant of its own type"
+              .formatted(JavaValues.getValue(constant), environment.timeZone()));
+    }
   }
 
   /** Creates a deterministic call that {@link Functions#resolveInternalCall} permits. */
@@ -94,8 +118,24 @@ public final class ExpressionFactory {
 
   public List<Expression> castArguments(List<Expression> arguments, Functions.Signature signature) {
     return IntStream.range(0, arguments.size())
-        .mapToObj(i -> castArgument(arguments.get(i), signature.argumentTypes().get(i)))
+        .mapToObj(
+            i ->
+                absorbsCastError(signature, arguments, i)
+                    ? foldConstants(
+                        Expressions.createCall(
+                            "try_cast", signature.argumentTypes().get(i), arguments.get(i)))
+                    : castArgument(arguments.get(i), signature.argumentTypes().get(i)))
         .toList();
+  }
+
+  /** As in Spark, a malformed string gives NULL, unless it is a literal beside a variable. */
+  private static boolean absorbsCastError(
+      Functions.Signature signature, List<Expression> arguments, int index) {
+    return TRY_OPERATORS.contains(signature.name())
+        && arguments.get(index).type().equals(DataType.STRING)
+        && !signature.argumentTypes().get(index).equals(DataType.STRING)
+        && (!(arguments.get(index) instanceof Literal)
+            || Expressions.getColumns(arguments).isEmpty());
   }
 
   /** BINARY counts as text only if it is valid UTF-8, because other bytes have no characters. */
@@ -181,18 +221,20 @@ public final class ExpressionFactory {
       return expression;
     }
     Expression folded = foldConstants(call);
-    return folded instanceof Call remaining
-        ? Simplifications.simplifyCall(unwrapCast(remaining))
-        : folded;
+    if (!(folded instanceof Call remaining)) {
+      return folded;
+    }
+    // A rewrite must not choose a meaning, because another plan of the same rows may not apply it.
+    checkClockChange(remaining);
+    return Simplifications.simplifyCall(
+        COMPARISONS.contains(call.function()) ? unwrapCast(remaining, Casts::isLossless) : remaining);
   }
 
   /** Compares with constants in the operand's own type, in which statistics can prune files. */
-  private Call unwrapCast(Call call) {
+  private Call unwrapCast(Call call, Predicate<Expression> isRemovableCast) {
     List<Expression> variables =
         Lists.filter(call.arguments(), argument -> !(argument instanceof Literal));
-    if (!COMPARISONS.contains(call.function())
-        || variables.size() != 1
-        || !Casts.isLossless(variables.getFirst())) {
+    if (variables.size() != 1 || !isRemovableCast.test(variables.getFirst())) {
       return call;
     }
     Expression operand = Expressions.getArguments(variables.getFirst()).getFirst();

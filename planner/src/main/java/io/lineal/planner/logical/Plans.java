@@ -64,6 +64,10 @@ public final class Plans {
     return nodes;
   }
 
+  public static boolean hasJoin(LogicalNode plan) {
+    return listNodes(plan).stream().anyMatch(LogicalNode.Join.class::isInstance);
+  }
+
   public static List<SharedRead> listSharedReads(LogicalNode plan) {
     return Lists.map(
         Lists.filter(listNodes(plan), SharedRead.class::isInstance), SharedRead.class::cast);

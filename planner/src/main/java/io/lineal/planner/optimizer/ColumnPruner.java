@@ -1,5 +1,7 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.logical.JoinKind;
+import java.util.Collections;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
@@ -83,6 +85,8 @@ final class ColumnPruner {
     return switch (node) {
       case Project project -> project.getDefinedColumns().isEmpty();
       case Window window -> window.functions().isEmpty();
+      case Join join when join.kind() == JoinKind.SINGLE ->
+          Collections.disjoint(join.right().getColumns(), required);
       case Join join -> join.mark() != null && !required.contains(join.mark());
       default -> false;
     };

@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -45,13 +46,19 @@ record FilterPushdown(ExpressionFactory factory) {
     return switch (plan) {
       case Filter filter -> {
         List<Expression> own = normalizeConjuncts(filter.conjuncts());
+        List<Expression> all = Lists.removeDuplicates(Lists.concat(own, conjuncts));
+        // Above a join, Spark also lets later conjuncts pass an assertion, and join keys must.
+        Set<Expression> pinned =
+            own.stream().anyMatch(FilterPushdown::hasAssertion) && !Plans.hasJoin(filter.input())
+                ? Set.copyOf(all.stream().dropWhile(conjunct -> !hasAssertion(conjunct)).toList())
+                : Set.of();
         // A volatile conjunct can guard a later one that fails, as in is_number(s) AND int(s) > 0.
         FilterSplit split =
             FilterSplit.create(
-                Lists.removeDuplicates(Lists.concat(own, conjuncts)),
+all,
                 filter.input(),
                 false,
-                conjunct -> !Expressions.isVolatile(conjunct));
+                conjunct -> !Expressions.isVolatile(conjunct) && !pinned.contains(conjunct));
         yield Plans.addFilter(pushFilters(filter.input(), split.pushed()), split.kept());
       }
       case Project project -> pushIntoProject(project, conjuncts);
@@ -64,6 +71,11 @@ record FilterPushdown(ExpressionFactory factory) {
       case Scan _, Values _, Range _, SharedRead _, Limit _, TopN _, LogicalNode.RowLookup _ ->
           pushOnColumns(plan, Predicates.orderByCost(conjuncts), List.of());
     };
+  }
+
+  private static boolean hasAssertion(Expression conjunct) {
+    return Expressions.findVolatileCalls(List.of(conjunct)).stream()
+        .anyMatch(call -> Expressions.hasTrait(call, Trait.ASSERTS));
   }
 
   List<Expression> normalizeConjuncts(List<Expression> conjuncts) {

@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.plan.Expression;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
@@ -39,7 +40,7 @@ record FilterSplit(List<Expression> pushed, List<Expression> kept) {
 
   /** A prefilter cannot be a hash key, and the join would become a cross product. */
   private static boolean mayBeJoinKey(Expression conjunct, LogicalNode input) {
-    return Predicates.isKeyEquality(conjunct)
-        && Plans.listNodes(input).stream().anyMatch(LogicalNode.Join.class::isInstance);
+    return EquiCondition.isKeyEquality(conjunct)
+        && Plans.hasJoin(input);
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Expressions;
@@ -50,7 +51,7 @@ record JoinReordering(Estimator estimator, long broadcastThreshold) {
     List<Expression> late =
         Lists.filter(
             conditions,
-            condition -> Fallibility.canFail(condition) && !Predicates.isKeyEquality(condition));
+            condition -> Fallibility.canFail(condition) && !EquiCondition.isKeyEquality(condition));
     List<Expression> early =
         Lists.map(
             Lists.filter(

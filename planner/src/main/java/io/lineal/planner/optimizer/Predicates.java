@@ -157,15 +157,6 @@ final class Predicates {
     return isComparison(predicate) && Expressions.getColumns(predicate).size() == 1;
   }
 
-  /** Returns whether the predicate equates expressions of different columns, as a hash join can. */
-  static boolean isKeyEquality(Expression predicate) {
-    List<Set<ColumnReference>> columns =
-        Lists.map(Expressions.getArguments(predicate), Expressions::getColumns);
-    return columns.size() == 2
-        && Collections.disjoint(columns.getFirst(), columns.getLast())
-        && EquiCondition.matchCondition(predicate, columns.getFirst(), columns.getLast()) != null;
-  }
-
   static boolean isColumnEquality(Expression predicate) {
     List<Expression> operands = Expressions.getArguments(predicate);
     return Expressions.isCall(predicate, "=")

@@ -47,6 +47,10 @@ record SharedPlanSplitter(ColumnRegistry registry) {
     if (Set.copyOf(filters.values()).size() < 2) {
       return Split.NONE;
     }
+    if (Plans.listNodes(shared.getPlan()).stream()
+        .anyMatch(node -> node instanceof Aggregate && !Plans.isRepeatable(node))) {
+      guardAggregate(shared, filters, findUsedColumns(shared, outputs));
+    }
     List<SharedPlan> commonParts = new ArrayList<>();
     LogicalNode copiedPart =
         shareUnrepeatableParts(shared.getPlan(), shared.getName(), commonParts);
@@ -60,11 +64,7 @@ record SharedPlanSplitter(ColumnRegistry registry) {
     filters.forEach(
         (read, filter) -> {
           List<ColumnReference> columns =
-              Lists.filter(
-                  Lists.select(
-                      read.sourceColumns(),
-                      Lists.findIndexes(read.columns(), usedColumns::contains)),
-                  fallibleColumns::contains);
+              Lists.filter(listSourceColumns(read, usedColumns), fallibleColumns::contains);
           readsByColumns.computeIfAbsent(Set.copyOf(columns), _ -> new ArrayList<>()).add(read);
           columns.forEach(
               column -> filtersByColumn.computeIfAbsent(column, _ -> new HashSet<>()).add(filter));
@@ -85,6 +85,23 @@ record SharedPlanSplitter(ColumnRegistry registry) {
                   new SharedRead(source, copy.mapColumns(read.sourceColumns()), read.columns())));
     }
     return new Split(replacements, commonParts);
+  }
+
+  private static void guardAggregate(
+      SharedPlan shared, Map<SharedRead, Expression> filters, Set<ColumnReference> usedColumns) {
+    List<SharedAggregateGuards.Reader> readers = new ArrayList<>();
+    filters.forEach(
+        (read, filter) ->
+            readers.add(
+                new SharedAggregateGuards.Reader(
+                    filter, List.copyOf(listSourceColumns(read, usedColumns)))));
+    shared.setPlan(SharedAggregateGuards.addGuards(shared.getPlan(), readers));
+  }
+
+  private static List<ColumnReference> listSourceColumns(
+      SharedRead read, Set<ColumnReference> usedColumns) {
+    return Lists.select(
+        read.sourceColumns(), Lists.findIndexes(read.columns(), usedColumns::contains));
   }
 
   /** Returns {@code plan} with a read of a new one of {@code parts} for each unrepeatable part. */

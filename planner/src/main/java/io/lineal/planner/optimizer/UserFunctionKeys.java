@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
@@ -53,7 +54,7 @@ record UserFunctionKeys(ColumnRegistry registry) {
   }
 
   private static boolean isJoinKey(LogicalNode plan, Expression conjunct) {
-    return Predicates.isKeyEquality(conjunct)
+    return EquiCondition.isKeyEquality(conjunct)
         && Expressions.getArguments(conjunct).stream()
             .map(operand -> findSource(plan, operand))
             .allMatch(

@@ -35,6 +35,8 @@ class SharedViewTest {
         "SELECT id, kind, int(value) n, date(value) d FROM r JOIN range(50) USING (id)",
         "SELECT * FROM (SELECT id, kind, int(value) n, date(value) d FROM r) JOIN range(50) USING (id)",
         "SELECT id div 9 id, kind, sum(int(value)) n, max(date(value)) d FROM r GROUP BY 1, 2",
+        "SELECT id, kind, first(int(value)) n, last(date(value)) d FROM r GROUP BY 1, 2",
+        "SELECT id div 9 id, kind, int(sum(double(value))) n, max(date(value)) d FROM r GROUP BY 1, 2",
         "SELECT id, kind, int(first(value)) n, date(last(value)) d FROM r GROUP BY 1, 2",
         "SELECT id, kind, int(value) n, date(value) d FROM (SELECT * FROM r QUALIFY row_number() OVER (PARTITION BY kind ORDER BY -id) < 9)",
         "SELECT id, kind, int(value) n, date(value) d FROM (SELECT * FROM r ORDER BY id LIMIT 30)",
@@ -59,14 +61,22 @@ class SharedViewTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An aggregation that depends on the row order is evaluated once, for all rows",
-      withExceptions = LinealException.class)
   void castBelowAnUnrepeatableAggregateSkipsRowsThatNoReaderNeeds() {
     String view = "SELECT id, kind, first(int(value)) n FROM r GROUP BY 1, 2";
 
     assertThat(runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast()))
         .hasSizeGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The input of an aggregation that depends on the row order is evaluated for all rows",
+      withExceptions = LinealException.class)
+  void castInASubqueryOfAnUnrepeatableAggregateSkipsRowsThatNoReaderNeeds() {
+    String view =
+        "SELECT id, kind, first(n) n FROM (SELECT id, kind, int(value) n FROM r) JOIN range(50) USING (id) GROUP BY 1, 2";
+
+    assertThat(runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast())).hasSize(18);
   }
 
   private List<String> runQuery(String view, String query) {

@@ -1,5 +1,10 @@
 package io.lineal.testing.sql;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -22,9 +27,6 @@ class UnneededValueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The conjunct is evaluated below the subquery's join",
-      withExceptions = AssertionError.class)
   void conjunctAfterASubquery() {
     assertResult(
         "SELECT count(*) FROM range(3) WHERE id IN (SELECT id FROM range(1, 3)) AND 2 DIV id > 0",
@@ -32,25 +34,64 @@ class UnneededValueTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Every argument is evaluated", withExceptions = AssertionError.class)
   void argumentBesideANull() {
     assertResult("SELECT nullif(id, 0) + 1 DIV id FROM range(1)", "NULL");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The implicit cast is evaluated outside the function",
-      withExceptions = AssertionError.class)
   void implicitCastInATryFunction() {
     assertResult("SELECT try_add(id, concat('x', id)) FROM range(1)", "NULL");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The row count of an unused subquery is checked",
-      withExceptions = AssertionError.class)
   void unusedScalarSubqueryWithSeveralRows() {
     assertResult("SELECT id FROM (SELECT id, (SELECT id FROM range(2)) unused FROM range(1))", "0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "==>",
+      quoteCharacter = '\0',
+      textBlock =
+          """
+          SELECT count(*) FROM range(3) WHERE id >= (SELECT min(id) FROM range(1, 3)) AND 2 DIV id > 0 ==> 2
+          SELECT count(*) FROM range(3) a WHERE NOT EXISTS (SELECT 1 FROM range(1) b WHERE a.id = b.id) AND 2 DIV id > 1 ==> 1
+          SELECT sum(nullif(id % 3, 0) + 6 DIV (id % 3)) FROM range(30000) ==> 120000
+          SELECT count(*) FROM range(30000) WHERE nullif(id % 3, 0) < 2 DIV (id % 3) ==> 10000
+          SELECT sum((6 DIV (id % 3)) DIV nullif(id % 3, 0)) FROM range(30000) ==> 70000
+          SELECT sum(if(id = 0, NULL, array(5L, 7L))[int(1 DIV id)]) FROM range(3) ==> 12
+          SELECT count(regexp_extract('1', string(1 DIV (id + 1)), 0)) + count(nullif(id, 0) + 1 DIV id) FROM range(3) ==> 5
+          SELECT sum(try_multiply(id, elt(int(id) + 1, 'x', '5', '7'))) FROM range(3) ==> 19
+          SELECT count(*) FROM (SELECT (SELECT b.id FROM range(4) b WHERE b.id % 2 = a.id) FROM range(3) a) ==> 3
+          """)
+  void otherRowsKeepTheirValues(String sql, String expected) {
+    assertResult(sql, expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM range(3) WHERE id IN (SELECT id FROM range(2)) AND 2 DIV id > 0",
+        "SELECT sum(nullif(id, 0) + 1 DIV (id % 5000)) FROM range(9000)",
+        "SELECT try_add(id, int(concat('x', id))) FROM range(1)",
+        "SELECT id FROM (SELECT id, (SELECT id FROM range(2)) n FROM range(1)) WHERE n > 5",
+        "SELECT id FROM (SELECT id FROM range(2) WHERE assert_true(id > 0) IS NULL) WHERE id > 0",
+        "SELECT id FROM range(2) WHERE if(id > 0, true, raise_error('x')) AND id > 0",
+        "WITH v AS (SELECT id FROM range(2) WHERE assert_true(id > 0) IS NULL) SELECT 1 FROM v JOIN range(1, 9) r USING (id) WHERE r.id > 0"
+      })
+  void neededValueOrEarlierAssertionStillFails(String sql) {
+    assertThat(new LinealEngine(directory).runQuery(sql, "UTC").kind())
+        .isEqualTo(EngineResult.Kind.FAILED);
+  }
+
+  @Test
+  void longChainOfSkippedArgumentsTakesNoExponentialTime() {
+    String terms =
+        IntStream.range(0, 60)
+            .mapToObj(i -> " + nullif(id - %1$d, 0) + 0 DIV (id - %1$d)".formatted(i))
+            .collect(Collectors.joining());
+
+    assertResult("SELECT count(id" + terms + ") FROM range(64)", "4");
   }
 
   private void assertResult(String sql, String expected) {

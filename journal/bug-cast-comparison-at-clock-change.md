@@ -1,0 +1,11 @@
+# A cast timestamp was compared differently from Spark at a clock change
+
+Script: `sql-K31-cast-filter-at-clock-change`. Found by a model that compared queries with Spark.
+
+- **Symptom.** `CAST(t AS TIMESTAMP_NTZ) <= '01:30'` on the day of the repeated hour kept a row that Spark drops. The opposite cast differed after the skipped hour.
+- **Cause.** Spark's optimizer casts the constant instead of the column, although the cast does not keep the order there.
+- **Fix.** `ClockChanges` finds the constants for which the two forms can disagree. A local time of the repeated hour denotes two instants, and is refused;
+  `>=` and `<` with the start of that hour agree, so hourly jobs run. After the skipped hour the analyzer compares local times as Spark does, which
+  affects only times that do not exist. That cast is implicit, so a refusal would stop `local_time >= current_timestamp()` once a year.
+- **Rejected.** Spark's rewrite in the optimizer: an archive and a `DELETE` with one condition could select different rows, depending on which plan moves the filter to the cast. What only the optimizer finds is refused.
+- **Cost.** The refusal. **Test.** `SparkQueryTest.comparesCastTimestampsAsSparkDoesOrRefuses`.
