@@ -1,12 +1,5 @@
 package io.lineal.functions;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import io.lineal.functions.expression.ShortCircuitNode;
-import io.lineal.functions.catalog.Overload;
-import io.lineal.functions.catalog.FunctionProperties.Failure;
-import io.lineal.functions.catalog.FunctionProperties;
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
@@ -17,6 +10,10 @@ import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.cast.Casts;
 import io.lineal.functions.cast.ColumnCasts;
+import io.lineal.functions.catalog.FunctionProperties;
+import io.lineal.functions.catalog.FunctionProperties.Failure;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
+import io.lineal.functions.catalog.Overload;
 import io.lineal.functions.catalog.SqlFunction;
 import io.lineal.functions.expression.BloomMaskNode;
 import io.lineal.functions.expression.ConstantNode;

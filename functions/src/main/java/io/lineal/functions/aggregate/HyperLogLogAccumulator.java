@@ -20,8 +20,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * APPROX_COUNT_DISTINCT with Spark's hash, register count and estimate. A state is empty, or the index width
- * followed by either all registers or, when shorter, a 4-byte (index, rank) pair per used register.
+ * APPROX_COUNT_DISTINCT with Spark's hash, register count and estimate. A state is empty, or the
+ * index width followed by either all registers or, when shorter, a 4-byte (index, rank) pair per
+ * used register.
  */
 final class HyperLogLogAccumulator extends GroupedAccumulator {
   private static final VarHandle INT_VIEW =

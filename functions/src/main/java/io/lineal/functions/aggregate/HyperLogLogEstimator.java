@@ -53,7 +53,8 @@ final class HyperLogLogEstimator {
         };
     double rawEstimate = alpha * size * size / inverseSum;
     double linearEstimate = size * StrictMath.log(size / emptyCount);
-    if (emptyCount > 0 && (linearEstimate <= linearCountingThreshold || rawEstimate <= 2.5 * size)) {
+    if (emptyCount > 0
+        && (linearEstimate <= linearCountingThreshold || rawEstimate <= 2.5 * size)) {
       return linearEstimate;
     }
     return rawEstimate < 5 * size ? rawEstimate - interpolateBias(rawEstimate) : rawEstimate;

@@ -1,9 +1,9 @@
 package io.lineal.functions.expression;
 
-import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;

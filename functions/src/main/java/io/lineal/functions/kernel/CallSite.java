@@ -1,19 +1,19 @@
 package io.lineal.functions.kernel;
 
-import io.lineal.functions.expression.ShortCircuitNode;
-import io.lineal.core.plan.Lambdas;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.LetNode;
 import io.lineal.functions.expression.Node;
+import io.lineal.functions.expression.ShortCircuitNode;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * One call in a compiled expression, from which a function builds its node or kernel.
@@ -54,15 +54,16 @@ public record CallSite(
 
   /**
    * Returns the node of a call that is NULL if an argument is, and then ignores errors in the
-   * arguments that Spark evaluates later. Its order is NULL literals, constants, a divisor, the rest.
+   * arguments that Spark evaluates later. Its order is NULL literals, constants, a divisor, the
+   * rest.
    */
   public Node createShortCircuit(boolean isDivision, Function<CallSite, Node> nodeFactory) {
     List<Integer> indexes = IntStream.range(0, getArgumentCount()).boxed().toList();
     List<Integer> order =
         (isDivision ? indexes.reversed() : indexes)
             .stream()
-            .sorted(Comparator.comparingInt(i -> isNullLiteral(i) ? 0 : isConstant(i) ? 1 : 2))
-            .toList();
+                .sorted(Comparator.comparingInt(i -> isNullLiteral(i) ? 0 : isConstant(i) ? 1 : 2))
+                .toList();
     // The evaluation after an error would repeat a volatile call.
     if (!context.isDeterministic()
         || arguments.stream().anyMatch(Lambdas::isLambda)
@@ -71,7 +72,10 @@ public record CallSite(
     }
     List<Node> operands = new ArrayList<>(nodes);
     operands.replaceAll(
-        node -> node instanceof ConstantNode ? node : new ShortCircuitNode.Operand(node, context.allocateSlot()));
+        node ->
+            node instanceof ConstantNode
+                ? node
+                : new ShortCircuitNode.Operand(node, context.allocateSlot()));
     return new ShortCircuitNode(
         nodeFactory.apply(
             new CallSite(name, arguments, operands, resultType, environment, nullOnError, context)),

@@ -1,6 +1,5 @@
 package io.lineal.functions.nested;
 
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import io.lineal.core.column.ArrayColumn;
@@ -13,6 +12,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.catalog.Overload;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;

@@ -1,6 +1,5 @@
 package io.lineal.functions.nested;
 
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
@@ -19,6 +18,7 @@ import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.catalog.Literals;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;

@@ -226,7 +226,8 @@ public final class RegexFunctions {
           int copied = text.start;
           text.start = Utf8.skipCharacters(text.bytes, text.start, text.end, row.getInt(3, 1) - 1L);
           matcher.resetText(text);
-          while ((text.start < text.end || row.getInt(3, 1) == 1) && matcher.findNextAtCharacter()) {
+          while ((text.start < text.end || row.getInt(3, 1) == 1)
+              && matcher.findNextAtCharacter()) {
             output.appendBytes(text.bytes, copied, matcher.getStart(0));
             replacement.getValue(row).writeReplacement(matcher, text.bytes, output);
             copied = matcher.getEnd(0);

@@ -1,6 +1,5 @@
 package io.lineal.functions.scalar;
 
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
@@ -16,6 +15,7 @@ import io.lineal.functions.cast.Casts;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.FunctionProperties;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.expression.CaseNode;
 import io.lineal.functions.expression.CoalesceNode;
 import io.lineal.functions.expression.Comparison;
@@ -102,8 +102,7 @@ final class Conditionals {
                         JavaValues.createColumn(
                             DataType.STRING, List.of(formatType(site.getType(0))))));
     family
-        .define(
-            "assert_true(BOOLEAN, STRING?) -> NULL", ASSERTION)
+        .define("assert_true(BOOLEAN, STRING?) -> NULL", ASSERTION)
         .requireLosslessCasts(0)
         .deriveResult(_ -> DataType.NULL)
         .acceptNulls()
@@ -116,8 +115,7 @@ final class Conditionals {
                   return row.setNullResult();
                 }));
     family
-        .define(
-            "raise_error(STRING) -> NULL", ASSERTION)
+        .define("raise_error(STRING) -> NULL", ASSERTION)
         .deriveResult(_ -> DataType.NULL)
         .acceptNulls()
         .implementKernel(

@@ -1,6 +1,5 @@
 package io.lineal.functions.scalar;
 
-import io.lineal.functions.expression.ConstantNode;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 
 import io.lineal.core.plan.Expression;
@@ -13,6 +12,7 @@ import io.lineal.functions.cast.Casts;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.Overload;
+import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.CallSite;
@@ -192,7 +192,8 @@ final class DateTimeOperators {
       CallSite site, int index, DataType operandType, DataType resultType, Kernel kernel) {
     List<Expression> operands = new ArrayList<>(site.arguments());
     List<Node> nodes = new ArrayList<>(site.nodes());
-    operands.set(index, new Expression.Call("cast", List.of(operands.get(index)), operandType, null));
+    operands.set(
+        index, new Expression.Call("cast", List.of(operands.get(index)), operandType, null));
     Node parsed = Casts.castNode(site, site.getNode(index), DataType.STRING, operandType);
     nodes.set(index, site.isConstant(index) ? new ConstantNode(parsed) : parsed);
     return new CallSite(

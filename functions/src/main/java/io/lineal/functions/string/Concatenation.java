@@ -1,6 +1,5 @@
 package io.lineal.functions.string;
 
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.EXPANDING;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
@@ -17,6 +16,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;

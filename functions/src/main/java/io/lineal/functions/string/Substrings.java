@@ -1,12 +1,12 @@
 package io.lineal.functions.string;
 
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import io.lineal.core.text.TextBuffer;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
@@ -39,7 +39,9 @@ final class Substrings {
         (row, output) ->
             writeSubstring(row.getSlice(0), -Math.max(row.getInt(1), 0), row.getInt(1), output));
     family.defineBytes(
-        "split_part(STRING, STRING, INT) -> STRING", FALLIBLE.with(Trait.EVALUATES_ALL_ARGUMENTS), Substrings::writePart);
+        "split_part(STRING, STRING, INT) -> STRING",
+        FALLIBLE.with(Trait.EVALUATES_ALL_ARGUMENTS),
+        Substrings::writePart);
     family.defineBytes(
         "substring_index(STRING, STRING, INT) -> STRING", TOTAL, Substrings::writeUpToDelimiter);
     family

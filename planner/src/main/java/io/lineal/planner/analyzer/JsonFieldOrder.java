@@ -1,9 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.planner.parser.Syntax;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlSelect;
-import java.util.Arrays;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.type.DataType;
@@ -11,12 +7,15 @@ import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
-import java.util.Collections;
+import io.lineal.planner.parser.Syntax;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 
 /**
  * Refuses a set operation that would match a JSON table's fields by position with another table's
@@ -67,7 +66,8 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
    * both in {@code others} and in a table. Further names, added or omitted, make no difference.
    */
   private boolean hasJsonOrder(List<String> names, List<String> others) {
-    List<List<String>> orders = tables.stream().flatMap(table -> streamOrders(table.getSchema())).toList();
+    List<List<String>> orders =
+        tables.stream().flatMap(table -> streamOrders(table.getSchema())).toList();
     return tables.stream()
         .filter(
             table ->
@@ -82,7 +82,9 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
                 scan.format() == FileFormat.JSON_LINES && !scan.options().containsKey("schema"));
   }
 
-  /** Returns whether two names have one order in the first two lists, and another in the last two. */
+  /**
+   * Returns whether two names have one order in the first two lists, and another in the last two.
+   */
   private static boolean hasSwappedPair(
       List<String> names, List<String> order, List<String> others, List<String> otherOrder) {
     if (haveSameOrder(order, otherOrder)) {
@@ -90,7 +92,9 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
     }
     List<int[]> positions =
         names.stream()
-            .map(name -> new int[] {order.indexOf(name), others.indexOf(name), otherOrder.indexOf(name)})
+            .map(
+                name ->
+                    new int[] {order.indexOf(name), others.indexOf(name), otherOrder.indexOf(name)})
             .filter(indexes -> Arrays.stream(indexes).allMatch(index -> index >= 0))
             .toList();
     for (int i = 0; i < positions.size(); i++) {
@@ -112,7 +116,8 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
 
   /** Compares only the names that both lists have. */
   private static boolean haveSameOrder(List<String> left, List<String> right) {
-    return Lists.filter(left, Set.copyOf(right)::contains).equals(Lists.filter(right, Set.copyOf(left)::contains));
+    return Lists.filter(left, Set.copyOf(right)::contains)
+        .equals(Lists.filter(right, Set.copyOf(left)::contains));
   }
 
   private static List<String> toLowerCase(List<String> names) {

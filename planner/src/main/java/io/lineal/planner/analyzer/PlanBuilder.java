@@ -1,11 +1,11 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.planner.logical.EquiCondition;
-import io.lineal.planner.logical.Fallibility;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Explode;

@@ -25,7 +25,8 @@ final class SetOperations {
 
   static Relation analyzeOperation(SqlCall call, QueryContext context) {
     List<SqlNode> queries = listOperands(call);
-    List<Relation> operands = Lists.map(queries, query -> QueryAnalyzer.analyzeQuery(query, context));
+    List<Relation> operands =
+        Lists.map(queries, query -> QueryAnalyzer.analyzeQuery(query, context));
     JsonFieldOrder fieldOrder = new JsonFieldOrder(context.namespace().getPinnedTables(), call);
     for (int i = 1; i < operands.size(); i++) {
       // The first operand may only name the columns.
@@ -33,7 +34,8 @@ final class SetOperations {
         fieldOrder.checkOperands(
             operands.get(earlier),
             operands.get(i),
-            JsonFieldOrder.listsColumns(queries.get(earlier)) && JsonFieldOrder.listsColumns(queries.get(i)));
+            JsonFieldOrder.listsColumns(queries.get(earlier))
+                && JsonFieldOrder.listsColumns(queries.get(i)));
       }
     }
     List<Relation> inputs = castPairwise(operands, call, context);

@@ -108,7 +108,11 @@ final class WindowAnalyzer {
     Signature signature =
         resolveSignature(
             functionAnalyzer.analyzeArguments(
-                analyzer.withClause(analyzer.clause().withKeyMatcher(keyMatcher == null ? null : keyMatcher.excludeConstants()))));
+                analyzer.withClause(
+                    analyzer
+                        .clause()
+                        .withKeyMatcher(
+                            keyMatcher == null ? null : keyMatcher.excludeConstants()))));
     WindowFrame frame =
         WindowFrame.analyzeFrame(window, sortItems, sortKeys, analyzer)
             .simplifyFor(signature.name(), signature.ignoreNulls());

@@ -1,17 +1,17 @@
 package io.lineal.planner.logical;
 
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.type.DataType;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.type.DataType;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the comparisons of a cast between TIMESTAMP and TIMESTAMP_NTZ with a constant that have two
@@ -21,7 +21,8 @@ import java.util.Set;
 final class ClockChanges {
   private static final Set<String> COMPARISONS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "between");
-  private static final Set<DataType> TIMESTAMP_TYPES = Set.of(DataType.TIMESTAMP, DataType.TIMESTAMP_NTZ);
+  private static final Set<DataType> TIMESTAMP_TYPES =
+      Set.of(DataType.TIMESTAMP, DataType.TIMESTAMP_NTZ);
 
   private ClockChanges() {}
 

@@ -1,12 +1,12 @@
 package io.lineal.planner.logical;
 
-import java.util.Collections;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.LogicalNode.Join;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.lineal.planner.logical;
 
-import java.util.function.Predicate;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -227,7 +227,9 @@ public final class ExpressionFactory {
     // A rewrite must not choose a meaning, because another plan of the same rows may not apply it.
     checkClockChange(remaining);
     return Simplifications.simplifyCall(
-        COMPARISONS.contains(call.function()) ? unwrapCast(remaining, Casts::isLossless) : remaining);
+        COMPARISONS.contains(call.function())
+            ? unwrapCast(remaining, Casts::isLossless)
+            : remaining);
   }
 
   /** Compares with constants in the operand's own type, in which statistics can prune files. */

@@ -1,10 +1,9 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.logical.JoinKind;
-import java.util.Collections;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
@@ -19,6 +18,7 @@ import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
@@ -55,7 +55,7 @@ record FilterPushdown(ExpressionFactory factory) {
         // A volatile conjunct can guard a later one that fails, as in is_number(s) AND int(s) > 0.
         FilterSplit split =
             FilterSplit.create(
-all,
+                all,
                 filter.input(),
                 false,
                 conjunct -> !Expressions.isVolatile(conjunct) && !pinned.contains(conjunct));

@@ -1,7 +1,7 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.plan.Expression;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.LogicalNode;
@@ -40,7 +40,6 @@ record FilterSplit(List<Expression> pushed, List<Expression> kept) {
 
   /** A prefilter cannot be a hash key, and the join would become a cross product. */
   private static boolean mayBeJoinKey(Expression conjunct, LogicalNode input) {
-    return EquiCondition.isKeyEquality(conjunct)
-        && Plans.hasJoin(input);
+    return EquiCondition.isKeyEquality(conjunct) && Plans.hasJoin(input);
   }
 }

@@ -1,8 +1,8 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;

@@ -8,7 +8,6 @@ import io.lineal.core.type.Layout;
 import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Casts;
-import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;

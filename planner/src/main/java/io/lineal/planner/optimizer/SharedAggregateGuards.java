@@ -35,7 +35,8 @@ final class SharedAggregateGuards {
     if (plan instanceof Project project) {
       Map<ColumnReference, Expression> definitions = project.getDefinitions();
       return project.mapInputs(
-          input -> addGuards(input, Lists.map(readers, each -> each.substituteColumns(definitions))));
+          input ->
+              addGuards(input, Lists.map(readers, each -> each.substituteColumns(definitions))));
     }
     if (plan instanceof Aggregate aggregate
         && !Plans.isRepeatable(aggregate)
@@ -73,7 +74,9 @@ final class SharedAggregateGuards {
                 Aggregation::column));
     List<Expression> conditions =
         readers.stream()
-            .filter(reader -> reader.values().stream().anyMatch(value -> Expressions.usesAny(value, results)))
+            .filter(
+                reader ->
+                    reader.values().stream().anyMatch(value -> Expressions.usesAny(value, results)))
             .map(reader -> deriveKeyCondition(reader.filter(), aggregate, arguments))
             .distinct()
             .toList();

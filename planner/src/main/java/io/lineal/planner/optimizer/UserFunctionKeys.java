@@ -1,10 +1,10 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;

@@ -149,13 +149,24 @@ final class RandomChanges {
     NestedField column = values.choose(columns);
     String name = alias + "." + column.name();
     return isKey(column.name()) && random.nextInt(4) > 0
-        // Without the second test, Spark's DELETE with <> also removes a NULL partition.
-        ? "(%1$s %2$s %3$s AND (%1$s IS NOT NULL OR '%2$s' <> '<>'))"
-            .formatted(
-                name,
-                values.choose(List.of("=", "<>", "<=>", ">=")),
-                values.createPartitionValue(column.type()))
+        ? createComparison(name, column.type())
         : name + values.choose(List.of(" IS NULL", " IS NOT NULL"));
+  }
+
+  /** Spark's DELETE with {@code <>} also removes a NULL partition, unless a test excludes it. */
+  private String createComparison(String name, Type type) {
+    String operator = values.choose(List.of("=", "<>", "<=>", ">="));
+    return "(%s %s %s%s)"
+        .formatted(
+            name,
+            operator,
+            values.createPartitionValue(type),
+            operator.equals("<>") ? " /* in Spark: AND " + name + " IS NOT NULL */" : "");
+  }
+
+  /** Enables the parts of a statement that are comments for Lineal. */
+  static String adaptToSpark(String statement) {
+    return statement.replaceAll("/\\* in Spark: (.*?) \\*/", "$1");
   }
 
   private List<NestedField> chooseColumns() {

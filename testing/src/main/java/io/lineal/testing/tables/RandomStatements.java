@@ -52,8 +52,10 @@ final class RandomStatements {
       for (NestedField column : table.schema().columns()) {
         String type = formatType(column.type());
         if (random.nextInt(4) > 0) {
+          String compatibleType = random.nextBoolean() ? type : PROMOTIONS.getOrDefault(type, type);
+          List<String> otherTypes = column.name().startsWith("p") ? PARTITION_TYPES : TYPES;
           types.put(
-              column.name(), random.nextBoolean() ? type : PROMOTIONS.getOrDefault(type, type));
+              column.name(), random.nextInt(6) == 0 ? values.choose(otherTypes) : compatibleType);
         }
       }
     }

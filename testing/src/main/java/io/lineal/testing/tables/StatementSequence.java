@@ -90,7 +90,7 @@ final class StatementSequence implements Sequence {
   }
 
   private void runRowChange() {
-    useCopyOnWrite();
+    useCopyOnWriteIfNeeded();
     Snapshot snapshot = lineal.loadMetadata(actualName).currentSnapshot();
     if (snapshot != null
         && !snapshot.summary().getOrDefault("total-delete-files", "0").equals("0")) {
@@ -102,9 +102,17 @@ final class StatementSequence implements Sequence {
   }
 
   /** Spark fails to write delete files after the source of a former partition field is dropped. */
-  private void useCopyOnWrite() {
-    if (lineal.loadMetadata(expectedName).properties().containsValue("merge-on-read")) {
+  private void useCopyOnWriteIfNeeded() {
+    TableMetadata table = lineal.loadMetadata(expectedName);
+    if (!table.properties().containsValue("merge-on-read")) {
+      return;
+    }
+    if (table.specs().stream()
+        .flatMap(spec -> spec.fields().stream())
+        .anyMatch(field -> table.schema().findField(field.sourceId()) == null)) {
       runInSpark(MERGE_ON_READ.replace("merge-on-read", "copy-on-write"));
+    } else {
+      addCount("row changes that Spark merges on read");
     }
   }
 
@@ -119,7 +127,7 @@ final class StatementSequence implements Sequence {
               + statements.createInsertSource(table));
     }
     if (random.nextBoolean()) {
-      useCopyOnWrite();
+      useCopyOnWriteIfNeeded();
       script.replaceAll(statement -> statement.replace("INSERT OVERWRITE", "INSERT INTO"));
       for (int i = 0; i < 3; i++) {
         script.add(
@@ -129,7 +137,7 @@ final class StatementSequence implements Sequence {
     String sql = String.join(";\n", script);
     log.add("Lineal: " + sql);
     for (String statement : script) {
-      if (spark.runStatement(statement.replace("$T", expectedName)).error() != null) {
+      if (writeExpectedTable(statement) != null) {
         addCount("scripts that fail in Spark");
         return;
       }
@@ -147,6 +155,11 @@ final class StatementSequence implements Sequence {
     }
     addCount("scripts by both");
     compareRows("", "");
+  }
+
+  /** Returns Spark's error, or null. */
+  private @Nullable String writeExpectedTable(String sql) {
+    return spark.runStatement(RandomChanges.adaptToSpark(sql).replace("$T", expectedName)).error();
   }
 
   private boolean countRefusal(LinealException error) {
@@ -171,7 +184,7 @@ final class StatementSequence implements Sequence {
       }
     }
     spark.readRows(setting);
-    String expectedError = spark.runStatement(sql.replace("$T", expectedName)).error();
+    String expectedError = writeExpectedTable(sql);
     if ((error == null) != (expectedError == null)) {
       throw new AssertionError(
           "Spark's error is %s, but Lineal's is %s".formatted(expectedError, error));

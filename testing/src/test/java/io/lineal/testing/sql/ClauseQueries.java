@@ -44,35 +44,31 @@ final class ClauseQueries {
   }
 
   static String createQuery(long seed) {
-    return new ClauseQueries(seed).createSelect();
+    return new ClauseQueries(seed).createSelect().formatQuery();
   }
 
-  private String createSelect() {
+  static String createReference(long seed) {
+    return new ClauseQueries(seed).createSelect().formatLayers();
+  }
+
+  private ClauseQuery createSelect() {
     isAggregated = random.nextInt(4) > 0;
     String groupBy = isAggregated && random.nextInt(8) > 0 ? createGroupBy() : "";
     if (isAggregated) {
-      addItem(createAggregate());
+      addItem(ClauseQuery.markValue(createAggregate()));
     }
     for (int i = random.nextInt(1, 4); i > 0; i--) {
       addItem(random.nextInt(4) == 0 ? createWindow(this::createValue) : createValue());
     }
-    if (random.nextInt(3) == 0) {
-      addGenerator();
-    }
-    return String.join(
-            " ",
-            draw("SELECT", "SELECT", "SELECT DISTINCT"),
-            String.join(", ", items),
-            "FROM",
-            createSource(),
-            groupBy,
-            isAggregated && random.nextInt(3) == 0 ? "HAVING " + createCondition() : "",
-            random.nextInt(5) == 0
-                ? "QUALIFY " + createWindow(this::createOutputValue) + draw(" > 1", " <= 2")
-                : "",
-            random.nextInt(4) == 0 ? createOrderBy() : "")
-        .replaceAll(" +", " ")
-        .strip();
+    String generator = random.nextInt(3) == 0 ? createGenerator() : "";
+    String select = draw("SELECT", "SELECT", "SELECT DISTINCT");
+    String source = createSource();
+    String having = isAggregated && random.nextInt(3) == 0 ? createCondition() : "";
+    String qualify =
+        random.nextInt(5) == 0 ? createWindow(this::createOutputValue) + draw(" > 1", " <= 2") : "";
+    String orderBy = random.nextInt(4) == 0 ? createOrderBy() : "";
+    return new ClauseQuery(
+        isAggregated, select, items, generator, aliases, source, groupBy, having, qualify, orderBy);
   }
 
   private String createSource() {
@@ -100,7 +96,7 @@ final class ClauseQueries {
     for (List<String> spellings : keys) {
       String key = SampleValues.drawElement(spellings, random);
       if (random.nextBoolean()) {
-        addItem(key);
+        addItem(ClauseQuery.markValue(key));
         key = draw(key, aliases.getLast(), Integer.toString(items.size()));
       }
       references.add(key);
@@ -129,7 +125,7 @@ final class ClauseQueries {
     items.add(expression + " AS " + aliases.getLast());
   }
 
-  private void addGenerator() {
+  private String createGenerator() {
     // Spark turns the NULL of an omitted key into 0 in a generator, unless the argument is
     // nullable.
     String values = joinDraws(2, () -> "nullif(" + createValue() + ", -9)");
@@ -142,11 +138,15 @@ final class ClauseQueries {
             "explode(map(7, 8, 9, coalesce(%s))) AS (g, h)",
             "inline(transform(array(%s), n -> struct(n, n + 1))) AS (g, h)",
             "stack(2, %s) AS g");
-    items.add(generator.formatted(values));
     aliases.addAll(generator.endsWith("h)") ? List.of("g", "h") : List.of("g"));
+    return generator.formatted(values);
   }
 
   private String createValue() {
+    return ClauseQuery.markValue(createUnmarkedValue());
+  }
+
+  private String createUnmarkedValue() {
     if (!isAggregated) {
       return SampleValues.drawElement(SampleValues.drawElement(KEYS, random), random);
     }

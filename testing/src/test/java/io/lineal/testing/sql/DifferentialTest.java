@@ -3,6 +3,8 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
@@ -15,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * test.
  */
 class DifferentialTest {
+  private static final AtomicInteger UNREFERENCED_COUNT = new AtomicInteger();
+  private static final AtomicInteger REFUSED_COUNT = new AtomicInteger();
+
   @TempDir static Path directory;
   private static ReferenceDatabase reference;
   private static Catalog catalog;
@@ -50,6 +57,17 @@ class DifferentialTest {
     reference.close();
   }
 
+  /** The usual shares are 0.6% and 0.05%. */
+  @AfterAll
+  static void checkFewQueriesLackAComparison() {
+    long queryCount = listSeeds().count();
+    System.out.printf(
+        "Of %d queries, DuckDB cannot run %s and Lineal refuses %s%n",
+        queryCount, UNREFERENCED_COUNT, REFUSED_COUNT);
+    assertThat(UNREFERENCED_COUNT).hasValueLessThan((int) (5 + queryCount / 100));
+    assertThat(REFUSED_COUNT).hasValueLessThan((int) (3 + queryCount / 500));
+  }
+
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("lineal.first_seed", 0);
     return IntStream.range(firstSeed, firstSeed + Integer.getInteger("lineal.query_count", 500));
@@ -60,7 +78,7 @@ class DifferentialTest {
   void matchesDuckDbInEveryRowOrder(int seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     RandomQueries.Query query = new RandomQueries(random).generateQuery();
-    List<String> expected = formatRows(runReference(query.sql()), query);
+    List<List<Object>> referenceRows = runReference(query.sql());
     Map<String, Long> factors = new HashMap<>();
     Catalog scaled =
         new ScaledCatalog(
@@ -96,6 +114,13 @@ class DifferentialTest {
                     PlanRunner.runPlan(plan, ~seed, 1L << 30, directory)),
             context);
 
+    // Without DuckDB's rows, the plan must at least agree with that of the default settings.
+    List<String> expected =
+        formatRows(
+            referenceRows != null
+                ? referenceRows
+                : PlanRunner.runPlan(planQuery(query.sql(), catalog, Map.of(), context), directory),
+            query);
     for (PlanRunner.Outcome outcome : outcomes) {
       assertThat(formatRows(outcome.rows(), query)).as("%s", context).isEqualTo(expected);
     }
@@ -117,18 +142,28 @@ class DifferentialTest {
       return PlanRunner.planQuery(sql, tables, settings);
     } catch (RuntimeException e) {
       // The one documented refusal that the generator can reach.
-      Assumptions.assumeFalse(
-          String.valueOf(e.getMessage()).contains("inside a correlated subquery"));
+      if (e instanceof LinealException refusal
+          && refusal.getCode() == ErrorCode.SQL_UNSUPPORTED
+          && String.valueOf(e.getMessage()).contains("A non-equality correlation inside")) {
+        REFUSED_COUNT.incrementAndGet();
+        Assumptions.abort(e.getMessage());
+      }
       throw new AssertionError(context, e);
     }
   }
 
-  private static List<List<Object>> runReference(String sql) {
+  /** Returns null for a query that DuckDB cannot plan. */
+  private static @Nullable List<List<Object>> runReference(String sql) {
     try {
       return reference.runQuery(sql);
     } catch (SQLException e) {
-      assertThat(e.getMessage()).as(sql).containsAnyOf("Not implemented Error", "INTERNAL Error");
-      return Assumptions.abort("DuckDB cannot run the query: " + e.getMessage());
+      assertThat(e.getMessage())
+          .as(sql)
+          .containsAnyOf(
+              "Unsupported join type for flattening correlated subquery",
+              "INTERNAL Error: Failed to bind column reference");
+      UNREFERENCED_COUNT.incrementAndGet();
+      return null;
     }
   }
 

@@ -140,11 +140,15 @@ class FileInputTest {
             "SELECT * FROM recent UNION ALL SELECT *, NULL AS site FROM legacy",
             "SELECT clicks, cost FROM recent UNION ALL TABLE legacy",
             "SELECT 0 a, 0 b UNION ALL SELECT clicks, cost FROM recent UNION ALL TABLE legacy",
-            joined.formatted("recent") + " UNION ALL " + joined.formatted("(SELECT *, 7 site FROM legacy)"))) {
+            joined.formatted("recent")
+                + " UNION ALL "
+                + joined.formatted("(SELECT *, 7 site FROM legacy)"))) {
       assertThatThrownBy(() -> warehouse.readRows(query), query)
           .hasMessageContaining("list the fields in one order");
     }
-    assertThat(warehouse.readRows("SELECT clicks, cost FROM recent UNION SELECT cost, clicks FROM legacy"))
+    assertThat(
+            warehouse.readRows(
+                "SELECT clicks, cost FROM recent UNION SELECT cost, clicks FROM legacy"))
         .containsExactly("1|100", "200|2");
     assertThat(warehouse.readRows("TABLE legacy UNION SELECT clicks, cost FROM legacy")).hasSize(2);
   }

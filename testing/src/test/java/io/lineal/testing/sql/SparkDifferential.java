@@ -21,10 +21,11 @@ final class SparkDifferential implements AutoCloseable {
   /** Compares the column types and the rows, in any order, of one statement. */
   SparkComparison compareQuery(String sql, String timeZone) {
     return new SparkComparison(
-        sql,
-        timeZone,
-        engine.runQuery(sql, timeZone),
-        spark.runQuery(sql, timeZone).getResult(false));
+        sql, timeZone, engine.runQuery(sql, timeZone), runInSpark(sql, timeZone));
+  }
+
+  EngineResult runInSpark(String sql, String timeZone) {
+    return spark.runQuery(sql, timeZone).getResult(false);
   }
 
   /** Compares an expression of literals. Spark is not asked if Lineal refuses it. */
@@ -35,7 +36,7 @@ final class SparkDifferential implements AutoCloseable {
         expression,
         timeZone,
         lineal,
-        lineal.kind() == Kind.REFUSED ? lineal : spark.runQuery(sql, timeZone).getResult(false));
+        lineal.kind() == Kind.REFUSED ? lineal : runInSpark(sql, timeZone));
   }
 
   /**

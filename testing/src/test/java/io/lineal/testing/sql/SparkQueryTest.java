@@ -6,9 +6,14 @@ import io.lineal.testing.sql.SparkComparison.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -19,11 +24,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares generated queries with Spark, and writes all comparisons to files in target/. */
 class SparkQueryTest {
   private static final long FIRST_SEED = Long.getLong("lineal.first_seed", 0);
 
+  private static final String TIME_ZONE = "America/Los_Angeles";
   private static final String UNEXPLAINED = "unexplained";
   private static final List<Pattern> EXPLANATIONS =
       SampleValues.readLines("explained_queries.txt").stream().map(Pattern::compile).toList();
@@ -32,6 +40,8 @@ class SparkQueryTest {
   private static final Pattern ROUNDED =
       Pattern.compile("\\b((try_)?(sum|avg)|mean|std\\w*|var\\w+|covar\\w+|corr|regr\\w+)\\(");
 
+  private static final Pattern APPROXIMATE_PERCENTILE =
+      Pattern.compile("percentile_approx|approx_percentile");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+\\.\\d+(E-?\\d+)?");
   private static final double RELATIVE_TOLERANCE = 1e-12;
 
@@ -50,34 +60,121 @@ class SparkQueryTest {
 
   @Test
   void combinesClausesAsSparkDoes() throws IOException {
-    compareQueries("clauses", ClauseQueries::createQuery, 40);
+    compareQueries("clauses", ClauseQueries::createQuery, SparkQueryTest::matchesLayeredQuery, 40);
   }
 
   @Test
   void computesAggregateAndWindowFunctionsAsSparkDoes() throws IOException {
-    compareQueries("aggregates", AggregateQueries::createQuery, AggregateQueries.getCallCount());
+    compareQueries(
+        "aggregates",
+        AggregateQueries::createQuery,
+        (_, comparison) -> matchesExactSum(comparison),
+        AggregateQueries.getCallCount());
+  }
+
+  /** Covers linear counting, the bias correction and the raw estimate. */
+  @ParameterizedTest
+  @CsvSource({"0.39, 16", "0.25, 32", "0.18, 64", "0.05, 512", "0.02, 4096"})
+  void estimatesDistinctCountsAsSparkDoes(double deviation, int registerCount) {
+    SparkComparison comparison =
+        differential.compareQuery(
+            "SELECT g, approx_count_distinct(id %% (g * %d) + g * 1000000, %s) FROM range(%d), range(1, 25) r(g) GROUP BY g"
+                .formatted(registerCount / 4, deviation, registerCount * 6),
+            TIME_ZONE);
+
+    assertThat(comparison.lineal().kind()).isEqualTo(EngineResult.Kind.ROWS);
+    assertThat(comparison.lineal()).isEqualTo(comparison.spark());
+  }
+
+  /** Constants run from before to after a clock change, and the rows are around it. */
+  @ParameterizedTest
+  @CsvSource({
+    "TIMESTAMP_NTZ, 2024-03-10 01:10:00, TIMESTAMP, 0",
+    "TIMESTAMP, 2024-11-03 00:10:00, TIMESTAMP_NTZ, 7"
+  })
+  void comparesCastTimestampsAsSparkDoesOrRefuses(
+      String sourceType, String firstTime, String targetType, int refusalCount) {
+    List<SparkComparison> comparisons = new ArrayList<>();
+    for (String time : List.of("00:30", "01:00", "01:30", "02:00", "03:00", "03:15", "04:00")) {
+      for (String condition :
+          List.of(
+              "%s >= %s",
+              "%s <= %s",
+              "%2$s > %1$s",
+              "%s IN (%s)",
+              "%s BETWEEN %2$s AND %2$s + INTERVAL 1 DAY")) {
+        String constant = "%s '%s %s:00'".formatted(targetType, firstTime.substring(0, 10), time);
+        comparisons.add(
+            differential.compareQuery(
+                "SELECT id FROM (SELECT id, %s '%s' + id * INTERVAL 10 MINUTES t FROM range(24)) WHERE %s"
+                    .formatted(
+                        sourceType, firstTime, condition.formatted("t::" + targetType, constant)),
+                TIME_ZONE));
+      }
+    }
+
+    assertThat(comparisons).allMatch(SparkComparison::isEqualOrRefused);
+    assertThat(comparisons)
+        .filteredOn(comparison -> comparison.lineal().kind() != EngineResult.Kind.ROWS)
+        .hasSize(refusalCount);
   }
 
   @Test
   void pivotsAsSparkDoes() throws IOException {
-    compareQueries("pivots", PivotQueries::createQuery, 26);
+    compareQueries("pivots", PivotQueries::createQuery, (_, _) -> false, 26);
   }
 
   @Test
   void computesTimeWindowsAndRangeFramesAsSparkDoes() throws IOException {
-    compareQueries("time-ranges", TimeRangeQueries::createQuery, 16);
+    compareQueries("time-ranges", TimeRangeQueries::createQuery, (_, _) -> false, 16);
   }
 
-  private static void compareQueries(String name, LongFunction<String> queries, int defaultCount)
+  /** Spark fails to resolve some standard SQL, but runs it with one subquery for each clause. */
+  private static boolean matchesLayeredQuery(long seed, SparkComparison comparison) {
+    return comparison.getVerdict() == Verdict.ACCEPTED
+        && comparison
+            .lineal()
+            .equals(differential.runInSpark(ClauseQueries.createReference(seed), TIME_ZONE));
+  }
+
+  /** Whether a partial sum of integers overflows in Spark depends on the order of the rows. */
+  private static boolean matchesExactSum(SparkComparison comparison) {
+    if (!comparison.spark().text().startsWith("FAILED [ARITHMETIC_OVERFLOW]")) {
+      return false;
+    }
+    String sql = comparison.sql().replaceAll("\\b(sum\\((?:DISTINCT )?)x\\)", "$1x::DECIMAL(20))");
+    return comparison
+        .lineal()
+        .text()
+        .equals(differential.runInSpark(sql, TIME_ZONE).text().replace("decimal(30,0)", "bigint"));
+  }
+
+  /** {@code matchesEquivalent} compares Lineal's rows with Spark's for an equivalent query. */
+  private static void compareQueries(
+      String name,
+      LongFunction<String> queries,
+      BiPredicate<Long, SparkComparison> matchesEquivalent,
+      int defaultCount)
       throws IOException {
     int queryCount = Integer.getInteger("lineal.query_count", defaultCount);
     Map<String, List<SparkComparison>> comparisons =
         LongStream.range(FIRST_SEED, FIRST_SEED + queryCount)
             .parallel()
-            .mapToObj(seed -> differential.compareQuery(queries.apply(seed), "America/Los_Angeles"))
+            .mapToObj(
+                seed -> {
+                  SparkComparison comparison =
+                      differential.compareQuery(queries.apply(seed), TIME_ZONE);
+                  return Map.entry(
+                      !comparison.isEqualOrRefused() && matchesEquivalent.test(seed, comparison)
+                          ? "equal to an equivalent query"
+                          : classifyComparison(comparison),
+                      comparison);
+                })
             .collect(
                 Collectors.groupingBy(
-                    SparkQueryTest::classifyComparison, TreeMap::new, Collectors.toList()));
+                    Map.Entry::getKey,
+                    TreeMap::new,
+                    Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     comparisons.forEach(
         (label, list) -> System.out.println(name + ", " + label + ": " + list.size()));
     Files.write(
@@ -101,10 +198,40 @@ class SparkQueryTest {
         && differsByRounding(comparison.lineal().text(), comparison.spark().text())) {
       return "equal but for rounding";
     }
+    if (APPROXIMATE_PERCENTILE.matcher(comparison.sql()).find()
+        && comparison.spark().kind() == EngineResult.Kind.ROWS
+        && equalsAsDoubles(comparison.lineal().text(), comparison.spark().text())) {
+      return "equal as doubles";
+    }
     String line = comparison.toString();
     return EXPLANATIONS.stream().anyMatch(pattern -> pattern.matcher(line).find())
         ? "explained " + comparison.getVerdict()
         : UNEXPLAINED;
+  }
+
+  /**
+   * Spark converts each input of percentile_approx to a double. The largest value of a decimal type
+   * then exceeds the type, and becomes NULL.
+   */
+  private static boolean equalsAsDoubles(String actual, String expected) {
+    String[] left = actual.split("[\\[\\] ,;]", -1);
+    String[] right = expected.split("[\\[\\] ,;]", -1);
+    return left.length == right.length
+        && IntStream.range(0, left.length)
+            .allMatch(
+                i ->
+                    left[i].equals(right[i])
+                        || (right[i].equals("NULL") && left[i].matches("-?(0\\.)?[9.]{16,}"))
+                        || convertToDouble(left[i]) == convertToDouble(right[i]));
+  }
+
+  /** Returns a number, the microseconds of a timestamp, or NaN. */
+  private static double convertToDouble(String text) {
+    if (text.matches("[-+\\d]+T[:.\\d]+Z?")) {
+      LocalDateTime time = LocalDateTime.parse(text.replace("Z", ""));
+      return ChronoUnit.MICROS.between(LocalDate.EPOCH.atStartOfDay(), time);
+    }
+    return text.matches("-?[.\\d]{16,}") ? Double.parseDouble(text) : Double.NaN;
   }
 
   private static boolean differsByRounding(String actual, String expected) {

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Headless Chromium, driven through chromedriver's W3C WebDriver endpoints. */
 final class Browser implements AutoCloseable {
@@ -70,11 +69,6 @@ final class Browser implements AutoCloseable {
                 .get("sessionId")
                 .asText();
     resizeWindow(900);
-  }
-
-  static boolean isInstalled() {
-    return Stream.of(System.getenv("PATH").split(":"))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "chromedriver")));
   }
 
   void openUrl(String url) throws IOException, InterruptedException {

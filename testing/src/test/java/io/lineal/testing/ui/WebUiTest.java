@@ -1,7 +1,6 @@
 package io.lineal.testing.ui;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.client.JobRequest;
@@ -29,8 +28,6 @@ class WebUiTest {
 
   @BeforeAll
   static void startClusterAndBrowser() throws Exception {
-    assumeTrue(
-        Browser.isInstalled(), "chromedriver is not on PATH; install chromium and chromium-driver");
     browser = new Browser();
     cluster =
         new ProcessCluster(
