@@ -25,3 +25,7 @@ Cost: a job that was killed between its intent and its commit must be run again,
 warehouse while a run's directory is there.
 
 Tests: `StandaloneTest.appendThatIsMissingAfterACrashAtAnyWriteStaysMissing`, and the `history` cases of `StandaloneRunTest`.
+
+`table history` of an existing table exited with 0 although a run that it could not resolve had a commit in flight. It now reads the logs of the runs that are left, waits 5 s for their open
+intents on that table, and otherwise exits with 4 after it has printed the history (`StandaloneRunTest.historyOfAnExistingTableIsNotFinalWhileACommitIsOpen`).
+Refusing for any run that is left was rejected, since live runs are normal.

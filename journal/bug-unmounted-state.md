@@ -12,6 +12,6 @@ have found nothing, is covered too. Before a takeover, `FencedLog` lists the ent
 Rejected: checking the leader's own takeover entry. A coordinator whose term has timed out starts again without one, and would lead an empty log.
 
 **Cost.** Two small reads per request to a `file://` state directory, and one listing per takeover. If the probe is deleted, coordinators wait until they are restarted.
-A coordinator that is started on an empty mount point cannot tell it from a new directory; it reports an outage once the real one is mounted.
+[A start on an empty mount point](bug-empty-or-copied-state.md) is a separate case.
 
 **Tests.** `JobLogTest.unmountedStateIsAnOutage`, `MountedStoreTest`, `FencedLogTest.logWithAGapIsRefused`.

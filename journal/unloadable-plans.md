@@ -23,5 +23,4 @@ for encoding it again.
 
 ## Limits
 
-Each single string of an entry must fit into the heap; entries themselves are [streamed](bug-log-exceeds-heap.md). An undecodable table target, or an undecodable record of another type,
-still stops the replay: without them no leader could tell which files are committed.
+Each single string of an entry must fit into the heap; entries themselves are [streamed](bug-log-exceeds-heap.md). [Other records](bug-undecodable-record.md) are confined to their job too.

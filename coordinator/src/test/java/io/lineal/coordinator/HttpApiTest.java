@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
@@ -17,8 +18,11 @@ import io.lineal.client.LinealClient;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
 import io.lineal.table.JobCleaner;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -210,6 +214,47 @@ class HttpApiTest {
     HttpResponse<String> response = sendRequest(leader, method, path, body);
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(response.body()).contains("INVALID_ARGUMENT", expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, 200", "SELECT missing, 400"})
+  void polledSubmitReturnsItsOutcome(String sql, int expectedStatus) throws Exception {
+    String body = "{\"sql\":\"%s\",\"submission_key\":\"%s\"}".formatted(sql, sql);
+    List<Integer> statuses = new ArrayList<>();
+
+    while (statuses.size() < 100 && statuses.stream().allMatch(status -> status == 202)) {
+      statuses.add(sendRequest(leader, "POST", "/api/v1/jobs?wait_millis=0", body).statusCode());
+      Thread.sleep(200);
+    }
+
+    assertThat(statuses.getLast()).isEqualTo(expectedStatus);
+  }
+
+  /** A blocked file read on a virtual thread would also block other requests. */
+  @Test
+  void historyIsReadOnPlatformThreadsAndItsErrorIsAnswered(@TempDir Path directory)
+      throws Exception {
+    Store delegate = Stores.create();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("readObject")
+              && arguments[0].toString().contains("/history-v1/")) {
+            throw new LinkageError("virtual=" + Thread.currentThread().isVirtual());
+          }
+          return method.invoke(delegate, arguments);
+        };
+    Store store =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+    String jobId = "20270101-000000000-0123456789";
+    try (TestCluster other = new TestCluster(directory)) {
+      delegate.putObject(other.getUri("state/history-v1/" + jobId + ".json"), List.of());
+      JobService service = other.createClient(other.startLeader(new FaultyStore(store)));
+
+      assertThatThrownBy(() -> service.getJobStatus(jobId)).hasMessageContaining("virtual=false");
+      assertThatThrownBy(() -> service.listJobs(1, null)).hasMessageContaining("virtual=false");
+    }
   }
 
   @Test

@@ -201,10 +201,7 @@ class JobLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a plan that cannot be decoded is confined to its job",
-      withExceptions = AssertionError.class)
-  void replayOfAnUndecodableRecordIsExpectedToFail() {
+  void replayContinuesAfterAnUndecodableRecord() {
     String payload =
         new String(
             LogCodec.encodeRecords(List.of(new LogRecord.IntentResolved("job", true))),
@@ -212,6 +209,27 @@ class JobLogTest {
     // A field name of the same length keeps the Smile valid.
     byte[] undecodable =
         payload.replace("committed", "undefined").getBytes(StandardCharsets.ISO_8859_1);
+
+    assertThatCode(() -> LogCodec.decodeRecords(LogPayload.wrapBytes(undecodable)))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An ended job is retained by its status, which has no substitute",
+      withExceptions = AssertionError.class)
+  void replayOfAnUndecodableStatusIsExpectedToFail() {
+    cluster.startWorker(cluster.createStore(), leader);
+    runJob(KEYED_APPEND);
+    List<LogRecord> records =
+        new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "reader")
+            .readUpdate().entries().stream()
+                .flatMap(entry -> LogCodec.decodeRecords(entry).stream())
+                .toList();
+    byte[] undecodable =
+        new String(LogCodec.encodeRecords(records), StandardCharsets.ISO_8859_1)
+            .replace("wall_seconds", "unknown_name")
+            .getBytes(StandardCharsets.ISO_8859_1);
 
     assertThatCode(() -> LogCodec.decodeRecords(LogPayload.wrapBytes(undecodable)))
         .doesNotThrowAnyException();

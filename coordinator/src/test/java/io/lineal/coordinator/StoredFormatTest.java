@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.coordinator.leader.LogCodec;
 import io.lineal.scheduler.api.LogRecord;
@@ -76,8 +77,11 @@ class StoredFormatTest {
       JobService service = leader.getJobService();
       String jobId = service.submitJob(StoredFormatSample.COMMITTING_JOB).jobId();
 
-      assertThat(service.waitForJob(jobId, TIMEOUT).errorMessage())
-          .contains("unknown_field_name", "already published: t");
+      JobStatus status = service.waitForJob(jobId, TIMEOUT);
+      assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
+      assertThat(status.outputs()).extracting(JobStatus.Output::table).containsExactly("t");
+      // Only an outline has no accepted task.
+      assertThat(status.stages()).allMatch(stage -> stage.completedTaskCount() == 0);
       assertThat(TestCluster.queryRows(service, "SELECT COUNT(*), SUM(id) FROM t"))
           .hasToString("[[6, 31]]");
     }

@@ -76,11 +76,8 @@ class StrayFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Repeated passes share four threads",
-      withExceptions = TimeoutException.class)
   void newLeaderCleansAJobBesideManySlowPasses() throws Exception {
-    cleanBesideSlowPasses(16, EXPECTED_FAILURE_TIMEOUT);
+    cleanBesideSlowPasses(16, TestCluster.TIMEOUT);
   }
 
   @Test

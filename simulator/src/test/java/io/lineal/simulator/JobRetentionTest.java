@@ -158,6 +158,7 @@ class JobRetentionTest {
       cluster.handleEvent(new Event.CleanupFinished("job", true));
       cluster.pauseLeader(2 * 3_600_000);
     }
+    cluster.handleEvent(new Event.CleanupFinished("job", true));
     assertThat(cluster.getRecords(LogRecord.JobCleaned.class)).hasSize(1);
     cluster.commands.clear();
 
@@ -169,6 +170,36 @@ class JobRetentionTest {
     cluster.handleEvent(new Event.CleanupFinished("job", true));
     cluster.pauseLeader(2000);
     assertThat(cluster.getCommands(Command.CleanJob.class)).hasSize(2);
+  }
+
+  @Test
+  void aNewLeaderRepeatsThePassOfACleanedJob() {
+    runCancelledJob("job", "");
+    cluster.handleEvent(new Event.CleanupFinished("job", true));
+    cluster.pauseLeader(2 * 3_600_000);
+    cluster.handleEvent(new Event.CleanupFinished("job", true));
+    assertThat(cluster.getRecords(LogRecord.JobCleaned.class)).hasSize(1);
+    cluster.commands.clear();
+
+    cluster.replaceLeader();
+    cluster.pauseLeader(60_000);
+
+    assertThat(cluster.getCommands(Command.CleanJob.class)).hasSize(1);
+  }
+
+  @Test
+  void aSlowPassDoesNotPostponeTheDeletionOfAResult() {
+    PlanBuilder plan = new PlanBuilder(1);
+    plan.addStage(DETERMINISTIC).writeResult(0);
+    cluster.submitJob(plan);
+    cluster.completeBatches(_ -> true);
+    long retentionMillis = SchedulerConfig.DEFAULT.resultRetentionMillis();
+    cluster.pauseLeader(retentionMillis / 2);
+    cluster.handleEvent(new Event.CleanupFinished(ManualCluster.JOB_ID, true));
+
+    cluster.pauseLeader(retentionMillis / 2);
+
+    assertThat(cluster.getCommands(Command.CleanJob.class).getLast().deleteResult()).isTrue();
   }
 
   private static PlanBuilder createWrite() {

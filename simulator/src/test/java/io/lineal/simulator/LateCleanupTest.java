@@ -25,9 +25,6 @@ class LateCleanupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Passes end an hour after the job, unless its worker registers",
-      withExceptions = AssertionError.class)
   void deletesAFileThatAWorkerWritesAfterAnHourBeforeItDies() {
     assertLateFileDeleted(Duration.ofMinutes(70), true);
   }
@@ -46,9 +43,6 @@ class LateCleanupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a successful pass lets a job leave the log",
-      withExceptions = AssertionError.class)
   void forgetsAJobWhoseCleanupAlwaysFails() {
     ManualCluster cluster = new ManualCluster(1);
     cluster.submitJob(createWrite());

@@ -5,6 +5,7 @@ import io.lineal.cli.Logging;
 import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.cli.launch.SampleJobs;
+import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.SecurityOptions;
@@ -139,6 +140,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   private static void createStateDirectory(String stateUri) {
     try {
       if (stateUri.startsWith(Uris.FILE_PREFIX)) {
+        StateMounts.checkMount(stateUri);
         Directories.createPrivateDirectory(Uris.convertToPath(stateUri));
       }
     } catch (IOException e) {

@@ -6,6 +6,7 @@ import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Stores;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.maintenance.SnapshotInfo;
@@ -36,9 +37,11 @@ public final class TableCommand {
               description =
                   "That of the killed run, which has its log there with a REST catalog or without --warehouse.")
           @Nullable Path scratchRoot)
-      throws IOException {
+      throws IOException, InterruptedException {
     List<String> openRunUris = KilledRuns.resolveRuns(options.findWarehouseUri(), scratchRoot);
     try (Stores store = Stores.create()) {
+      List<TableCommit> openCommits =
+          KilledRuns.awaitOpenCommits(store, openRunUris, options.getName());
       List<SnapshotInfo> snapshots = listSnapshots(options.openTable(store), openRunUris);
       List<List<String>> rows =
           new ArrayList<>(
@@ -53,6 +56,14 @@ public final class TableCommand {
                       "Current")));
       snapshots.stream().map(TableCommand::formatSnapshot).forEach(rows::add);
       options.printReport(snapshots, TerminalText.formatTable(rows));
+      for (TableCommit commit : openCommits) {
+        if (snapshots.stream().noneMatch(listed -> listed.snapshotId() == commit.snapshotId())) {
+          throw new LinealException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "One of the standalone runs %s may still commit snapshot %d. Repeat the command when they have ended, or 5 minutes after one was killed on another machine"
+                  .formatted(openRunUris, commit.snapshotId()));
+        }
+      }
     }
   }
 

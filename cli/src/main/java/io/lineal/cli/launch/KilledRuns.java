@@ -2,20 +2,30 @@ package io.lineal.cli.launch;
 
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.coordinator.standalone.StandaloneLeadership;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableCommit;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the commits of killed standalone runs, for a command that runs no job itself. */
 public final class KilledRuns {
+  private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
   private KilledRuns() {}
 
   /** Cleans up as the next run would, and returns the URIs of the runs that are left. */
@@ -32,6 +42,40 @@ public final class KilledRuns {
       System.err.println("Cannot resolve the commits of standalone runs: " + e.getMessage());
     }
     return runUris;
+  }
+
+  /**
+   * Returns the commits to {@code tableName} that these runs leave undecided. A live run, or
+   * another process that recovers a killed one, gets some seconds to decide its commit.
+   */
+  public static List<TableCommit> awaitOpenCommits(
+      Store store, List<String> runUris, String tableName) throws InterruptedException {
+    List<TableCommit> commits = listOpenCommits(store, runUris, tableName);
+    long startNanos = System.nanoTime();
+    while (!commits.isEmpty() && System.nanoTime() - startNanos < DECISION_TIMEOUT.toNanos()) {
+      Thread.sleep(POLL_INTERVAL);
+      commits =
+          listOpenCommits(store, runUris, tableName).stream().filter(commits::contains).toList();
+    }
+    return commits;
+  }
+
+  private static List<TableCommit> listOpenCommits(
+      Store store, List<String> runUris, String tableName) {
+    List<TableCommit> commits = new ArrayList<>();
+    for (String runUri : runUris) {
+      try {
+        commits.addAll(OpenCommits.listCommits(store, runUri));
+      } catch (LinealException e) {
+        // The log is private to another user, or its run has ended and is deleting it.
+        if (e.getCode() != ErrorCode.ACCESS_DENIED && !(e instanceof ObjectChangedException)) {
+          throw e;
+        }
+      }
+    }
+    return commits.stream()
+        .filter(commit -> commit.tableName().equalsIgnoreCase(tableName))
+        .toList();
   }
 
   /** Includes the runs that are alive, or that another process is cleaning. */

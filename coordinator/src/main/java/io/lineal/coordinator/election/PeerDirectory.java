@@ -18,12 +18,17 @@ public final class PeerDirectory {
   private static final int MAX_LIVE_SILENT_POLLS = 8;
   private static final int MAX_RETAINED_SILENT_POLLS = 150;
 
-  /** A presence, and the number of consecutive polls that found it unchanged. */
-  record Peer(Presence presence, int silentPollCount) {}
+  /**
+   * @param silentPollCount the number of consecutive polls that found the presence unchanged
+   * @param isWrittenHere whether it was written since the first poll. In a copy of a state
+   *     directory, the others name the coordinators of the original
+   */
+  record Peer(Presence presence, int silentPollCount, boolean isWrittenHere) {}
 
   private final Store store;
   private final String directoryUri;
   private volatile Map<String, Peer> peers = Map.of();
+  private boolean hasPolled;
 
   public PeerDirectory(Store store, String directoryUri) {
     this.store = store;
@@ -49,15 +54,18 @@ public final class PeerDirectory {
       if (silentPollCount > MAX_RETAINED_SILENT_POLLS) {
         store.deleteObjects(List.of(object.uri()));
       } else {
-        current.put(presence.coordinatorId(), new Peer(presence, silentPollCount));
+        boolean isWrittenHere =
+            previous == null ? hasPolled : previous.isWrittenHere() || silentPollCount == 0;
+        current.put(presence.coordinatorId(), new Peer(presence, silentPollCount, isWrittenHere));
       }
     }
     peers = current;
+    hasPolled = true;
   }
 
   public List<Presence> listLivePeers() {
     return peers.values().stream()
-        .filter(peer -> peer.silentPollCount() <= MAX_LIVE_SILENT_POLLS)
+        .filter(peer -> peer.isWrittenHere() && peer.silentPollCount() <= MAX_LIVE_SILENT_POLLS)
         .map(Peer::presence)
         .toList();
   }

@@ -1,6 +1,8 @@
 package io.lineal.coordinator.history;
 
+import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
+import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.Threads;
@@ -17,7 +19,8 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.Gatherers;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,10 @@ public final class JobHistory {
   private final Map<String, JobRecord> unwrittenRecords = new ConcurrentHashMap<>();
   private final Map<String, JobSummary> summaries = new ConcurrentHashMap<>();
   private final NavigableSet<String> jobIds = new ConcurrentSkipListSet<>();
+
+  /** A blocked file read would keep the carrier of a virtual thread. Idle threads end. */
+  private final ExecutorService readExecutor = Threads.createBoundedExecutor("history-read", 16);
+
   private volatile boolean listed;
 
   public JobHistory(Store store, StateLayout layout) {
@@ -45,21 +52,42 @@ public final class JobHistory {
   /** Makes a job visible at once; {@link #persistJob} makes it durable. Does not block. */
   public void addJob(JobRecord record) {
     unwrittenRecords.put(record.status().jobId(), record);
+    summaries.remove(record.status().jobId());
     jobIds.add(record.status().jobId());
   }
 
-  /** Returns once the job and its key are durable. An object of an earlier leader is kept. */
+  /**
+   * Returns once the job and its key are durable. An earlier leader's object is kept for its CPU
+   * time, unless it has another outcome: a job of a restored log ends a second time.
+   */
   public void persistJob(JobRecord record) {
     String jobId = record.status().jobId();
-    if (store.findObject(getJobUri(jobId)) == null) {
+    if (!isOutcomeStored(record)) {
       String key = record.status().submissionKey();
       if (key != null) {
         writeObject(getKeyUri(key), jobId);
       }
       writeObject(getJobUri(jobId), record);
+      summaries.remove(jobId);
     }
     jobIds.add(jobId);
     unwrittenRecords.remove(jobId);
+  }
+
+  private boolean isOutcomeStored(JobRecord record) {
+    JobStatus status = record.status();
+    try {
+      JobRecord stored = readObject(getJobUri(status.jobId()), JobRecord.class);
+      return stored != null
+          && stored.status().state() == status.state()
+          && stored.status().wallSeconds() == status.wallSeconds()
+          && stored.status().outputs().equals(status.outputs());
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Binds a key to a job that has not started. Returns false if the key has another job. */
@@ -108,12 +136,13 @@ public final class JobHistory {
           .forEach(object -> jobIds.add(parseJobId(object.uri())));
       listed = true;
     }
-    return (beforeJobId == null ? jobIds : jobIds.headSet(beforeJobId, false))
-        .descendingSet().stream()
-            .limit(limit)
-            .gather(Gatherers.mapConcurrent(16, this::findSummary))
-            .flatMap(Optional::stream)
-            .toList();
+    List<Future<Optional<JobSummary>>> reads =
+        (beforeJobId == null ? jobIds : jobIds.headSet(beforeJobId, false))
+            .descendingSet().stream()
+                .limit(limit)
+                .map(jobId -> readExecutor.submit(() -> findSummary(jobId)))
+                .toList();
+    return reads.stream().map(Futures::awaitResult).flatMap(Optional::stream).toList();
   }
 
   /** Deletes the jobs, keys and jars that were written more than {@code retention} ago. */

@@ -14,10 +14,15 @@ import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** The HTTP port. Each request runs on a virtual thread. */
+/**
+ * The HTTP port. Each request runs on a platform thread, because a blocked file read keeps a
+ * virtual thread's carrier from all other requests and from the workers' connections.
+ */
 public final class ApiServer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
   private static final int BACKLOG = 1024;
@@ -32,6 +37,9 @@ public final class ApiServer implements AutoCloseable {
   private final HttpServer server;
   private final RequestGuard guard;
   private final String url;
+  private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 1).daemon().factory());
 
   /** Binds the port; requests wait until {@link #startServing}. */
   public ApiServer(CoordinatorConfig.Http config, String coordinatorId) {
@@ -56,13 +64,14 @@ public final class ApiServer implements AutoCloseable {
   public void startServing(ApiBackend backend) {
     List<Route> routes = new ApiRoutes(backend, guard).createRoutes();
     server.createContext("/", exchange -> serveRequest(exchange, routes, backend));
-    server.setExecutor(Thread::startVirtualThread);
+    server.setExecutor(executor);
     server.start();
   }
 
   @Override
   public void close() {
     server.stop(0);
+    executor.shutdown();
   }
 
   private static HttpServer bindServer(InetSocketAddress address, @Nullable SSLContext tls) {
@@ -87,9 +96,10 @@ public final class ApiServer implements AutoCloseable {
     Exchange exchange = new Exchange(httpExchange);
     try {
       dispatchRequest(exchange, routes);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       if (exchange.isResponseStarted()) {
-        throw e;
+        // The server leaves the connection open after an Error.
+        throw new IOException(e);
       }
       sendError(exchange, translateException(exchange, e), backend.findLeaderUrl());
     }
@@ -102,7 +112,9 @@ public final class ApiServer implements AutoCloseable {
       String parameter = route.matchPath(exchange.getPath());
       if (parameter != null && route.method().equals(exchange.getMethod())) {
         guard.checkRequest(exchange, route.access());
-        route.handler().handleRequest(exchange, parameter);
+        bodyBudget.runRequest(
+            route.access() == Access.TOKEN ? exchange.getBodyBytes() : 0,
+            () -> route.handler().handleRequest(exchange, parameter));
         return;
       } else if (parameter != null) {
         allowedMethods.add(route.method());
@@ -121,7 +133,7 @@ public final class ApiServer implements AutoCloseable {
         "Path %s accepts only %s".formatted(exchange.getPath(), allowedMethods));
   }
 
-  private static LinealException translateException(Exchange exchange, RuntimeException failure) {
+  private static LinealException translateException(Exchange exchange, Throwable failure) {
     if (failure instanceof LinealException error) {
       return error;
     }

@@ -79,6 +79,13 @@ final class Exchange {
     return Long.parseLong(text);
   }
 
+  /** Returns Long.MAX_VALUE for a chunked body. The server has refused a malformed length. */
+  long getBodyBytes() {
+    return getHeader("Transfer-Encoding") != null
+        ? Long.MAX_VALUE
+        : Long.parseLong(Objects.requireNonNullElse(getHeader("Content-Length"), "0"));
+  }
+
   <T> T readJsonBody(Class<T> type) throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(JobRequest.MAX_BYTES + 1);
     if (body.length > JobRequest.MAX_BYTES) {

@@ -4,6 +4,9 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
+import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.task.Cancellation;
@@ -12,7 +15,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Serves submits. The JDK's server does not report a closed connection, so a client says how long
@@ -23,6 +26,7 @@ final class SubmitRoute implements Route.Handler {
   private static final long NO_SUBMIT_ID = -1;
 
   private final JobService jobs;
+  private final PolledSubmits polledSubmits = new PolledSubmits();
 
   /** Retained, because a delayed request can arrive after its withdrawal. */
   private final SequencedSet<Long> withdrawnSubmitIds = new LinkedHashSet<>();
@@ -46,6 +50,12 @@ final class SubmitRoute implements Route.Handler {
     if (timeoutMillis == 0 && submitId != NO_SUBMIT_ID) {
       withdrawSubmit(submitId);
     }
+    String digest = submitId + Digests.computeDigest(StoredJson.encodeObject(request));
+    String jobId = polledSubmits.takeJobId(digest);
+    if (jobId != null) {
+      exchange.sendJson(200, jobs.getJobStatus(jobId).markAttached());
+      return;
+    }
     long startNanos = System.nanoTime();
     Runnable check =
         () -> {
@@ -57,12 +67,14 @@ final class SubmitRoute implements Route.Handler {
                 ErrorCode.CANCELLED, "Planning exceeded planning_timeout_millis=" + timeoutMillis);
           }
         };
-    FutureTask<JobStatus> submit =
-        new FutureTask<>(() -> Cancellation.runWithCheck(check, () -> jobs.submitJob(request)));
-    Thread.startVirtualThread(submit);
+    CompletableFuture<JobStatus> submit =
+        CompletableFuture.supplyAsync(
+            () -> Cancellation.runWithCheck(check, () -> jobs.submitJob(request)),
+            task -> Threads.startThread("submit", task));
     if (Futures.awaitCompletion(submit, Duration.ofMillis(waitMillis))) {
       exchange.sendJson(200, submit.resultNow());
     } else {
+      polledSubmits.addSubmit(digest, submit);
       // This reply restarts the client's retry timeout, so only a responsive leader may give it.
       var _ = jobs.getClusterStatus();
       exchange.sendJson(202, Map.of());

@@ -4,6 +4,7 @@ import io.lineal.core.Heap;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.planner.stage.PlanLimits;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -39,6 +40,9 @@ final class JobAdmission {
 
   private static final int COPY_COUNT = 3;
 
+  /** The scheduler holds 24 bytes for each task of a started stage, in a third of the heap. */
+  private static final long MAX_TASK_COUNT = Runtime.getRuntime().maxMemory() / 3 / 24;
+
   private final Supplier<LogUsage> usageReader;
   private final Map<String, Long> pendingSizes = new HashMap<>();
   private Map<String, Long> knownSizes = Map.of();
@@ -49,7 +53,7 @@ final class JobAdmission {
 
   /** Reserves room for a job until {@link #releaseJob}, which follows its submit. */
   void reserveJob(JobSubmission submission) {
-    reserveBytes(submission.jobId(), measureJob(submission));
+    reserveBytes(submission.jobId(), measureJob(submission), countTasks(submission));
   }
 
   synchronized void releaseJob(String jobId) {
@@ -61,8 +65,20 @@ final class JobAdmission {
         + BYTES_PER_NODE * PlanLimits.countNodes(job.plan());
   }
 
-  private synchronized void reserveBytes(String jobId, long size) {
+  private static long countTasks(JobSubmission job) {
+    return job.plan().stages().stream().mapToLong(StagePlan::taskCount).sum();
+  }
+
+  private synchronized void reserveBytes(String jobId, long size, long taskCount) {
     LogUsage usage = usageReader.get();
+    long runningTaskCount = usage.runningJobs().stream().mapToLong(JobAdmission::countTasks).sum();
+    // Waiting would not help a sole job.
+    if (runningTaskCount > 0 && runningTaskCount + taskCount > MAX_TASK_COUNT) {
+      throw new LinealException(
+          ErrorCode.TOO_MANY_JOBS,
+          "The running jobs have %d tasks, and the coordinator's heap has no room for another %d; submit again when some have ended, or raise that heap"
+              .formatted(runningTaskCount, taskCount));
+    }
     long maxBytes =
         Math.min(
             MAX_STATE_BYTES, usage.workerHeapBytes().orElse(Long.MAX_VALUE) / WORKER_HEAP_DIVISOR);

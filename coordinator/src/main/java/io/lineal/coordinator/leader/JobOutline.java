@@ -1,18 +1,23 @@
 package io.lineal.coordinator.leader;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.lineal.client.JobStatus;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;
+import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import java.io.IOException;
@@ -20,12 +25,29 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a logged {@link LogRecord.JobSubmitted} that are needed to resolve the job's intent,
- * end it and clean up after it. The rest is skipped without being decoded. See
- * journal/unloadable-plans.md.
+ * The parts of a log record that are needed to resolve its job's intent, end the job and clean up
+ * after it. The rest is skipped without being decoded. See journal/unloadable-plans.md.
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
-record JobOutline(String jobId, @Nullable Submission submission) {
+record JobOutline(
+    @JsonProperty("@type") String type,
+    String jobId,
+    @Nullable Submission submission,
+    @Nullable Outcome job) {
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record Outcome(
+      JobStatus status,
+      long endTimeMillis,
+      String rootUri,
+      String attachment,
+      List<DataFile> resultFiles) {
+    /** Without its commits, the job's tables must not be cleaned. */
+    EndedJob createJobWithoutTables() {
+      return new EndedJob(
+          status, endTimeMillis, rootUri, attachment, resultFiles, List.of(), List.of(), null);
+    }
+  }
+
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Submission(
       @Nullable String submissionKey,
@@ -38,19 +60,27 @@ record JobOutline(String jobId, @Nullable Submission submission) {
   private record Plan(String sql, List<Stage> stages) {}
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record Output(@Nullable TableTarget target) {}
+  private record Output(@JsonProperty("@type") String type, @Nullable TableTarget target) {
+    StageOutput createEmptyOutput() {
+      if (target != null) {
+        return new StageOutput.TableWrite(target);
+      }
+      return type.equals("Shuffle")
+          ? new StageOutput.Shuffle(new Partitioning.ByTask(1))
+          : new StageOutput.Result(List.of());
+    }
+  }
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Stage(int id, String description, Output output, int commitGroup) {
     StagePlan createEmptyStage() {
-      TableTarget target = output.target();
       return new StagePlan(
           id,
           description,
           new PlanNode.Values(List.of(), List.of()),
           1,
           List.of(),
-          target == null ? new StageOutput.Result(List.of()) : new StageOutput.TableWrite(target),
+          output.createEmptyOutput(),
           commitGroup,
           Determinism.DETERMINISTIC,
           Determinism.DETERMINISTIC,
@@ -64,15 +94,49 @@ record JobOutline(String jobId, @Nullable Submission submission) {
    * Returns the records that replace the one at {@code parser}, whose decoding threw {@code
    * failure}.
    *
-   * @throws IOException if that record is no submission
+   * @throws IOException if the outline cannot be decoded either
    */
   static List<LogRecord> readRecords(JsonParser parser, Exception failure) throws IOException {
     JobOutline outline = Serialization.BINARY.readValue(parser, JobOutline.class);
     String jobId = outline.jobId();
-    Submission job = outline.submission();
-    if (job == null) {
-      throw new IOException("Cannot decode a log record of job " + jobId, failure);
+    if (outline.submission() != null) {
+      return outlineSubmission(jobId, outline.submission(), failure);
     }
+    if (unwrapFailure(failure) instanceof LinealException refusal
+        && refusal.getCode() == ErrorCode.OUT_OF_MEMORY) {
+      // Only a plan can outgrow a heap for good, so another attempt loses nothing.
+      throw refusal;
+    }
+    if (outline.job() != null) {
+      return List.of(new LogRecord.JobEnded(jobId, outline.job().createJobWithoutTables(), false));
+    }
+    return List.of(
+        switch (outline.type()) {
+          case "AttemptStarted",
+              "BatchAccepted",
+              "CheckpointChanged",
+              "CheckpointingEnabled",
+              "RolledBack",
+              "StallMeasured",
+              "StopRequested",
+              "TimelineExtended" ->
+              describeFailure(jobId, "record " + outline.type(), failure);
+          case "JobCleaned" -> new LogRecord.JobCleaned(jobId);
+          case "JobArchived" -> new LogRecord.JobArchived(jobId);
+          case "JobForgotten" -> new LogRecord.JobForgotten(jobId);
+          case "IntentLogged", "IntentResolved", "PlanDiscarded" ->
+              new LogRecord.PlanDiscarded(
+                  jobId,
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "A new leader cannot load the job's record %s: %s. Its files are kept. Check its tables before you run it again."
+                      .formatted(outline.type(), getReason(failure)));
+          case null, default ->
+              throw new IOException("Cannot decode a log record of job " + jobId, failure);
+        });
+  }
+
+  private static List<LogRecord> outlineSubmission(
+      String jobId, Submission job, Exception failure) {
     JobPlan plan =
         new JobPlan(
             job.plan().sql(),
@@ -90,19 +154,29 @@ record JobOutline(String jobId, @Nullable Submission submission) {
                 job.rootUri(),
                 job.submitTimeMillis(),
                 job.attachment())),
-        describeFailure(jobId, failure));
+        describeFailure(jobId, "plan", failure));
   }
 
-  private static LogRecord.PlanDiscarded describeFailure(String jobId, Exception failure) {
-    // Jackson wraps the exceptions of its parser.
-    Throwable cause = failure.getCause() instanceof LinealException wrapped ? wrapped : failure;
+  private static LogRecord.PlanDiscarded describeFailure(
+      String jobId, String partName, Exception failure) {
     return new LogRecord.PlanDiscarded(
         jobId,
-        cause instanceof LinealException refusal ? refusal.getCode() : ErrorCode.STORE_UNSUPPORTED,
-        "A new leader cannot load the job's plan: %s. Submit the statements whose tables are not yet published again, with a new submission key."
-            .formatted(
-                cause instanceof JsonProcessingException undecodable
-                    ? undecodable.getOriginalMessage()
-                    : cause.getMessage()));
+        unwrapFailure(failure) instanceof LinealException refusal
+            ? refusal.getCode()
+            : ErrorCode.STORE_UNSUPPORTED,
+        "A new leader cannot load the job's %s: %s. Submit the statements whose tables are not yet published again, with a new submission key."
+            .formatted(partName, getReason(failure)));
+  }
+
+  private static @Nullable String getReason(Exception failure) {
+    Throwable cause = unwrapFailure(failure);
+    return cause instanceof JsonProcessingException undecodable
+        ? undecodable.getOriginalMessage()
+        : cause.getMessage();
+  }
+
+  /** Jackson wraps the exceptions of its parser. */
+  private static Throwable unwrapFailure(Exception failure) {
+    return failure.getCause() instanceof LinealException wrapped ? wrapped : failure;
   }
 }

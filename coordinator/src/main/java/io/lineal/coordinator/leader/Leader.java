@@ -70,7 +70,9 @@ public final class Leader implements AutoCloseable {
 
   private final ExecutorService historyExecutor = createExecutor("history", 4);
   private final ExecutorService cleanupExecutor = createExecutor("cleanup", 4);
-  private final ExecutorService repeatedCleanupExecutor = createExecutor("repeated-cleanup", 4);
+  private final ExecutorService repeatedCleanupExecutor =
+      createExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
+  private final PassLimiter passLimiter = new PassLimiter();
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
 
   Leader(LeaderContext context, FencedLog log, Scheduler scheduler) {
@@ -243,8 +245,12 @@ public final class Leader implements AutoCloseable {
   }
 
   private void startLoop(Loop loop) {
+    executeBlockingTask(loopExecutor, loop);
+  }
+
+  private void executeBlockingTask(ExecutorService executor, Loop loop) {
     executeTask(
-        loopExecutor,
+        executor,
         () -> {
           try {
             loop.runLoop();
@@ -294,13 +300,19 @@ public final class Leader implements AutoCloseable {
           executeTask(commitExecutor, () -> events.postEvent(storeTasks.findCommit(find)));
       case Command.PublishCommit publish ->
           executeTask(publishExecutor, () -> events.postEvent(commitResolver.apply(publish)));
-      case Command.CleanJob clean ->
-          executeTask(
-              clean.urgent() ? cleanupExecutor : repeatedCleanupExecutor,
-              () -> events.postEvent(storeTasks.finishJob(clean)));
+      case Command.CleanJob clean -> startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->
           executeTask(historyExecutor, () -> events.postEvent(writeHistory(write.job())));
+    }
+  }
+
+  private void startPass(Command.CleanJob command) {
+    Runnable pass = () -> events.postEvent(storeTasks.finishJob(command));
+    if (command.urgent()) {
+      executeTask(cleanupExecutor, pass);
+    } else {
+      executeBlockingTask(repeatedCleanupExecutor, () -> passLimiter.runPass(pass));
     }
   }
 

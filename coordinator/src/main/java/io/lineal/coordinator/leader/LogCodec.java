@@ -67,7 +67,7 @@ public final class LogCodec {
   }
 
   /**
-   * Passes on the records from {@code firstIndex} up to the first plan that cannot be loaded, for
+   * Passes on the records from {@code firstIndex} up to the first one that cannot be loaded, for
    * which it passes an outline. Returns the index after that one, or -1 at the payload's end.
    */
   private static int decodeRecordsFrom(

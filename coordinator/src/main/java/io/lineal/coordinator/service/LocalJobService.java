@@ -97,7 +97,10 @@ public final class LocalJobService implements JobService {
     Leader leader = leadership.getLeader();
     NavigableMap<String, JobSummary> jobs = new TreeMap<>();
     leader.listRunningJobs().forEach(job -> jobs.put(job.jobId(), JobRecord.summarizeStatus(job)));
-    leader.getHistory().listJobs(limit, beforeJobId).forEach(job -> jobs.put(job.jobId(), job));
+    leader
+        .getHistory()
+        .listJobs(limit, beforeJobId)
+        .forEach(job -> jobs.putIfAbsent(job.jobId(), job));
     return (beforeJobId == null ? jobs : jobs.headMap(beforeJobId, false))
         .descendingMap().values().stream().limit(limit).toList();
   }

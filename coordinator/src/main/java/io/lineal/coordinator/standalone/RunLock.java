@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
@@ -75,8 +76,9 @@ final class RunLock implements AutoCloseable {
       return null;
     }
     try {
+      Object fileKey = readFileKey(path);
       FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
-      if (channel.tryLock() != null) {
+      if (tryLockCurrentFile(channel, path, fileKey)) {
         return new RunLock(path, channel);
       }
       channel.close();
@@ -86,6 +88,20 @@ final class RunLock implements AutoCloseable {
     }
     OPEN_PATHS.remove(path.getFileName());
     return null;
+  }
+
+  /** A starting run replaces a file that another has deleted, whose lock then proves nothing. */
+  static boolean tryLockCurrentFile(FileChannel channel, Path path, Object fileKey)
+      throws IOException {
+    try {
+      return channel.tryLock() != null && fileKey.equals(readFileKey(path));
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  static Object readFileKey(Path path) throws IOException {
+    return Files.getAttribute(path, "fileKey");
   }
 
   void deleteFile() {

@@ -52,6 +52,18 @@ class TakeoverPolicyTest {
   }
 
   @Test
+  void heartbeatInACopiedStateDirectoryIsNotAdvertised() {
+    writePresence(1, 5);
+    peers.pollPeers();
+    peers.pollPeers();
+    assertThat(peers.listLivePeers()).isEmpty();
+
+    writePresence(2, 5);
+    peers.pollPeers();
+    assertThat(peers.listLivePeers()).hasSize(1);
+  }
+
+  @Test
   void toleratesLateHeartbeatsWhileTheLeaderAnswers() {
     writePresence(1, 5);
     IntStream.range(0, 10).forEach(_ -> assertThat(pollForReason(5)).isNull());
@@ -76,6 +88,7 @@ class TakeoverPolicyTest {
 
   @Test
   void deletesThePresenceOfALongDeadCoordinator() {
+    peers.pollPeers();
     writePresence(1, 0);
     peers.pollPeers();
     assertThat(peers.listLivePeers()).hasSize(1);

@@ -92,12 +92,32 @@ class JobHistoryTest {
     assertThat(history.findJobByKey("key")).isNotNull();
   }
 
+  @Test
+  void jobThatEndsAgainAfterARestoreReplacesItsOutcome() {
+    String jobId = JobIds.generateJobId(Instant.EPOCH);
+    JobHistory history = new JobHistory(store, layout);
+    history.persistJob(createRecord(jobId, JobState.CANCELLED, "key"));
+    assertThat(history.listJobs(1, null).getFirst().state()).isEqualTo(JobState.CANCELLED);
+
+    history.persistJob(createRecord(jobId, JobState.SUCCEEDED, "key"));
+
+    assertThat(history.listJobs(1, null).getFirst().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(new JobHistory(store, layout).findJobByKey("key").status().state())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
   private String storeJob(long submitSeconds, String submissionKey) {
     String jobId = JobIds.generateJobId(Instant.ofEpochSecond(submitSeconds));
+    new JobHistory(store, layout)
+        .persistJob(createRecord(jobId, JobState.SUCCEEDED, submissionKey));
+    return jobId;
+  }
+
+  private static JobRecord createRecord(String jobId, JobState state, String submissionKey) {
     JobStatus status =
         new JobStatus(
             jobId,
-            JobState.SUCCEEDED,
+            state,
             null,
             null,
             "SELECT 1",
@@ -111,8 +131,6 @@ class JobHistoryTest {
             List.of(),
             null,
             false);
-    JobHistory history = new JobHistory(store, layout);
-    history.persistJob(new JobRecord(status, "", List.of()));
-    return jobId;
+    return new JobRecord(status, "", List.of());
   }
 }

@@ -23,7 +23,10 @@ public sealed interface LogRecord {
 
   /**
    * Follows a {@link JobSubmitted} whose plan a coordinator could not load, and replaced by its
-   * list of outputs. The job runs no task, resolves its intent, and ends with this error.
+   * list of outputs, or replaces a later record that it could not decode. The job runs no task,
+   * resolves its intent, and ends with this error unless it has no output left to produce.
+   *
+   * @param code OUTCOME_UNKNOWN if the lost record may concern a commit
    */
   record PlanDiscarded(String jobId, ErrorCode code, String message) implements LogRecord {}
 

@@ -26,6 +26,15 @@ public final class Cleanup {
   /** How long passes repeat for a paused process. One that registers later starts them again. */
   private static final long LATE_WRITE_WINDOW_MILLIS = 3_600_000;
 
+  /** The passes of a cleaned job that the log retains, for a process that was paused for longer. */
+  private static final long SWEEP_INTERVAL_MILLIS = 8 * 60_000;
+
+  /** A job whose passes still fail at this age leaves the log, and its files stay. */
+  private static final long MAX_FAILING_AGE_MILLIS = 30L * 24 * 3_600_000;
+
+  /** A brief outage does not end the passes of a job that has aged while no leader ran. */
+  private static final int MIN_FAILURE_COUNT = 20;
+
   /** The passes of one job, at doubling intervals. */
   private static final class Schedule {
     final String jobId;
@@ -34,6 +43,7 @@ public final class Cleanup {
     long passTimeMillis;
     boolean passRunning;
     boolean urgent;
+    int failureCount;
     long timerId;
 
     Schedule(String jobId) {
@@ -67,6 +77,26 @@ public final class Cleanup {
             .filter(record -> !jobTable.getCleanedJobIds().contains(record.jobId()))
             .toList();
     records.reversed().forEach(record -> startSchedule(record, record.lateWritesPossible(), false));
+    // The time of the earlier leader's last sweep is unknown.
+    timers.scheduleAction(MAX_REPEAT_MILLIS, this::sweepCleanedJobs);
+  }
+
+  /** It needs no record, so it also replaces passes that a failover has ended. */
+  private void sweepCleanedJobs() {
+    for (String jobId : jobTable.getCleanedJobIds()) {
+      LogRecord.JobEnded record = Objects.requireNonNull(jobTable.findEndedJob(jobId));
+      if (record.lateWritesPossible()
+          && config.isEnabled(Protection.REPEATED_CLEANUP)
+          && !isCleaning(jobId)
+          && getAgeMillis(record.job()) < JobRetention.JOB_RETENTION_MILLIS) {
+        startSchedule(record, false, false);
+      }
+    }
+    timers.scheduleAction(SWEEP_INTERVAL_MILLIS, this::sweepCleanedJobs);
+  }
+
+  private long getAgeMillis(EndedJob job) {
+    return timers.getNowMillis() - job.endTimeMillis();
   }
 
   /** Starts a pass now, followed by more if {@code lateWritesPossible}. */
@@ -126,15 +156,30 @@ public final class Cleanup {
     }
     schedule.passRunning = false;
     schedule.urgent &= !event.succeeded();
-    long resultExpiryMillis = getResultExpiryMillis(getJob(schedule));
-    if (!event.succeeded() || schedule.passTimeMillis < schedule.repeatUntilMillis) {
-      schedulePass(schedule, schedule.intervalMillis);
+    schedule.failureCount = event.succeeded() ? 0 : schedule.failureCount + 1;
+    EndedJob job = getJob(schedule);
+    long resultExpiryMillis = getResultExpiryMillis(job);
+    long resultDelayMillis =
+        schedule.passTimeMillis < resultExpiryMillis
+            ? Math.max(0, resultExpiryMillis - timers.getNowMillis())
+            : Long.MAX_VALUE;
+    boolean isCleaned = jobTable.getCleanedJobIds().contains(event.jobId());
+    // The next sweep repeats the failed pass of a cleaned job.
+    boolean isRetried =
+        !event.succeeded()
+            && !isCleaned
+            && (schedule.failureCount < MIN_FAILURE_COUNT
+                || getAgeMillis(job) < MAX_FAILING_AGE_MILLIS);
+    if (isRetried || schedule.passTimeMillis < schedule.repeatUntilMillis) {
+      schedulePass(schedule, Math.min(schedule.intervalMillis, resultDelayMillis));
       schedule.intervalMillis = Math.min(2 * schedule.intervalMillis, MAX_REPEAT_MILLIS);
     } else if (schedule.passTimeMillis < resultExpiryMillis) {
-      schedulePass(schedule, resultExpiryMillis - schedule.passTimeMillis);
+      schedulePass(schedule, resultDelayMillis);
     } else {
       schedules.remove(event.jobId());
-      outbox.emitRecord(new LogRecord.JobCleaned(event.jobId()));
+      if (!isCleaned) {
+        outbox.emitRecord(new LogRecord.JobCleaned(event.jobId()));
+      }
     }
   }
 

@@ -66,6 +66,11 @@ public final class Commits {
     if (job.getCommitRequestId() != 0) {
       return;
     }
+    String lostCommitError = job.state.findLostCommitError();
+    if (lostCommitError != null) {
+      lifecycle.failJob(job, ErrorCode.OUTCOME_UNKNOWN, lostCommitError);
+      return;
+    }
     LogRecord.IntentLogged intent = job.state.findUnresolvedIntent();
     if (intent != null) {
       job.setCommitRequestId(ids.allocateSequence());

@@ -176,6 +176,11 @@ public final class JobLifecycle {
 
   /** Ends a job with an error, as soon as its commits are known (F30). */
   public void stopJob(JobRun job, ErrorCode code, String message) {
+    String lostCommitError = job.state.findLostCommitError();
+    if (lostCommitError != null) {
+      failJob(job, ErrorCode.OUTCOME_UNKNOWN, lostCommitError);
+      return;
+    }
     if (job.needsCommitSearch()
         || (job.state.findUnresolvedIntent() != null
             && config.isEnabled(Protection.INTENT_RESOLUTION))) {
@@ -234,6 +239,8 @@ public final class JobLifecycle {
             submission.attachment(),
             resultFiles,
             job.state.getStages().stream()
+                // Cleanup must not judge the files of a commit that it does not know.
+                .filter(_ -> job.state.findLostCommitError() == null)
                 .map(StageState::findTarget)
                 .filter(Objects::nonNull)
                 .toList(),

@@ -22,7 +22,7 @@ import java.util.SequencedSet;
  * leader has been told that history has them.
  */
 public final class JobRetention {
-  private static final long JOB_RETENTION_MILLIS = 24 * 3_600_000;
+  static final long JOB_RETENTION_MILLIS = 24 * 3_600_000;
   private static final int MAX_RETAINED_JOB_COUNT = 1000;
   private static final long RETRY_DELAY_MILLIS = 2_000;
 

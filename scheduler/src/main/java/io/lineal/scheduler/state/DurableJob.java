@@ -1,6 +1,7 @@
 package io.lineal.scheduler.state;
 
 import io.lineal.client.TimelineEvent;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.api.CheckpointScope;
@@ -20,6 +21,7 @@ public final class DurableJob {
   private final List<LogRecord> records = new ArrayList<>();
   private final List<TimelineEvent> timeline = new ArrayList<>();
   private boolean planDiscarded;
+  private @Nullable String lostCommitError;
   private int rollbackCount;
   private int chargedRollbackCount;
   private CheckpointScope checkpointScope = CheckpointScope.NO_STAGE;
@@ -46,7 +48,7 @@ public final class DurableJob {
   }
 
   void applyRecord(LogRecord record) {
-    if (planDiscarded && needsPlan(record)) {
+    if (lostCommitError != null || (planDiscarded && needsPlan(record))) {
       return;
     }
     records.add(record);
@@ -59,7 +61,11 @@ public final class DurableJob {
       }
       case LogRecord.PlanDiscarded discarded -> {
         planDiscarded = true;
+        stages.forEach(StageState::discardAttempt);
         stopRequest = new LogRecord.StopRequested(getId(), discarded.code(), discarded.message());
+        if (discarded.code() == ErrorCode.OUTCOME_UNKNOWN) {
+          lostCommitError = discarded.message();
+        }
       }
       case LogRecord.AttemptStarted started -> getStage(started.stageId()).startAttempt(started);
       case LogRecord.BatchAccepted accepted ->
@@ -154,6 +160,11 @@ public final class DurableJob {
 
   public boolean isPlanDiscarded() {
     return planDiscarded;
+  }
+
+  /** Returns a message if the record of an intent or of its outcome could not be decoded. */
+  public @Nullable String findLostCommitError() {
+    return lostCommitError;
   }
 
   public String getId() {

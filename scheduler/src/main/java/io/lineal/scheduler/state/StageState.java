@@ -48,6 +48,10 @@ public final class StageState {
     reclassified |= Objects.equals(record.reclassifiedStageId(), plan.id());
   }
 
+  void discardAttempt() {
+    attempt = null;
+  }
+
   void setCommit(TableCommit commit) {
     this.commit = commit;
   }

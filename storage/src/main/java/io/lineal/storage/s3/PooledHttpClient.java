@@ -12,6 +12,7 @@ import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
@@ -60,6 +61,10 @@ final class PooledHttpClient implements SdkHttpClient {
             .build();
     return HttpClients.createMinimal(
         PoolingHttpClientConnectionManagerBuilder.create()
+            .setConnectionFactory(
+                ManagedHttpClientConnectionFactory.builder()
+                    .responseParserFactory(_ -> new CompleteHeadParser())
+                    .build())
             .setMaxConnTotal(MAX_CONNECTION_COUNT)
             .setMaxConnPerRoute(MAX_CONNECTION_COUNT)
             .setDefaultConnectionConfig(connectionConfig)

@@ -4,6 +4,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import io.lineal.storage.Uris;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -141,9 +142,29 @@ public final class S3Store implements Store, AutoCloseable {
                         response.lastModified().toEpochMilli()));
               } catch (NoSuchKeyException e) {
                 return Optional.<ObjectInfo>empty();
+              } catch (S3Exception e) {
+                if (e.statusCode() == 400) {
+                  checkRefusalByGet(location);
+                  throw new IOException("the server refused only the HEAD request", e);
+                }
+                throw e;
               }
             })
         .orElse(null);
+  }
+
+  /** The response to a HEAD request has no body, and so no error code such as ExpiredToken. */
+  private void checkRefusalByGet(S3Location location) {
+    try {
+      getClient(location)
+          .getObject(
+              request -> request.bucket(location.bucket()).key(location.key()).range("bytes=0-0"))
+          .abort();
+    } catch (S3Exception e) {
+      if (e.statusCode() != 404 && e.statusCode() != 416) {
+        throw e;
+      }
+    }
   }
 
   @Override

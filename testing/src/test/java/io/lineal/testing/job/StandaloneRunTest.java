@@ -8,8 +8,10 @@ import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -94,6 +96,46 @@ class StandaloneRunTest {
       assertThat(LINEAL.runCommand("table", "history", "t", warehouse, scratch).getCheckedOutput())
           .containsOnlyOnce("append");
       assertThat(directory.resolve("scratch")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void historyOfAnExistingTableIsNotFinalWhileACommitIsOpen() throws Exception {
+    Path script = Files.writeString(directory.resolve("job.sql"), "INSERT INTO t SELECT 1 AS id");
+    try (RestCatalogServer catalog =
+        new RestCatalogServer("file://" + directory.resolve("tables"))) {
+      String warehouse =
+          "--warehouse=" + catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
+      String scratch = "--scratch-directory=" + directory.resolve("scratch");
+      LINEAL.runCommand("run", script.toString(), warehouse, scratch).getCheckedOutput();
+      CountDownLatch commitRequest = new CountDownLatch(1);
+      catalog.setGate(
+          request -> {
+            if (!request.method().equals("POST") || !request.path().endsWith("/tables/t")) {
+              return 0;
+            }
+            commitRequest.countDown();
+            return 503;
+          });
+      LinealCommand.Execution run =
+          LINEAL.startCommand(List.of("run", script.toString(), warehouse, scratch));
+      commitRequest.await();
+      run.process().toHandle().destroyForcibly();
+      assertThat(run.waitForExit().exitCode()).isEqualTo(137);
+      Path lockFile = directory.resolve("scratch").toFile().listFiles()[0].toPath().resolve("lock");
+
+      LinealCommand.Result result;
+      // Another process holds this lock while it recovers the run.
+      try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
+        channel.lock();
+        result = LINEAL.runCommand("table", "history", "t", warehouse, scratch);
+      }
+
+      assertThat(result.output()).containsOnlyOnce("append");
+      assertThat(result.exitCode()).isEqualTo(4);
+      catalog.setGate(_ -> 0);
+      assertThat(LINEAL.runCommand("table", "history", "t", warehouse, scratch).exitCode())
+          .isZero();
     }
   }
 

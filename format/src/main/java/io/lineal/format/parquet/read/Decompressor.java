@@ -1,6 +1,7 @@
 package io.lineal.format.parquet.read;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.util.Native;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import io.lineal.format.parquet.encoding.MalformedDataException;
 import java.io.ByteArrayInputStream;
@@ -55,6 +56,8 @@ final class Decompressor implements AutoCloseable {
 
   private int decompressZstd(ByteBuffer source, ByteBuffer target) {
     if (zstd == null) {
+      // This can be repeated after a failure, unlike the class's initializer, which calls it too.
+      Native.load();
       zstd = new ZstdDecompressCtx();
     }
     return zstd.decompressByteArray(

@@ -1,0 +1,39 @@
+package io.lineal.coordinator.http;
+
+import io.lineal.client.JobRequest;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+
+/** Makes requests wait while the bodies of others fill their share of the heap. */
+final class BodyBudget {
+  interface Request {
+    void serveRequest() throws IOException;
+  }
+
+  /** The limit on connections bounds these, and a stalled upload must not delay them. */
+  private static final int MAX_EXEMPT_BYTES = 16 << 10;
+
+  /** A request holds its body several times: as bytes, as text and in the planner. */
+  private static final int HEAP_DIVISOR = 64;
+
+  private final Semaphore availableBytes;
+
+  BodyBudget(long heapBytes) {
+    availableBytes =
+        new Semaphore(Math.clamp(heapBytes / HEAP_DIVISOR, JobRequest.MAX_BYTES, 1 << 30), true);
+  }
+
+  void runRequest(long bodyBytes, Request request) throws IOException {
+    if (bodyBytes <= MAX_EXEMPT_BYTES) {
+      request.serveRequest();
+      return;
+    }
+    int reservedBytes = (int) Math.min(bodyBytes, JobRequest.MAX_BYTES);
+    availableBytes.acquireUninterruptibly(reservedBytes);
+    try {
+      request.serveRequest();
+    } finally {
+      availableBytes.release(reservedBytes);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
+import io.lineal.core.Serialization;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.storage.file.Directories;
+import io.lineal.storage.log.FencedLog;
+import io.lineal.storage.log.LogPayload;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A new leader replays the log of a committed job, in which one type of record is undecodable. */
+@Timeout(120)
+class UndecodableRecordTest {
+  @ParameterizedTest
+  @CsvSource({
+    // The undecodable type, the first type that the log lacks, the job's query, and its outcome.
+    "JobSubmitted, JobEnded, '', SUCCEEDED null 1",
+    "JobSubmitted, IntentResolved, '', SUCCEEDED null 1",
+    "JobSubmitted, JobEnded, ; SELECT 1, FAILED STORE_UNSUPPORTED 1",
+    "BatchAccepted, JobEnded, '', SUCCEEDED null 1",
+    "BatchAccepted, IntentLogged, '', SUCCEEDED null 1",
+    "TimelineExtended, JobEnded, ; SELECT 1, FAILED STORE_UNSUPPORTED 1",
+    "IntentLogged, JobEnded, '', FAILED OUTCOME_UNKNOWN 0",
+    "IntentResolved, JobEnded, '', FAILED OUTCOME_UNKNOWN 0",
+    "IntentResolved, JobCleaned, '', SUCCEEDED null 1",
+    "JobEnded, JobCleaned, ; SELECT 1, SUCCEEDED null 1"
+  })
+  void affectsOnlyItsJobAndKeepsTheTable(
+      String undecodableType,
+      String missingType,
+      String query,
+      String expectedOutcome,
+      @TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      String jobId;
+      try (Coordinator leader = cluster.startLeader(cluster.createStore())) {
+        cluster.startWorker(cluster.createStore(), leader);
+        jobId = TestCluster.runJob(leader.getJobService(), TestCluster.WRITE_SQL + query).jobId();
+      }
+      rewriteLog(cluster, undecodableType, missingType);
+
+      Coordinator leader = cluster.startLeader(cluster.createStore());
+      JobService service = leader.getJobService();
+      JobStatus status = service.waitForJob(jobId, TIMEOUT);
+
+      assertThat(status.state() + " " + status.errorCode() + " " + status.outputs().size())
+          .isEqualTo(expectedOutcome);
+      cluster.startWorker(cluster.createStore(), leader);
+      TestCluster.assertTableComplete(service);
+    }
+  }
+
+  private static void rewriteLog(TestCluster cluster, String undecodableType, String missingType)
+      throws IOException {
+    ArrayNode logged = Serialization.BINARY.createArrayNode();
+    for (LogPayload payload : openLog(cluster).readUpdate().entries()) {
+      byte[] entry = payload.readBytes();
+      logged.addAll((ArrayNode) Serialization.BINARY.readTree(entry, 1, entry.length - 1));
+    }
+    ArrayNode records = Serialization.BINARY.createArrayNode();
+    for (JsonNode record : logged) {
+      String type = record.get("@type").asText();
+      if (type.equals(missingType)) {
+        break;
+      }
+      records.add(
+          type.equals(undecodableType) ? ((ObjectNode) record).put("unknown_field", 1) : record);
+    }
+    assertThat(records.findValues("unknown_field")).isNotEmpty();
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    payload.write(LogRecord.FORMAT_VERSION);
+    Serialization.BINARY.writeValue(payload, records);
+    Directories.deleteRecursively(cluster.directory.resolve("state/log"));
+    FencedLog log = openLog(cluster);
+    assertThat(log.takeOver(new byte[0])).isTrue();
+    log.appendEntry(payload.toByteArray());
+  }
+
+  private static FencedLog openLog(TestCluster cluster) {
+    return new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "test");
+  }
+}

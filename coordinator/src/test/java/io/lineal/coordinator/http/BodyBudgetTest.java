@@ -1,0 +1,40 @@
+package io.lineal.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class BodyBudgetTest {
+  @Test
+  void onlyALargeBodyWaitsForAFullBudget() throws Exception {
+    BodyBudget budget = new BodyBudget(512 << 20);
+    List<String> served = Collections.synchronizedList(new ArrayList<>());
+    FutureTask<Boolean> second =
+        new FutureTask<>(
+            () -> {
+              budget.runRequest(1 << 20, () -> served.add("second"));
+              return true;
+            });
+
+    budget.runRequest(Long.MAX_VALUE, () -> serveBeside(budget, second, served));
+
+    second.get();
+    assertThat(served).containsExactly("small", "second");
+  }
+
+  private static void serveBeside(BodyBudget budget, Runnable other, List<String> served)
+      throws IOException {
+    Thread thread = Thread.ofPlatform().start(other);
+    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    budget.runRequest(100, () -> served.add("small"));
+  }
+}

@@ -1,0 +1,91 @@
+package io.lineal.storage.s3;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Responses that MinIO does not send. */
+@Timeout(120)
+class S3ResponseTest {
+  private static final String HEAD =
+      """
+      HTTP/1.1 200 OK\r
+      ETag: "v1"\r
+      Last-Modified: Fri, 01 Jan 2027 00:00:00 GMT\r
+      Content-Length: 1234\r
+      \r
+      """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OK\r\n", "GMT\r\n", "Length: 12"})
+  void responseThatEndsInItsHeadersIsRetried(String lastPart) throws IOException {
+    String truncated = HEAD.substring(0, HEAD.indexOf(lastPart) + lastPart.length());
+
+    assertThat(findObject(List.of(truncated, HEAD)).size()).isEqualTo(1234);
+  }
+
+  @Test
+  void expiredTokenOfAHeadRequestIsRetried() throws IOException {
+    List<String> responses =
+        List.of(formatError("400 Bad", ""), formatError("400 Bad", "ExpiredToken"), HEAD);
+
+    assertThat(findObject(responses).size()).isEqualTo(1234);
+  }
+
+  private static String formatError(String status, String code) {
+    String body = code.isEmpty() ? "" : "<Error><Code>" + code + "</Code></Error>";
+    return "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(status, body.length(), body);
+  }
+
+  private static Store.ObjectInfo findObject(List<String> responses) throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        S3Store store =
+            new S3Store(
+                Map.of(
+                    "AWS_ENDPOINT_URL", "http://127.0.0.1:" + server.getLocalPort(),
+                    "AWS_REGION", "us-east-1",
+                    "AWS_ACCESS_KEY_ID", "test",
+                    "AWS_SECRET_ACCESS_KEY", "test"),
+                new StoreMetrics(),
+                S3Store.Timeouts.DEFAULT)) {
+      Thread.ofPlatform().daemon().start(() -> serveRequests(server, new ArrayDeque<>(responses)));
+      return store.findObject("s3://bucket/object");
+    }
+  }
+
+  private static void serveRequests(ServerSocket server, Queue<String> responses) {
+    while (!responses.isEmpty()) {
+      try (Socket socket = server.accept()) {
+        List<String> lines =
+            new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+                .lines()
+                .takeWhile(line -> !line.isEmpty())
+                .toList();
+        String response =
+            lines.getFirst().contains("/bucket/object ")
+                ? responses.remove()
+                : formatError("404 Not Found", "NoSuchKey");
+        socket.getOutputStream().write(response.getBytes(US_ASCII));
+      } catch (IOException _) {
+        return;
+      }
+    }
+  }
+}
