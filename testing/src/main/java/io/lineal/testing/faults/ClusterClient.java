@@ -1,5 +1,6 @@
 package io.lineal.testing.faults;
 
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
@@ -22,8 +23,10 @@ final class ClusterClient implements JobClient {
   private final JobService service;
   private final ResultFetcher resultFetcher;
   private final HistoryFile history;
+  private final LoadGate gate;
 
-  ClusterClient(JobService service, ResultFetcher resultFetcher, HistoryFile history) {
+  ClusterClient(JobService service, ResultFetcher resultFetcher, HistoryFile history, LoadGate gate) {
+    this.gate = gate;
     this.service = service;
     this.resultFetcher = resultFetcher;
     this.history = history;
@@ -37,17 +40,24 @@ final class ClusterClient implements JobClient {
     if (random.nextInt(100) < CANCELLED_PERCENT) {
       Thread.sleep(random.nextInt(MAX_CANCEL_DELAY_MILLIS));
       history.recordEvent(new CancelRequest(history.getTimeMillis(), marker));
-      callUntilAnswered(() -> service.cancelJob(jobId), deadlineMillis);
+      try (var _ = gate.startRequest()) {
+        callUntilAnswered(() -> service.cancelJob(jobId), deadlineMillis);
+      }
     }
-    JobStatus status;
-    do {
-      status =
+    while (true) {
+      int restoreCount = gate.getRestoreCount();
+      JobStatus status =
           callUntilAnswered(() -> service.waitForJob(jobId, Duration.ofSeconds(2)), deadlineMillis);
-    } while (!status.state().isTerminal());
-    history.recordEvent(Outcome.createFromStatus(history.getTimeMillis(), marker, status));
-    if (job.result() != null) {
-      boolean sorted = job.workload().equals(Workload.SORTED_QUERY.name());
-      resultFetcher.recordRead(service, status, marker, sorted, random);
+      try (var _ = gate.startRequest()) {
+        if (status.state().isTerminal() && restoreCount == gate.getRestoreCount()) {
+          history.recordEvent(Outcome.createFromStatus(history.getTimeMillis(), marker, status));
+          if (job.result() != null) {
+            boolean sorted = job.workload().equals(Workload.SORTED_QUERY.name());
+            resultFetcher.recordRead(service, status, marker, sorted, random);
+          }
+          break;
+        }
+      }
     }
     if (random.nextInt(100) < RESUBMITTED_PERCENT) {
       submitJob(marker, request, deadlineMillis);
@@ -56,9 +66,11 @@ final class ClusterClient implements JobClient {
 
   private String submitJob(long marker, JobRequest request, long deadlineMillis)
       throws InterruptedException, TimeoutException {
+    try (var _ = gate.startRequest()) {
     String jobId = callUntilAnswered(() -> service.submitJob(request), deadlineMillis).jobId();
     history.recordEvent(new Acknowledgement(history.getTimeMillis(), marker, jobId));
     return jobId;
+}
   }
 
   private JobStatus callUntilAnswered(Supplier<JobStatus> call, long deadlineMillis)

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults;
 
+import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.client.JobState;
 import io.lineal.testing.faults.cluster.FaultKind;
 import io.lineal.testing.faults.history.History;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
     usageHelpWidth = 110,
     description = {
       "Runs concurrent jobs and table readers while processes, disks and connections fail, records what the"
-          + " clients sent and received in DIR/history.jsonl, and checks it against promises P1 to P4.",
+          + " clients sent and received in DIR/history.jsonl, and checks it against promises P1 to P5.",
       "Exits with 0 if no promise was violated, and with 1 otherwise."
     })
 @SuppressWarnings("NullAway.Init")
@@ -115,6 +116,15 @@ public final class FaultTestCommand implements Callable<Integer> {
       split = ",",
       description = "The faults to inject.")
   List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+  @Option(
+      names = "--commit-faults",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Adds these faults, one at a time, and runs jobs until each has occurred: ${COMPLETION-CANDIDATES}."
+              + " Needs the file store and the workload APPEND.")
+  List<CommitFaultKind> commitFaultKinds = List.of();
 
   @Option(
       names = "--broken-workers",
@@ -219,6 +229,7 @@ public final class FaultTestCommand implements Callable<Integer> {
           specification.commandLine(),
           "--bad-queries needs --broken-workers, which needs a local cluster with --store=minio");
     }
+    checkCommitFaults();
     List<String> violations = new ArrayList<>();
     if (!checkOnly) {
       Files.createDirectories(directory);
@@ -242,5 +253,23 @@ public final class FaultTestCommand implements Callable<Integer> {
     HistorySummary.printSummary(history, System.out);
     System.out.println(violations.size() + " violations");
     return violations.isEmpty() ? 0 : 1;
+  }
+
+  private void checkCommitFaults() {
+    for (CommitFaultKind kind : commitFaultKinds) {
+      if (storeKind != StoreKind.FILE
+          || coordinatorUrls != null
+          || !workloads.contains(Workload.APPEND)) {
+        throw new CommandLine.ParameterException(
+            specification.commandLine(),
+            "--commit-faults needs --store=file, the workload APPEND and no --coordinator");
+      }
+      if (!kind.isSupported(standalone, restCatalog)) {
+        throw new CommandLine.ParameterException(
+            specification.commandLine(),
+            "%s is not available with --standalone=%s and --rest-catalog=%s"
+                .formatted(kind, standalone, restCatalog));
+      }
+    }
   }
 }

@@ -1,5 +1,12 @@
 package io.lineal.testing.faults;
 
+import io.lineal.testing.faults.cluster.ClusterLogFaults;
+import java.nio.file.Path;
+import io.lineal.testing.faults.commit.StandaloneLogFaults;
+import io.lineal.testing.faults.commit.ForeignMaintenance;
+import io.lineal.testing.faults.commit.CommitFaultInjector;
+import io.lineal.testing.faults.commit.LogFaults;
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
@@ -37,6 +44,7 @@ final class FaultTestRun {
   private final FaultTestCommand options;
   private final ReferenceEngine reference;
   private final HistoryFile history;
+  private final LoadGate gate = new LoadGate();
   private final List<String> violations = new ArrayList<>();
 
   FaultTestRun(FaultTestCommand options, ReferenceEngine reference, HistoryFile history) {
@@ -91,19 +99,50 @@ final class FaultTestRun {
         FaultyProxy catalogProxy = catalog == null ? null : new FaultyProxy(catalog.getUrl())) {
       Warehouse warehouse =
           createWarehouse(rootUri, catalogProxy == null ? null : catalogProxy.getUrl());
+      // Maintenance bypasses the faults of the proxy.
+      Warehouse direct = createWarehouse(rootUri, catalog == null ? null : catalog.getUrl());
+      String table = WorkloadData.APPENDED_TABLE;
+      ForeignMaintenance maintenance =
+          new ForeignMaintenance(store, direct.openCatalog(store, table), table, direct.getAddress());
+      CommitFaults commitFaults =
+          (state, service, logs) ->
+              options.commitFaultKinds.isEmpty()
+                  ? null
+                  : new CommitFaultInjector(
+                      new CommitFaultInjector.Targets(
+                          options.directory,
+                          Uris.convertToPath(warehouse.directoryUri()),
+                          state,
+                          service,
+                          catalogProxy,
+                          logs,
+                          maintenance),
+                      new CommitFaultInjector.Schedule(
+                          options.commitFaultKinds, options.maxOutage, options.seed),
+                      gate,
+                      history);
       if (options.standalone) {
-        runStandalone(store, rootUri, warehouse, new LinealCommand(environment));
+        runStandalone(store, rootUri, warehouse, new LinealCommand(environment), commitFaults);
       } else {
-        runOnLocalCluster(store, rootUri, warehouse, minio, catalogProxy);
+        runOnLocalCluster(store, rootUri, warehouse, minio, catalogProxy, commitFaults);
       }
     }
   }
 
-  private void runStandalone(Store store, String rootUri, Warehouse warehouse, LinealCommand lineal)
+  /** Starts the commit faults of the run, or returns null if it has none. */
+  private interface CommitFaults {
+    @Nullable CommitFaultInjector startInjector(
+        @Nullable Path state, @Nullable JobService service, LogFaults logs);
+  }
+
+  private void runStandalone(Store store, String rootUri, Warehouse warehouse, LinealCommand lineal, CommitFaults commitFaults)
       throws Exception {
     Load load = createLoad(store, rootUri, warehouse, null);
+    Path directory = options.directory.resolve("store").resolve(RestCatalogServer.NAMESPACE);
+    try (var _ = commitFaults.startInjector(null, null, new StandaloneLogFaults(directory, lineal))) {
     load.generator()
         .runJobs(() -> new StandaloneClient(options, lineal, history), load.storeLister());
+    }
     StandaloneClient client = new StandaloneClient(options, lineal, history);
     client.runLastJob(warehouse.getAddress());
     String scratchUri = Uris.convertToUri(client.getScratchDirectory());
@@ -116,7 +155,7 @@ final class FaultTestRun {
       String rootUri,
       Warehouse warehouse,
       @Nullable MinioServer minio,
-      @Nullable FaultyProxy catalogProxy)
+      @Nullable FaultyProxy catalogProxy, CommitFaults commitFaults)
       throws Exception {
     history.recordEvent(new HistoryEvent.ClusterStart(options.workerCount));
     String stateUri = Uris.resolveUri(rootUri, "state");
@@ -130,6 +169,7 @@ final class FaultTestRun {
         runWithBrokenWorkers(cluster, load);
         return;
       }
+      Path state = options.directory.resolve("store/state");
       try (var _ =
           new FaultInjector(
               cluster,
@@ -138,7 +178,8 @@ final class FaultTestRun {
               checkpointUri,
               history,
               new FaultInjector.Schedule(
-                  options.faultKinds, options.faultInterval, options.maxOutage, options.seed))) {
+                  options.faultKinds, options.faultInterval, options.maxOutage, options.seed));
+ var _ = commitFaults.startInjector(state, cluster.createClient(), new ClusterLogFaults(cluster, state, history))) {
         load.generator().runJobs(() -> createClient(cluster.createClient()), load.storeLister());
       }
       load.recordFinalState(cluster::listWorkerFiles);
@@ -167,7 +208,7 @@ final class FaultTestRun {
 
   private JobClient createClient(JobService service) {
     return new ClusterClient(
-        service, new ResultFetcher(reference, history, options.directory), history);
+        service, new ResultFetcher(reference, history, options.directory), history, gate);
   }
 
   private @Nullable RestCatalogServer startCatalog(String rootUri) throws Exception {
@@ -192,10 +233,10 @@ final class FaultTestRun {
         new WorkloadData(
             reference, store, rootUri, options.directory, options.clickCount, options.seed);
     TableObserver observer =
-        new TableObserver(store, warehouse, reference, history, options.directory);
+        new TableObserver(store, warehouse, reference, history, gate, options.directory);
     System.out.println("Running jobs in " + warehouse.getAddress());
     return new Load(
-        new LoadGenerator(options, data, observer, history),
+        new LoadGenerator(options, data, observer, history, gate),
         data.getJarUri(),
         () -> {
           List<String> files = new ArrayList<>(observer.listUnreferencedFiles());

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults;
 
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.faults.history.HistoryChecker;
 import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
@@ -61,11 +62,13 @@ final class LoadGenerator {
   private final WorkloadData data;
   private final TableObserver observer;
   private final HistoryFile history;
+  private final LoadGate gate;
   private final AtomicLong lastMarker = new AtomicLong();
   private final CountDownLatch runningClients;
 
   LoadGenerator(
-      FaultTestCommand options, WorkloadData data, TableObserver observer, HistoryFile history) {
+      FaultTestCommand options, WorkloadData data, TableObserver observer, HistoryFile history, LoadGate gate) {
+    this.gate = gate;
     this.options = options;
     this.data = data;
     this.observer = observer;
@@ -118,10 +121,10 @@ final class LoadGenerator {
   private Void runClient(JobClient client, int clientIndex) throws Exception {
     try {
       for (long marker = lastMarker.incrementAndGet();
-          marker <= options.jobCount && history.getTimeMillis() < options.duration.toMillis();
+          (marker <= options.jobCount || gate.hasPendingFaults()) && history.getTimeMillis() < options.duration.toMillis();
           marker = lastMarker.incrementAndGet()) {
         Workload workload = options.workloads.get((int) (marker % options.workloads.size()));
-        try {
+        try (var _ = gate.startJob(marker)) {
           runJob(client, clientIndex, marker, workload);
         } catch (LinealException | TimeoutException e) {
           // The checker reports the missing outcome.
@@ -196,7 +199,7 @@ final class LoadGenerator {
 
   private FileScan scanFiles(Supplier<List<String>> fileLister, boolean last) {
     while (true) {
-      try {
+      try (var _ = gate.startRead()) {
         return new FileScan(history.getTimeMillis(), last, fileLister.get());
       } catch (RuntimeException e) {
         if (!TableObserver.isStoreUnavailable(e)) {

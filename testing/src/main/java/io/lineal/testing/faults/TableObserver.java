@@ -1,5 +1,9 @@
 package io.lineal.testing.faults;
 
+import org.apache.iceberg.ManifestFiles;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -34,6 +38,7 @@ final class TableObserver {
   private final Warehouse warehouse;
   private final ReferenceEngine reference;
   private final HistoryFile history;
+  private final LoadGate gate;
   private final Path scratchDirectory;
 
   TableObserver(
@@ -41,7 +46,8 @@ final class TableObserver {
       Warehouse warehouse,
       ReferenceEngine reference,
       HistoryFile history,
-      Path scratchDirectory) {
+      LoadGate gate, Path scratchDirectory) {
+    this.gate = gate;
     this.store = store;
     this.warehouse = warehouse;
     this.reference = reference;
@@ -57,7 +63,7 @@ final class TableObserver {
   void recordRead(String tableName) throws IOException {
     while (true) {
       long startMillis = history.getTimeMillis();
-      try {
+      try (var _ = gate.startRead()) {
         Table table = warehouse.loadTable(store, tableName);
         long version = table == null ? 0 : table.currentSnapshot().sequenceNumber();
         List<JobRows> jobRows =
@@ -109,19 +115,39 @@ final class TableObserver {
       if (table == null) {
         continue;
       }
+      Set<ManifestFile> manifests = new HashSet<>();
       for (Snapshot snapshot : table.snapshots()) {
         files.removeIf(file -> file.endsWith("/consistency-" + snapshot.snapshotId() + ".json"));
         files.remove(Uris.normalizeUri(snapshot.manifestListLocation()));
         for (ManifestFile manifest : snapshot.allManifests(table.io())) {
           files.remove(Uris.normalizeUri(manifest.path()));
+          manifests.add(manifest);
         }
-        for (DataFile file :
-            SnapshotChanges.builderFor(table).snapshot(snapshot).build().addedDataFiles()) {
-          files.remove(Uris.normalizeUri(file.location()));
+      }
+      for (ManifestFile manifest : manifests) {
+        for (String uri : listDataFiles(table, manifest)) {
+          files.remove(uri);
+          // The record of a live file outlives its snapshot.
+          String recordPrefix =
+              uri.substring(0, uri.lastIndexOf('/')).replace("/data/", "/metadata/") + "/consistency-";
+          if (table.snapshots().iterator().next().sequenceNumber() > 1) {
+            files.removeIf(file -> file.startsWith(recordPrefix));
+          }
         }
       }
     }
     return List.copyOf(files);
+  }
+
+  private static List<String> listDataFiles(Table table, ManifestFile manifest) {
+    List<String> uris = new ArrayList<>();
+    try (CloseableIterable<String> paths =
+        ManifestFiles.readPaths(manifest, table.io(), table.specs())) {
+      paths.forEach(path -> uris.add(Uris.normalizeUri(path)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return uris;
   }
 
   static boolean isStoreUnavailable(Throwable failure) {

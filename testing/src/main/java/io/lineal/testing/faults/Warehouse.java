@@ -1,5 +1,7 @@
 package io.lineal.testing.faults;
 
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -27,14 +29,18 @@ record Warehouse(String directoryUri, @Nullable String catalogUrl) {
         : catalogUrl + "?namespace=" + RestCatalogServer.NAMESPACE;
   }
 
+  MetadataCatalog openCatalog(Store store, String name) {
+    return catalogUrl == null
+        ? new DirectoryCatalog(store, Uris.resolveUri(directoryUri, name))
+        : RestCatalog.connectToTable(
+            store, catalogUrl, RestCatalogServer.NAMESPACE + "." + name, null);
+  }
+
   /** Returns the latest version, or null if the table does not exist. */
   @Nullable Table loadTable(Store store, String name) {
     StoreFileIO files = new StoreFileIO(store);
     if (catalogUrl != null) {
-      TableMetadata metadata =
-          RestCatalog.connectToTable(
-                  store, catalogUrl, RestCatalogServer.NAMESPACE + "." + name, null)
-              .loadMetadata();
+      TableMetadata metadata = openCatalog(store, name).loadMetadata();
       return metadata == null
           ? null
           : new BaseTable(new StaticTableOperations(metadata, files, null), name);

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.cluster;
 
+import java.util.stream.Stream;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** File operations on directories that a running process changes at the same time. */
-final class Disks {
+public final class Disks {
   private Disks() {}
 
   static List<Path> listFiles(Path directory) {
@@ -31,7 +32,16 @@ final class Disks {
     }
   }
 
-  static void copyFiles(Path source, Path destination) throws IOException {
+  /** Returns the files and directories in {@code directory}, which may be missing. */
+  public static List<Path> listEntries(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  public static void copyFiles(Path source, Path destination) throws IOException {
     for (Path file : listFiles(source)) {
       Path copy = destination.resolve(source.relativize(file));
       Files.createDirectories(copy.getParent());

@@ -138,8 +138,8 @@ public final class FaultInjector implements AutoCloseable {
       case RESET_CONNECTIONS ->
           reserveFreeNodes(random.nextBoolean() ? workers : cluster.findLeader(), 1);
       case KILL_30_PERCENT -> reserveFreeNodes(workers, Math.ceilDiv(3 * workers.size(), 10));
-      case KILL_ALL_WORKERS -> reserveAllNodes(cluster.getWorkers());
-      case KILL_ALL_PROCESSES -> reserveAllNodes(cluster.getNodes().reversed());
+      case KILL_ALL_WORKERS -> cluster.reserveAllNodes(cluster.getWorkers());
+      case KILL_ALL_PROCESSES -> cluster.reserveAllNodes(cluster.getNodes().reversed());
       // A JVM that lacks descriptors at its start exits, which other faults already cover.
       case EXHAUSTED_DESCRIPTORS ->
           reserveFreeNodes(
@@ -150,17 +150,6 @@ public final class FaultInjector implements AutoCloseable {
 
   private static List<Node> reserveFreeNodes(List<Node> candidates, int count) {
     return candidates.stream().filter(Node::tryReserve).limit(count).toList();
-  }
-
-  /** Runs in one thread at a time, so that two callers never wait for each other's nodes. */
-  private synchronized List<Node> reserveAllNodes(List<Node> nodes) throws InterruptedException {
-    List<Node> remaining = new ArrayList<>(nodes);
-    for (remaining.removeIf(Node::tryReserve);
-        !remaining.isEmpty();
-        remaining.removeIf(Node::tryReserve)) {
-      Thread.sleep(10);
-    }
-    return nodes;
   }
 
   private void injectFault(FaultKind kind, List<Node> targets, SplittableRandom random)

@@ -97,6 +97,21 @@ public final class ProxiedCluster implements AutoCloseable {
     return workers;
   }
 
+  /** Runs in one thread at a time, so that two callers never wait for each other's nodes. */
+  synchronized List<Node> reserveAllNodes(List<Node> nodes) throws InterruptedException {
+    List<Node> remaining = new ArrayList<>(nodes);
+    for (remaining.removeIf(Node::tryReserve);
+        !remaining.isEmpty();
+        remaining.removeIf(Node::tryReserve)) {
+      Thread.sleep(10);
+    }
+    return nodes;
+  }
+
+  List<Node> getCoordinators() {
+    return coordinators;
+  }
+
   List<Node> getNodes() {
     return Stream.concat(coordinators.stream(), workers.stream()).toList();
   }

@@ -1,5 +1,8 @@
 package io.lineal.testing.faults.history;
 
+import io.lineal.testing.faults.history.HistoryEvent.Acknowledgement;
+import io.lineal.core.error.ErrorCode;
+import java.util.Objects;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import java.util.Collection;
@@ -58,6 +61,27 @@ public final class History {
             .orElse(null);
   }
 
+  /** Returns the table whose commit a job that ended with OUTCOME_UNKNOWN may have made. */
+  @Nullable String findUndecidedTable(long marker) {
+    Outcome outcome = outcomes.get(marker);
+    Submission job = submissions.get(marker);
+    return outcome == null
+            || job == null
+            || outcome.errorCode() != ErrorCode.OUTCOME_UNKNOWN
+            || outcome.publishedTables().size() >= job.outputs().size()
+        ? null
+        : job.outputs().get(outcome.publishedTables().size()).table();
+  }
+
+  /** Returns the ids with which a job was acknowledged. */
+  List<String> getJobIds(long marker) {
+    return getEvents(Acknowledgement.class).stream()
+        .filter(event -> event.marker() == marker)
+        .map(Acknowledgement::jobId)
+        .distinct()
+        .toList();
+  }
+
   /** Returns the time at which a client learned that the job had published the table, if ever. */
   long getPublishedMillis(long marker, String table) {
     Outcome outcome = outcomes.get(marker);
@@ -71,6 +95,9 @@ public final class History {
    * before its report may have committed, but never after a job that was submitted later.
    */
   long getCommitDeadlineMillis(long marker, String table) {
+    if (table.equals(findUndecidedTable(marker))) {
+      return Objects.requireNonNull(outcomes.get(marker)).timeMillis();
+    }
     RunExit exit = runExits.get(marker);
     return exit != null && exit.exitCode() == SIGKILL_EXIT_CODE && !outcomes.containsKey(marker)
         ? exit.timeMillis()

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tests a history against promises P1 to P4. It knows only what clients and readers observed. */
+/** Tests a history against promises P1 to P5. It knows only what clients and readers observed. */
 public final class HistoryChecker {
   /** The time from the end of a job until its unpublished files must be gone. */
   public static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
@@ -25,11 +25,20 @@ public final class HistoryChecker {
 
   private final History history;
   private final List<TableRead> reads;
+  private final List<Long> unreportedMarkers;
   private final Set<String> violations = new LinkedHashSet<>();
 
   private HistoryChecker(History history) {
     this.history = history;
     this.reads = history.getEvents(TableRead.class);
+    this.unreportedMarkers =
+        history.getSubmissions().stream()
+            .map(Submission::marker)
+            .filter(
+                marker ->
+                    history.findOutcome(marker) == null
+                        || history.findUndecidedTable(marker) != null)
+            .toList();
   }
 
   /** Returns one message per violation, which starts with the promise. */
@@ -53,17 +62,13 @@ public final class HistoryChecker {
                     "P3: table %s was unreadable: %s", failure.table(), failure.message()));
     checker.checkPartitionedTables();
     checker.checkCleanup();
+    checker.violations.addAll(SlowdownChecker.findViolations(history));
     return List.copyOf(checker.violations);
   }
 
   private void checkOutcome(Submission submission) {
     long marker = submission.marker();
-    List<String> jobIds =
-        history.getEvents(Acknowledgement.class).stream()
-            .filter(event -> event.marker() == marker)
-            .map(Acknowledgement::jobId)
-            .distinct()
-            .toList();
+    List<String> jobIds = history.getJobIds(marker);
     if (jobIds.size() > 1) {
       addViolation("P2: the submission key of job %d started several jobs: %s", marker, jobIds);
     }
@@ -119,7 +124,7 @@ public final class HistoryChecker {
         == switch (outcome.state()) {
           case SUCCEEDED -> ExitCodes.SUCCESS;
           case CANCELLED -> ExitCodes.CANCELLED;
-          default -> ExitCodes.FAILED;
+          default -> outcome.errorCode() == ErrorCode.OUTCOME_UNKNOWN ? ExitCodes.OUTCOME_UNKNOWN : ExitCodes.FAILED;
         };
   }
 
@@ -209,6 +214,12 @@ public final class HistoryChecker {
       return;
     }
     JobFaults faults = new JobFaults(history, job, outcome);
+    long rollbackCount = JobFaults.countRollbacks(outcome);
+    if (faults.explainsRollback() && rollbackCount > faults.getMaxRollbackCount()) {
+      addViolation(
+          "P1: job %d rolled back one stage %d times, but its faults explain only %d",
+          job.marker(), rollbackCount, faults.getMaxRollbackCount());
+    }
     for (String entry : outcome.timeline()) {
       if (entry.contains("has another fingerprint") && !faults.isMislabelled()) {
         addViolation("P2: a deterministic task of job %d changed: %s", job.marker(), entry);
@@ -300,6 +311,24 @@ public final class HistoryChecker {
             read.table(), other.version(), read.version());
       } else if (other.version() == read.version() && !other.jobRows().equals(read.jobRows())) {
         addViolation("P3: the rows of version %d of %s changed", read.version(), read.table());
+      } else if (other.version() < read.version()) {
+        checkAppendedRowsRemain(other, read);
+      }
+    }
+  }
+
+  /** Covers the commits that no client learned of, which a reader has seen all the same. */
+  private void checkAppendedRowsRemain(TableRead earlier, TableRead later) {
+    for (long marker : unreportedMarkers) {
+      ExpectedOutput output = history.findExpectedOutput(marker, later.table());
+      if (output != null
+          && output.append()
+          && output.partitions().isEmpty()
+          && containsJob(earlier, marker)
+          && !containsJob(later, marker)) {
+        addViolation(
+            "P3: version %d of %s has lost the rows of job %d",
+            later.version(), later.table(), marker);
       }
     }
   }

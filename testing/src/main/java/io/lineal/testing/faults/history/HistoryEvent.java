@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.history;
 
+import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
@@ -110,6 +111,19 @@ public sealed interface HistoryEvent {
    * A {@link Fault} of this kind is undone. A fault without one lasts to the end of the history.
    */
   record FaultEnd(long timeMillis, String kind) implements HistoryEvent {}
+
+  /** {@code table} is "" unless the fault is limited to one. */
+  record CommitFault(long startMillis, long endMillis, CommitFaultKind kind, String table)
+      implements HistoryEvent {}
+
+  /**
+   * A gateway replaced the reply to a commit request.
+   *
+   * @param isCatalogError whether the body was that of an error of the catalog itself
+   * @param isApplied whether the gateway saw the catalog accept the request
+   */
+  record GatewayReply(String jobId, int status, boolean isCatalogError, boolean isApplied)
+      implements HistoryEvent {}
 
   /**
    * The checkpoints, workers' files and table files that no snapshot names.

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.history;
 
+import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.client.JobState;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import java.io.PrintStream;
@@ -48,6 +49,11 @@ public final class HistorySummary {
     output.println("Jobs that had: " + jobCountsByRecovery);
     output.println(
         "Faults: " + countValues(history.getEvents(Fault.class).stream().map(Fault::kind)));
+    output.println(
+        "Commit faults: "
+            + countValues(
+                history.getEvents(CommitFault.class).stream().map(fault -> fault.kind().name())));
+    output.println("Jobs checked against P5: " + SlowdownChecker.listSlowdowns(history).size());
     output.println(
         "Exit codes of standalone runs: "
             + countValues(

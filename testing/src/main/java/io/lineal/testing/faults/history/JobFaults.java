@@ -1,5 +1,12 @@
 package io.lineal.testing.faults.history;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.regex.Pattern;
+import java.util.Set;
+import io.lineal.testing.faults.commit.CommitFaultKind;
+import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
+import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.core.plan.Settings;
 import io.lineal.testing.faults.cluster.FaultKind;
 import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
@@ -19,10 +26,19 @@ final class JobFaults {
   /** A fault is recorded before it acts. */
   private static final long MAX_FAULT_DELAY_MILLIS = 1000;
 
+  /** How long a commit waits for a missing table. */
+  private static final long BLOCKED_COMMIT_MILLIS = 20_000;
+
+  private static final Set<Integer> RETRIED_STATUSES = Set.of(401, 403, 408, 409, 419, 429);
+  private static final Set<String> PERMANENT_KINDS =
+      Set.of("BAD_CREDENTIALS", "UNREACHABLE_STORE", "EXHAUSTED_DESCRIPTORS");
+  private static final Pattern LOST_STAGE = Pattern.compile("stage (\\d+) is ");
+
   private final History history;
   private final Submission job;
   private final Outcome outcome;
   private final List<Fault> faults;
+  private final List<CommitFault> commitFaults;
   private final boolean hasUnrecordedFaults;
 
   /**
@@ -41,14 +57,27 @@ final class JobFaults {
         history.findRunExit(job.marker()) == null
             ? listClusterFaults(RECOVERY_MILLIS)
             : history.getRunFaults(job.marker());
+    commitFaults =
+        history.getEvents(CommitFault.class).stream()
+            .filter(
+                fault ->
+                    fault.startMillis() <= outcome.timeMillis()
+                        && fault.endMillis() >= job.timeMillis())
+            .toList();
   }
 
   /** The workloads are valid, so an error that is not listed here blames the wrong cause. */
   boolean explainsError() {
     return switch (outcome.errorCode()) {
-      case ACCESS_DENIED -> countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum;
+      case ACCESS_DENIED ->
+          countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum || hasUnmount();
+      case OUTCOME_UNKNOWN -> isCommitUndecidable();
+      case TABLE_NOT_FOUND -> hasRefusal(true) || hasLongUnmount();
+      case TABLE_UNSUPPORTED -> hasRefusal(false);
       case CONSUMER_ALREADY_COMMITTED -> explainsRollback() && !outcome.publishedTables().isEmpty();
-      case ROLLBACK_LIMIT_EXCEEDED -> explainsRollback();
+      case ROLLBACK_LIMIT_EXCEEDED ->
+          explainsRollback()
+              && getMaxRollbackCount() > new Settings(job.settings()).getValue(Settings.ROLLBACK_LIMIT);
       case TASK_RETRY_LIMIT_EXCEEDED ->
           hasUnrecordedFaults
               || faults.stream().mapToInt(fault -> fault.targets().size()).sum() >= minQuorum;
@@ -66,9 +95,83 @@ final class JobFaults {
         || (hasCopyInStore ? hasDamage(FaultKind.DAMAGE_CHECKPOINTS) : hasAnyFault());
   }
 
+  /** Returns the most rollbacks that the loss of one stage's output has caused. */
+  static long countRollbacks(Outcome outcome) {
+    return outcome.timeline().stream()
+        .filter(entry -> entry.startsWith("ROLLBACK"))
+        .flatMap(entry -> LOST_STAGE.matcher(entry).results())
+        .collect(Collectors.groupingBy(match -> match.group(1), Collectors.counting()))
+        .values()
+        .stream()
+        .reduce(0L, Math::max);
+  }
+
+  /**
+   * A stage is rolled back once per worker that loses its output, and once more if it is
+   * reclassified. A fault without an end can make its worker lose output repeatedly.
+   */
+  long getMaxRollbackCount() {
+    List<String> endedKinds = history.getEvents(FaultEnd.class).stream().map(FaultEnd::kind).toList();
+    boolean hasPermanentFault =
+        faults.stream()
+            .anyMatch(
+                fault -> PERMANENT_KINDS.contains(fault.kind()) && !endedKinds.contains(fault.kind()));
+    return hasUnrecordedFaults || hasPermanentFault
+        ? Long.MAX_VALUE
+        : faults.stream().mapToLong(fault -> Math.max(1, fault.targets().size())).sum()
+            + (isMislabelled() ? 1 : 0);
+  }
+
   boolean explainsDiskFailure() {
-    return hasDamage(FaultKind.DAMAGE_WORKER_FILES)
-        || countFaults(listClusterFaults(0), FaultKind.EXHAUSTED_DESCRIPTORS) > 0;
+    return hasDamage(FaultKind.DAMAGE_WORKER_FILES);
+  }
+
+  /** Returns null if a commit fault overlapped the job, or if its faults are not recorded. */
+  @Nullable List<Fault> findProcessFaults() {
+    return hasUnrecordedFaults || !commitFaults.isEmpty() ? null : faults;
+  }
+
+  /** An HTTP status, an expiry or a compaction alone leaves the evidence that decides a commit. */
+  private boolean isCommitUndecidable() {
+    String table = history.findUndecidedTable(job.marker());
+    return table != null
+        && (hasLongUnmount()
+            || commitFaults.stream()
+                .anyMatch(
+                    fault ->
+                        fault.table().equals(table)
+                            && (fault.kind() == CommitFaultKind.COMPACT_AND_EXPIRE
+                                || fault.kind() == CommitFaultKind.DELAY_COMMIT)));
+  }
+
+  private boolean hasUnmount() {
+    return commitFaults.stream()
+        .anyMatch(
+            fault ->
+                fault.kind() == CommitFaultKind.UNMOUNT_WAREHOUSE
+                    || fault.kind() == CommitFaultKind.UNMOUNT_STATE);
+  }
+
+  private boolean hasLongUnmount() {
+    return commitFaults.stream()
+        .anyMatch(
+            fault ->
+                fault.kind() == CommitFaultKind.UNMOUNT_WAREHOUSE
+                    && fault.endMillis() - fault.startMillis() >= BLOCKED_COMMIT_MILLIS);
+  }
+
+  /** Only the catalog's own error for a request that it has not applied is a refusal. */
+  private boolean hasRefusal(boolean isNotFound) {
+    List<String> jobIds = history.getJobIds(job.marker());
+    return history.getEvents(GatewayReply.class).stream()
+        .anyMatch(
+            reply ->
+                jobIds.contains(reply.jobId())
+                    && reply.isCatalogError()
+                    && !reply.isApplied()
+                    && reply.status() / 100 == 4
+                    && !RETRIED_STATUSES.contains(reply.status())
+                    && (reply.status() == 404) == isNotFound);
   }
 
   /** A duplicate of a batch reveals such a function even without a fault. */

@@ -23,6 +23,7 @@ import java.util.UUID;
 /** The input tables and user functions of a run in its store, and the expected outputs. */
 public final class WorkloadData {
   public static final String PARTITIONED_TABLE = "partitioned";
+  public static final String APPENDED_TABLE = "appended";
 
   /** The file {@code name} has the rows of {@code table} that meet {@code condition}. */
   private record InputFile(String table, String name, String condition) {}
@@ -102,7 +103,7 @@ public final class WorkloadData {
       Kind kind = output.kind();
       String table =
           switch (kind) {
-            case APPEND -> "appended";
+            case APPEND -> APPENDED_TABLE;
             case ROW_CHANGE -> "changed" + clientIndex / 2;
             case PARTITION_OVERWRITE, PARTITION_APPEND -> PARTITIONED_TABLE;
             case OVERWRITE ->

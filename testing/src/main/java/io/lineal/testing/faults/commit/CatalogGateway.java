@@ -1,0 +1,73 @@
+package io.lineal.testing.faults.commit;
+
+import io.lineal.fixtures.FaultyProxy;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Hands the commit requests of jobs to a fault, which applies and answers them. */
+final class CatalogGateway {
+  private static final Pattern JOB_ID = Pattern.compile("/lineal-([^/]+)/snap-");
+
+  /** A request whose sender waits for {@link #sendReply}. */
+  record CommitRequest(
+      String jobId, String table, FaultyProxy.Forwarder forwarder, CompletableFuture<byte[]> reply) {
+    /** Returns whether the catalog has accepted the request. */
+    boolean applyRequest() throws IOException {
+      return new String(forwarder.forwardRequest(), StandardCharsets.ISO_8859_1)
+          .startsWith("HTTP/1.1 200");
+    }
+
+    void sendReply(int status, String body) {
+      reply.complete(FaultyProxy.createErrorReply(status, body));
+    }
+  }
+
+  private final BlockingQueue<CommitRequest> requests = new SynchronousQueue<>();
+  private volatile Predicate<CommitRequest> filter = _ -> false;
+  private volatile String rejectedJobId = "";
+  private volatile int rejectionStatus;
+
+  CatalogGateway(FaultyProxy proxy) {
+    proxy.setInterceptor(this::interceptRequest);
+  }
+
+  /** Returns the next request that matches, or null after the timeout. Others pass. */
+  @Nullable CommitRequest takeRequest(Predicate<CommitRequest> matches, long timeoutMillis)
+      throws InterruptedException {
+    filter = matches;
+    return requests.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Answers all further commits and revocations of the job with {@code status} and no body. */
+  void rejectJob(String jobId, int status) {
+    rejectionStatus = status;
+    rejectedJobId = jobId;
+  }
+
+  private byte @Nullable [] interceptRequest(
+      String header, byte[] body, FaultyProxy.Forwarder forwarder) {
+    Matcher jobId = JOB_ID.matcher(new String(body, StandardCharsets.UTF_8));
+    if (!jobId.find()) {
+      return null;
+    }
+    if (jobId.group(1).equals(rejectedJobId)) {
+      return FaultyProxy.createErrorReply(rejectionStatus, "");
+    }
+    String path = header.split(" ", 3)[1];
+    CommitRequest request =
+        new CommitRequest(
+            jobId.group(1),
+            path.substring(path.lastIndexOf('/') + 1),
+            forwarder,
+            new CompletableFuture<>());
+    return filter.test(request) && requests.offer(request) ? request.reply().join() : null;
+  }
+}
