@@ -1,5 +1,7 @@
 package io.lineal.simulator;
 
+import io.lineal.simulator.plan.SimulatedPlan;
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.LogRecord;
@@ -42,15 +44,19 @@ public final class RandomSchedule {
   }
 
   private static final long MAX_FAULT_MILLIS = 30_000;
+  private static final long MAX_COMPUTATION_MILLIS = 3_000_000;
 
   private final SplittableRandom random;
+  private final Scenario scenario;
   private final Simulation simulation;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private Consumer<Object> observer = _ -> {};
+  private @Nullable RandomCommitFaults commitFaults;
   private int remainingFaultCount;
 
   public RandomSchedule(long seed, RemovedProtection removedProtection, boolean checkInvariants) {
     random = new SplittableRandom(seed);
+    scenario = Scenario.selectForSeed(seed);
     simulation =
         new Simulation(
             random.nextLong(),
@@ -70,6 +76,40 @@ public final class RandomSchedule {
   }
 
   public void runSchedule() {
+    if (scenario == Scenario.SHARED_SLOTS) {
+      runCompetingJobs();
+    } else {
+      runJobsUnderFaults();
+    }
+  }
+
+  /** The progress timeout is shorter than the long tasks, so a job must not count its waits. */
+  private void runCompetingJobs() {
+    simulation.setObserver(observer);
+    simulation.startProgressChecks();
+    enabledFaults.addAll(
+        List.of(Fault.KILL_WORKER, Fault.CUT_POWER, Fault.DRAIN_WORKER, Fault.KILL_LEADER));
+    remainingFaultCount = random.nextInt(5);
+    for (int jobCount = random.nextInt(2, 9); jobCount > 0; jobCount--) {
+      boolean isLong = random.nextInt(4) == 0;
+      simulation
+          .submitJob(RandomPlans.createChain(random, random.nextInt(1, isLong ? 4 : 40)))
+          .setTaskMillis(isLong ? random.nextLong(10_000, 40_000) : random.nextLong(500));
+      simulation.getLoop().runFor(random.nextLong(3000));
+      if (random.nextInt(3) == 0) {
+        injectFault();
+      }
+    }
+    while (remainingFaultCount > 0
+        && !simulation.getLoop().runUntil(simulation::haveAllJobsEnded, random.nextLong(15_000))) {
+      injectFault();
+    }
+    // One slot may have to run all long tasks, which takes longer than the usual bound.
+    simulation.getLoop().runUntil(simulation::haveAllJobsEnded, MAX_COMPUTATION_MILLIS);
+    simulation.runToCompletion();
+  }
+
+  private void runJobsUnderFaults() {
     // A random subset of the faults reaches interleavings that a mix of all would crowd out.
     enabledFaults.add(Fault.KILL_WORKER);
     Arrays.stream(Fault.values()).filter(_ -> random.nextInt(3) == 0).forEach(enabledFaults::add);
@@ -79,9 +119,15 @@ public final class RandomSchedule {
             drawRate(0.1), drawRate(0.2), drawRate(0.3), drawRate(0.03), drawRate(0.05)));
     simulation.setObserver(this::observeStep);
     int jobCount = random.nextInt(4) == 0 ? random.nextInt(2, 4) : 1;
+    boolean hasMislabelledStage = false;
     for (int jobIndex = 0; jobIndex < jobCount; jobIndex++) {
-      simulation.submitJob(RandomPlans.createPlan(random));
+      SimulatedPlan plan = RandomPlans.createPlan(random);
+      hasMislabelledStage |= !plan.mislabelledStageIds().isEmpty();
+      simulation.submitJob(plan);
       simulation.getLoop().runFor(random.nextLong(300));
+    }
+    if (scenario == Scenario.COMMIT_FAULTS) {
+      commitFaults = new RandomCommitFaults(simulation, random.split(), hasMislabelledStage);
     }
     long meanGapMillis = random.nextLong(200, 3000);
     while (remainingFaultCount > 0
@@ -93,7 +139,11 @@ public final class RandomSchedule {
     }
     simulation.getLoop().runUntil(simulation::haveAllJobsEnded, random.nextLong(10_000));
     remainingFaultCount = 0;
+    if (commitFaults != null) {
+      simulation.getLoop().runFor(RandomCommitFaults.MAX_BACKUP_AGE_MILLIS);
+    }
     simulation.runToCompletion();
+    simulation.getCommitFaults().runCopiedLog();
   }
 
   private double drawRate(double maxRate) {
@@ -109,7 +159,7 @@ public final class RandomSchedule {
             || step instanceof LogRecord.IntentResolved
             || step instanceof LogRecord.RolledBack
             || step instanceof LogRecord.JobEnded;
-    if (critical && random.nextInt(4) == 0) {
+    if (critical && random.nextInt(commitFaults == null ? 4 : 2) == 0) {
       simulation.getLoop().scheduleAction(random.nextLong(60), this::injectFault);
     }
   }
@@ -120,6 +170,10 @@ public final class RandomSchedule {
       return;
     }
     remainingFaultCount--;
+    if (commitFaults != null && random.nextInt(3) > 0) {
+      observer.accept(commitFaults.injectFault());
+      return;
+    }
     Fault fault = drawElement(enabledFaults);
     SimulatedWorker worker = drawElement(workers);
     Optional<SimulatedCoordinator> leader = Optional.ofNullable(simulation.findLeader());

@@ -1,5 +1,6 @@
 package io.lineal.simulator.check;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
@@ -63,10 +64,13 @@ public final class InvariantChecker {
       switch (record) {
         case LogRecord.BatchAccepted accepted -> checkAcceptance(job, accepted.report().batch());
         case LogRecord.RolledBack rollback -> checkRollback(job, rollback);
-        case LogRecord.JobEnded _ ->
+        case LogRecord.JobEnded ended ->
             Violation.checkThat(
-                !job.intentUnresolved,
-                "Invariant 6: %s ended with an unresolved intent",
+                job.intentUnresolved
+                    ? ended.job().status().errorCode() == ErrorCode.OUTCOME_UNKNOWN
+                        && Objects.equals(ended.job().undecidedCommit(), job.lastCommit)
+                    : ended.job().undecidedCommit() == null,
+                "Invariant 6: %s ended with an unresolved intent, and does not say so",
                 record.jobId());
         default -> {}
       }

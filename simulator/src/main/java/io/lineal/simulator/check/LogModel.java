@@ -1,5 +1,6 @@
 package io.lineal.simulator.check;
 
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
@@ -39,6 +40,7 @@ final class LogModel {
     final Set<Integer> everSealedStageIds = new HashSet<>();
     final Set<CommitIntent> intents = new HashSet<>();
     @Nullable JobPlan plan;
+    @Nullable TableCommit lastCommit;
     boolean intentUnresolved;
     boolean ended;
   }
@@ -83,6 +85,7 @@ final class LogModel {
       }
       case LogRecord.IntentLogged logged -> {
         job.intents.add(logged.intent());
+        job.lastCommit = logged.intent().commit();
         job.intentUnresolved = true;
       }
       case LogRecord.IntentResolved _ -> job.intentUnresolved = false;

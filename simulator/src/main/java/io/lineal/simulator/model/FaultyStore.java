@@ -1,5 +1,6 @@
 package io.lineal.simulator.model;
 
+import io.lineal.storage.MountedStore;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.MemoryStore;
@@ -10,18 +11,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The store of the log and of table metadata, whose requests fail with every possible outcome. */
 final class FaultyStore implements Store {
-  static final String LOG_DIRECTORY = "file:///log";
+  static final String STATE_DIRECTORY = "file:///state";
+  static final String LOG_DIRECTORY = STATE_DIRECTORY + "/log";
 
   private final World world;
-  private final MemoryStore objects = new MemoryStore();
+  private final MemoryStore fileSystem = new MemoryStore();
+  private final Store objects;
 
   FaultyStore(World world) {
     this.world = world;
+    Store mount = new StateMount(world, fileSystem);
+    objects =
+        world.removedProtection == RemovedProtection.MOUNT_CHECK
+            ? mount
+            : MountedStore.guardDirectory(mount, STATE_DIRECTORY);
   }
 
   /** Returns the objects, for access without faults. */
   Store getObjects() {
-    return objects;
+    return fileSystem;
   }
 
   @Override
@@ -37,7 +45,11 @@ final class FaultyStore implements Store {
       }
       case 1 -> createObject(uri, content);
       case 2 ->
-          world.loop.scheduleAction(world.random.nextLong(2000), () -> createObject(uri, content));
+          world.loop.scheduleAction(world.random.nextLong(2000), () -> {
+                if (!world.commitFaults.isStateUnmounted()) {
+                  createObject(uri, content);
+                }
+              });
       default -> {}
     }
     throw createError(uri);
@@ -49,7 +61,7 @@ final class FaultyStore implements Store {
       return true;
     }
     boolean created = objects.putIfAbsent(uri, content);
-    if (created && !uri.startsWith(LOG_DIRECTORY)) {
+    if (created && !uri.startsWith(STATE_DIRECTORY)) {
       world.warehouse.checkPublication(content);
     }
     return created;

@@ -24,7 +24,19 @@ public enum RemovedProtection {
   /** The store ignores put-if-absent for log entries. */
   FENCING,
   /** An existing metadata object counts as a lost race, without reading it. */
-  COMMIT_READ_BACK;
+  COMMIT_READ_BACK,
+  /** The status of a reply decides a commit. */
+  COMMIT_EVIDENCE,
+  /** A commit of which the table has no trace counts as unapplied. */
+  UNDECIDED_OUTCOME,
+  /** Cleanup deletes the files of an undecided commit. */
+  UNDECIDED_FILES,
+  /** Cleanup deletes whatever a stale log does not name. */
+  CLEANUP_EVIDENCE,
+  /** A job of a stale log does not look for its own snapshots. */
+  COMMIT_ADOPTION,
+  /** Coordinators use an empty mount point as their state directory. */
+  MOUNT_CHECK;
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
   private final Set<Protection> schedulerProtections;

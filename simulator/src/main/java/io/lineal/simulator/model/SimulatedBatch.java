@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedBatch {
   private static final long STALL_MILLIS = 400;
+  private static final long LONG_BATCH_MILLIS = 30_000;
   private static final ErrorCode[] INJECTED_CODES = {
     ErrorCode.STORE_UNAVAILABLE, ErrorCode.OUT_OF_MEMORY, ErrorCode.INTERNAL
   };
@@ -52,6 +53,7 @@ final class SimulatedBatch {
   private boolean started;
   private boolean cancelled;
   private long startTimeMillis;
+  private long computedMillis;
   private int checkpointReadCount;
 
   SimulatedBatch(World world, SimulatedWorker worker, CoordinatorMessage.RunBatch assignment) {
@@ -70,9 +72,9 @@ final class SimulatedBatch {
     return started;
   }
 
-  /** It uses no CPU time, so to the leader every long step is a delay. */
+  /** Only its computation uses CPU time, so to the leader every other long step is a delay. */
   BatchProgress getProgress() {
-    return new BatchProgress(id.executionId(), 0, 0, waits);
+    return new BatchProgress(id.executionId(), computedMillis * 1_000_000, computedMillis, waits);
   }
 
   void cancelBatch() {
@@ -82,6 +84,7 @@ final class SimulatedBatch {
   void startBatch() {
     if (!started) {
       started = true;
+      client.countStartedBatch();
       startTimeMillis = world.loop.getNowMillis();
       scheduleStep(drawStepMillis(), () -> readInputs(true));
     }
@@ -151,12 +154,26 @@ final class SimulatedBatch {
     }
     waits = newWaits;
     if (complete) {
-      // A write that has begun completes even if the batch is cancelled meanwhile.
-      worker.process.scheduleAction(drawStepMillis(), this::writeOutput);
+      computeRows();
     } else {
 
       scheduleStep(firstStep ? drawStepMillis() : STALL_MILLIS, () -> readInputs(false));
     }
+  }
+
+  private void computeRows() {
+    long remainingMillis = client.getTaskMillis() * id.tasks().getTaskCount() - computedMillis;
+    if (remainingMillis > 0) {
+      long stepMillis = Math.min(remainingMillis, STALL_MILLIS);
+      computedMillis += stepMillis;
+      scheduleStep(stepMillis, this::computeRows);
+      return;
+    }
+    if (computedMillis >= LONG_BATCH_MILLIS) {
+      world.countEvent(Counter.LONG_BATCH);
+    }
+    // A write that has begun completes even if the batch is cancelled meanwhile.
+    worker.process.scheduleAction(drawStepMillis(), this::writeOutput);
   }
 
   /** Takes the unconsumed segments that the worker has prefetched, and returns the others. */
@@ -271,7 +288,8 @@ final class SimulatedBatch {
         new BatchOutput(assignment, inputs, plan.isRandom(stageId) ? world.random.nextLong() : 0);
     List<DataFile> files = new ArrayList<>();
     if (assignment.outputDirectory() != null) {
-      String uri = assignment.outputDirectory() + "/" + id.executionId();
+      // A restored log repeats execution ids, so real names have a random part.
+      String uri = assignment.outputDirectory() + "/" + id.executionId() + "-" + world.commitFaults.getRestoreCount();
       files.add(new DataFile(uri, 1, id.tasks().getTaskCount(), 0, List.of(), List.of()));
       world.warehouse.writeObject(uri, output);
     }

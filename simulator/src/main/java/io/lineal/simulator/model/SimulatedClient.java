@@ -1,5 +1,9 @@
 package io.lineal.simulator.model;
 
+import io.lineal.core.table.TableCommit;
+import java.util.Objects;
+import java.util.EnumSet;
+import java.util.ArrayList;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
@@ -28,12 +32,19 @@ public final class SimulatedClient {
   private final World world;
   private final SimulatedPlan plan;
   private final String submissionKey;
-  private final ConsistencyChecker consistency;
+  private final Map<Integer, List<BatchOutput>> publishedFiles = new TreeMap<>();
+  private final Set<ErrorCode> commitFailureCodes = EnumSet.noneOf(ErrorCode.class);
+
   private final Map<Integer, Long> publishedSnapshotIds = new TreeMap<>();
   private final Set<String> deniedWorkerIds = new HashSet<>();
   private final int workerCount;
   private @Nullable String jobId;
   private @Nullable JobStatus finalStatus;
+  private ConsistencyChecker consistency;
+  private @Nullable JobStatus statusAtBackup;
+  private long undecidedSnapshotId;
+  private long taskMillis;
+  private long startedBatchCount;
   private boolean cancelRequested;
   private int injectedFailureCount;
   private Predicate<BatchId> fatalBatches = _ -> false;
@@ -70,6 +81,31 @@ public final class SimulatedClient {
     }
   }
 
+  void cancelCopy(SimulatedCoordinator copy) {
+    String knownId = Objects.requireNonNull(jobId);
+    copy.receiveRequest(this, requestId -> new Event.CancelJob(requestId, knownId));
+  }
+
+  boolean hasJobId() {
+    return jobId != null;
+  }
+
+  void recordBackup() {
+    statusAtBackup = finalStatus;
+  }
+
+  /** A restored log may lack the job's end and its result, but the tables keep its commits. */
+  void recordRestore() {
+    finalStatus = statusAtBackup;
+    consistency = new ConsistencyChecker(plan.plan());
+    publishedFiles.forEach(consistency::checkOutput);
+  }
+
+  /** Records that a fault has made a step of the job's commit end with {@code code}. */
+  void recordCause(ErrorCode code) {
+    commitFailureCodes.add(code);
+  }
+
   /** The request may reach a leader that has been fenced and does not know it. */
   private void sendRequest(LongFunction<Event> createRequest) {
     if (!world.coordinators.isEmpty()) {
@@ -92,7 +128,11 @@ public final class SimulatedClient {
 
   void checkPublication(int stageId, long snapshotId, List<BatchOutput> files) {
     Violation.checkThat(
-        finalStatus == null, "P4: %s published stage %d after its end", jobId, stageId);
+        finalStatus == null || snapshotId == undecidedSnapshotId, "P4: %s published stage %d after its end", jobId, stageId);
+    if (finalStatus != null) {
+      world.countEvent(Counter.COMMIT_AFTER_END);
+    }
+    publishedFiles.put(stageId, files);
     Violation.checkThat(
         publishedSnapshotIds.put(stageId, snapshotId) == null,
         "P2: %s published stage %d twice",
@@ -114,13 +154,12 @@ public final class SimulatedClient {
       return;
     }
     finalStatus = status;
-    List<Long> reportedIds = status.outputs().stream().map(JobStatus.Output::snapshotId).toList();
-    Violation.checkThat(
-        reportedIds.equals(List.copyOf(publishedSnapshotIds.values())),
-        "P4: %s reports the snapshots %s, but published %s",
-        jobId,
-        reportedIds,
-        publishedSnapshotIds);
+    checkReportedSnapshots(job);
+    TableCommit undecided = job.undecidedCommit();
+    if (undecided != null) {
+      undecidedSnapshotId = undecided.snapshotId();
+      world.warehouse.recordUndecidedCommit(undecided);
+    }
     if (status.errorCode() == null) {
       checkSuccess(job);
     } else {
@@ -128,12 +167,36 @@ public final class SimulatedClient {
     }
   }
 
+  /** Only an unknown outcome may omit a commit: its undecided one, or those that a log lacks. */
+  void checkReportedSnapshots(EndedJob job) {
+    List<Long> reportedIds =
+        job.status().outputs().stream().map(JobStatus.Output::snapshotId).toList();
+    List<Long> expectedIds = new ArrayList<>(publishedSnapshotIds.values());
+    if (job.status().errorCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      TableCommit undecided = job.undecidedCommit();
+      expectedIds.removeIf(
+          id ->
+              (undecided != null && id == undecided.snapshotId())
+                  || (world.commitFaults.hasStaleLog() && !reportedIds.contains(id)));
+    }
+    Violation.checkThat(
+        reportedIds.equals(expectedIds),
+        "P4: %s reports the snapshots %s, but published %s",
+        jobId,
+        reportedIds,
+        publishedSnapshotIds);
+  }
+
   private void checkSuccess(EndedJob job) {
     world.countEvent(Counter.SUCCEEDED_JOB);
     for (StagePlan stage : plan.plan().stages()) {
       if (stage.output() instanceof StageOutput.Result) {
+        // A restored log can name a result that has expired, which its reader is then told.
+        if (!world.commitFaults.hasStaleLog()
+            || world.warehouse.hasFiles(job.status().jobId(), job.resultFiles())) {
         consistency.checkOutput(
             stage.id(), world.warehouse.readFiles(job.status().jobId(), job.resultFiles()));
+        }
       } else if (stage.output() instanceof StageOutput.TableWrite) {
         Violation.checkThat(
             publishedSnapshotIds.containsKey(stage.id()),
@@ -154,7 +217,7 @@ public final class SimulatedClient {
               status.rollbackCount() >= plan.plan().settings().getValue(Settings.ROLLBACK_LIMIT);
           case TASK_RETRY_LIMIT_EXCEEDED, OUT_OF_MEMORY -> injectedFailureCount >= 4;
           case ACCESS_DENIED -> deniedWorkerIds.size() >= getMinQuorum();
-          default -> false;
+          default -> commitFailureCodes.contains(code);
         };
     Violation.checkThat(
         explained, "%s failed without a cause: %s: %s", jobId, code, status.errorMessage());
@@ -162,6 +225,7 @@ public final class SimulatedClient {
         switch (code) {
           case CANCELLED -> Counter.CANCELLED_JOB;
           case OUT_OF_MEMORY -> Counter.TASK_RETRY_LIMIT_EXCEEDED;
+          case TABLE_NOT_FOUND, TABLE_UNSUPPORTED, INPUT_CHANGED -> Counter.FAILED_COMMIT;
           default -> Counter.valueOf(code.name());
         });
   }
@@ -182,6 +246,27 @@ public final class SimulatedClient {
   /** Makes the matching batches of this job kill the workers that run them. */
   public void setFatalBatches(Predicate<BatchId> filter) {
     fatalBatches = filter;
+  }
+
+  /** Makes each task of this job compute for {@code millis}, and report its progress meanwhile. */
+  public void setTaskMillis(long millis) {
+    taskMillis = millis;
+  }
+
+  long getTaskMillis() {
+    return taskMillis;
+  }
+
+  void countStartedBatch() {
+    startedBatchCount++;
+    world.countEvent(Counter.STARTED_BATCH);
+  }
+
+  /** Returns the number of the job's batches that have started since the last call. */
+  long takeStartedBatchCount() {
+    long count = startedBatchCount;
+    startedBatchCount = 0;
+    return count;
   }
 
   boolean isFatalBatch(BatchId id) {

@@ -37,6 +37,11 @@ public final class SimulatedCoordinator {
 
   private final World world;
   private final FencedLog log;
+  private final SimulatedCommitter committer;
+
+  /** Whether it leads a copy of the log, which no worker or client of the original reaches. */
+  private final boolean isCopy;
+
   private final Map<Long, Connection> connections = new LinkedHashMap<>();
   private final Map<Long, SimulatedClient> requests = new HashMap<>();
   private final List<LogRecord> unwrittenRecords = new ArrayList<>();
@@ -50,11 +55,13 @@ public final class SimulatedCoordinator {
   private long durableRecordCount;
   private boolean appending;
 
-  SimulatedCoordinator(World world) {
+  SimulatedCoordinator(World world, String logDirectory) {
+    this.committer = new SimulatedCommitter(world);
+    this.isCopy = !logDirectory.equals(FaultyStore.LOG_DIRECTORY);
     this.world = world;
     this.process = new PausableExecutor(world.loop);
     this.log =
-        new FencedLog(world.store, FaultyStore.LOG_DIRECTORY, "coordinator-" + world.allocateId());
+        new FencedLog(world.store, logDirectory, "coordinator-" + world.allocateId());
     this.scheduler = new Scheduler(world.config);
     this.clockOffsetMillis = world.coordinators.isEmpty() ? 0 : world.random.nextLong(-1000, 1000);
   }
@@ -269,8 +276,14 @@ public final class SimulatedCoordinator {
           Objects.requireNonNull(requests.get(reply.requestId())).receiveJobId(reply.jobId());
         }
       }
-      case Command.AnnounceJobEnd announce ->
-          world.getClient(announce.job().status().jobId()).receiveEnd(announce.job());
+      case Command.AnnounceJobEnd announce -> {
+        SimulatedClient client = world.getClient(announce.job().status().jobId());
+        if (isCopy) {
+          client.checkReportedSnapshots(announce.job());
+        } else {
+          client.receiveEnd(announce.job());
+        }
+      }
       case Command.WriteMountProbes write -> writeMountProbes(write);
       case Command.PrepareCommit prepare -> prepareCommit(prepare);
       case Command.FindCommit find -> findCommit(find);
@@ -318,14 +331,10 @@ public final class SimulatedCoordinator {
                 jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
   }
 
-  /** The simulated log is never restored, so it lacks no commit. */
   private void findCommit(Command.FindCommit command) {
     String jobId = command.job().jobId();
     runInBackground(
-        () -> {
-          world.store.injectError(jobId);
-          return new Event.CommitSearchFinished(jobId, command.requestId(), null);
-        },
+        () -> committer.findCommit(command),
         () ->
             new Event.PrepareFailed(
                 jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
@@ -334,24 +343,14 @@ public final class SimulatedCoordinator {
   private void prepareCommit(Command.PrepareCommit command) {
     String jobId = command.job().jobId();
     runInBackground(
-        () ->
-            new Event.CommitPrepared(
-                jobId, command.requestId(), world.warehouse.prepareCommit(command)),
+        () -> committer.prepareCommit(command),
         () ->
             new Event.PrepareFailed(
                 jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
   }
 
   private void publishCommit(Command.PublishCommit command) {
-    String jobId = command.job().jobId();
-    runInBackground(
-        () ->
-            new Event.CommitResolved(
-                jobId, command.requestId(), world.warehouse.publishCommit(command.intent())),
-        () -> {
-          world.countEvent(Counter.UNKNOWN_COMMIT_OUTCOME);
-          return new Event.CommitOutcomeUnknown(jobId, command.requestId(), "injected");
-        });
+    runInBackground(() -> committer.publishCommit(command), () -> committer.repeatCommit(command));
   }
 
   /** Runs a store operation after one delay, and reports its outcome after another. */

@@ -1,5 +1,6 @@
 package io.lineal.simulator.model;
 
+import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -303,6 +304,13 @@ public final class SimulatedWorker {
   boolean canReach(SimulatedWorker source) {
     return source.process.isRunning()
         && world.loop.getNowMillis() >= partitionEndMillis.getOrDefault(source, Long.MIN_VALUE);
+  }
+
+  /** Returns the batches that have a slot, or those that wait for one. */
+  List<BatchId> listBatches(boolean started) {
+    return batches.keySet().stream()
+        .filter(id -> Objects.requireNonNull(batches.get(id)).isStarted() == started)
+        .toList();
   }
 
   public boolean hasRunningBatch() {

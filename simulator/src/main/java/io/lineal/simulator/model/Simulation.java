@@ -48,6 +48,9 @@ public final class Simulation {
   }
 
   private void superviseProcesses() {
+    if (world.commitFaults.isRestoring()) {
+      return;
+    }
     while (world.workers.size() < workerCount) {
       world.workers.add(new SimulatedWorker(world, slotCount));
     }
@@ -58,7 +61,7 @@ public final class Simulation {
 
   /** Starts a coordinator that takes over whether or not the leader is alive. */
   public void startCoordinator() {
-    SimulatedCoordinator coordinator = new SimulatedCoordinator(world);
+    SimulatedCoordinator coordinator = new SimulatedCoordinator(world, FaultyStore.LOG_DIRECTORY);
     world.coordinators.add(coordinator);
     coordinator.startTakeover();
   }
@@ -73,7 +76,7 @@ public final class Simulation {
   /** Stops random faults, then requires that all jobs end and that nothing of them is left. */
   public void runToCompletion() {
     world.faultRates = FaultRates.NONE;
-    if (!world.loop.runUntil(this::haveAllJobsEnded, TIMEOUT_MILLIS)) {
+    if (!world.loop.runUntil(() -> haveAllJobsEnded() && !world.commitFaults.isPending(), TIMEOUT_MILLIS)) {
       throw new Violation(
           "The jobs did not end after faults stopped: "
               + clients.stream().map(SimulatedClient::findStatus).toList());
@@ -101,6 +104,19 @@ public final class Simulation {
   private boolean isClean() {
     return world.workers.stream().allMatch(SimulatedWorker::isEmpty)
         && world.warehouse.findStrayObject() == null;
+  }
+
+  /** Checks from now on that every runnable job advances; see {@link ProgressChecker}. */
+  public void startProgressChecks() {
+    if (world.checkInvariants) {
+      new PausableExecutor(world.loop)
+          .repeatAction(
+              ProgressChecker.INTERVAL_MILLIS, new ProgressChecker(world, clients, slotCount)::checkJobs);
+    }
+  }
+
+  public CommitFaults getCommitFaults() {
+    return world.commitFaults;
   }
 
   public EventLoop getLoop() {

@@ -1,5 +1,9 @@
 package io.lineal.simulator.model;
 
+import io.lineal.core.error.LinealException;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.TableTarget;
+import java.util.LinkedHashSet;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -25,13 +29,26 @@ import org.jspecify.annotations.Nullable;
  * in an Iceberg directory, and is checked at the instant of its creation.
  */
 final class Warehouse {
-  private record Snapshot(String jobId, int stageId, List<DataFile> files) {}
+  private record Snapshot(String jobId, int stageId, String location, String key, List<DataFile> files) {}
+
+  private static final String TABLE_DIRECTORY = "file:///tables/";
 
   /** The files and checkpoints that exist, by job id. */
   private final Map<String, Map<Object, BatchOutput>> objectsByJob = new HashMap<>();
 
   private final World world;
   private final Map<Long, Snapshot> preparedSnapshots = new HashMap<>();
+  private final Set<Long> publishedIds = new LinkedHashSet<>();
+
+  /** The latest version whose files were rewritten, by table location. */
+  private final Map<String, Integer> compactedVersions = new HashMap<>();
+
+  /** The keys of the versions of which compaction and expiry have left no trace. */
+  private final Set<String> erasedKeys = new HashSet<>();
+
+  /** The commits with which jobs have ended undecided. */
+  private final Set<Long> undecidedIds = new HashSet<>();
+
   private final Set<String> publishedUris = new HashSet<>();
   private final Set<String> cleanedJobIds = new HashSet<>();
 
@@ -76,18 +93,99 @@ final class Warehouse {
   }
 
   CommitIntent prepareCommit(Command.PrepareCommit command) {
-    world.store.injectError(command.target().location());
     long snapshotId = world.allocateId();
+    String location = command.target().location();
     preparedSnapshots.put(
-        snapshotId, new Snapshot(command.job().jobId(), command.stageId(), command.files()));
+        snapshotId,
+        new Snapshot(
+            command.job().jobId(), command.stageId(), location, getNextVersionUri(location), command.files()));
     return new CommitIntent(
         new TableCommit(command.target().name(), snapshotId, command.files().size(), "", false),
-        getNextVersionUri(command.target().location()),
+        getNextVersionUri(location),
         Long.toString(snapshotId).getBytes(StandardCharsets.UTF_8));
   }
 
   private String getNextVersionUri(String location) {
-    return location + "/v" + (world.store.getObjects().listObjects(location).size() + 1);
+    return location + "/v" + (getVersion(location) + 1);
+  }
+
+  private int getVersion(String location) {
+    return world.store.getObjects().listObjects(location).size();
+  }
+
+  private Snapshot getSnapshot(long snapshotId) {
+    return Objects.requireNonNull(preparedSnapshots.get(snapshotId));
+  }
+
+  /** Returns the intent that adopts the job's first commit to the table that its log lacks. */
+  @Nullable CommitIntent findUnloggedCommit(
+      String jobId, TableTarget target, List<TableCommit> loggedCommits) {
+    if (!world.commitFaults.hasStaleLog()
+        || world.removedProtection == RemovedProtection.COMMIT_ADOPTION) {
+      return null;
+    }
+    for (long id : publishedIds) {
+      Snapshot snapshot = getSnapshot(id);
+      if (snapshot.jobId().equals(jobId)
+          && snapshot.location().equals(target.location())
+          && loggedCommits.stream().noneMatch(commit -> commit.snapshotId() == id)) {
+        return new CommitIntent(
+            new TableCommit(target.name(), id, snapshot.files().size(), "", false, null, 0, true),
+            snapshot.key(),
+            new byte[0]);
+      }
+    }
+    return null;
+  }
+
+  boolean hasFiles(String jobId, List<DataFile> files) {
+    return files.stream().allMatch(file -> getObjects(jobId).containsKey(file.uri()));
+  }
+
+  boolean hasFiles(CommitIntent intent) {
+    Snapshot snapshot = getSnapshot(intent.commit().snapshotId());
+    return hasFiles(snapshot.jobId(), snapshot.files());
+  }
+
+  /** Returns whether some commit has taken the intent's version. */
+  boolean isDecided(CommitIntent intent) {
+    return !isOpen(intent.commit().snapshotId());
+  }
+
+  private boolean isOpen(long snapshotId) {
+    return world.store.getObjects().findObject(getSnapshot(snapshotId).key()) == null;
+  }
+
+  boolean isPublished(TableCommit commit) {
+    return publishedIds.contains(commit.snapshotId());
+  }
+
+  boolean isErased(CommitIntent intent) {
+    return erasedKeys.contains(intent.key());
+  }
+
+  /** Takes the intent's version if it is free, and returns whether the intent has it. */
+  boolean revokeCommit(CommitIntent intent) {
+    world.store.getObjects().putIfAbsent(intent.key(), new byte[0]);
+    return isPublished(intent.commit());
+  }
+
+  void compactTable(String tableName) {
+    commitExternally(tableName);
+    compactedVersions.put(TABLE_DIRECTORY + tableName, getVersion(TABLE_DIRECTORY + tableName));
+  }
+
+  /** The files of a commit identify it until they have been rewritten too. */
+  void expireSnapshots(String tableName) {
+    commitExternally(tableName);
+    String location = TABLE_DIRECTORY + tableName;
+    for (int version = 1; version < compactedVersions.getOrDefault(location, 0); version++) {
+      erasedKeys.add(location + "/v" + version);
+    }
+  }
+
+  void recordUndecidedCommit(TableCommit commit) {
+    undecidedIds.add(commit.snapshotId());
   }
 
   boolean publishCommit(CommitIntent intent) {
@@ -101,12 +199,13 @@ final class Warehouse {
     world
         .store
         .getObjects()
-        .putIfAbsent(getNextVersionUri("file:///tables/" + tableName), new byte[0]);
+        .putIfAbsent(getNextVersionUri(TABLE_DIRECTORY + tableName), new byte[0]);
   }
 
   void checkPublication(byte[] content) {
     long snapshotId = Long.parseLong(new String(content, StandardCharsets.UTF_8));
-    Snapshot snapshot = Objects.requireNonNull(preparedSnapshots.get(snapshotId));
+    Snapshot snapshot = getSnapshot(snapshotId);
+    publishedIds.add(snapshotId);
     snapshot.files().forEach(file -> publishedUris.add(file.uri()));
     world
         .getClient(snapshot.jobId())
@@ -118,18 +217,33 @@ final class Warehouse {
   void cleanJob(Command.CleanJob command) {
     String jobId = command.job().status().jobId();
     world.store.injectError(jobId);
-    Set<String> keptUris = new HashSet<>();
-    for (TableCommit commit : command.job().commits()) {
-      Objects.requireNonNull(preparedSnapshots.get(commit.snapshotId()))
-          .files()
-          .forEach(file -> keptUris.add(file.uri()));
+    if (world.commitFaults.isWarehouseUnmounted()) {
+      throw new LinealException(ErrorCode.STORE_UNAVAILABLE, jobId);
     }
+    List<Long> keptIds = new ArrayList<>();
+    command.job().commits().forEach(commit -> keptIds.add(commit.snapshotId()));
+    TableCommit undecided = command.job().undecidedCommit();
+    if (undecided != null
+        && world.removedProtection != RemovedProtection.UNDECIDED_FILES
+        && (isOpen(undecided.snapshotId()) || isPublished(undecided))) {
+      keptIds.add(undecided.snapshotId());
+    }
+    if (world.commitFaults.hasStaleLog()
+        && world.removedProtection != RemovedProtection.CLEANUP_EVIDENCE) {
+      keptIds.addAll(publishedIds);
+    }
+    Set<String> keptUris = new HashSet<>();
+    keptIds.forEach(id -> getSnapshot(id).files().forEach(file -> keptUris.add(file.uri())));
     String resultDirectory = JobLayout.getResultDirectory(command.job().rootUri(), jobId) + "/";
     for (Object key : List.copyOf(getObjects(jobId).keySet())) {
       if (!(key instanceof String uri
           && (keptUris.contains(uri)
               || (!command.deleteResult() && uri.startsWith(resultDirectory))))) {
         Violation.checkThat(!isPublished(key), "P3: cleanup deleted published file %s", key);
+        Violation.checkThat(
+            world.commitFaults.hasStaleLog() || !isUndecided(key),
+            "Invariant 6: cleanup deleted %s, whose commit can still apply",
+            key);
         getObjects(jobId).remove(key);
         world.countEvent(Counter.DELETED_FILE);
       }
@@ -141,11 +255,18 @@ final class Warehouse {
     return key instanceof String uri && publishedUris.contains(uri);
   }
 
-  /** Returns a file or checkpoint that no published snapshot names, or null. */
+  private boolean isUndecided(Object key) {
+    return undecidedIds.stream()
+        .filter(this::isOpen)
+        .flatMap(id -> getSnapshot(id).files().stream())
+        .anyMatch(file -> file.uri().equals(key));
+  }
+
+  /** Returns a file or checkpoint that no published or undecided snapshot names, or null. */
   @Nullable Object findStrayObject() {
     return objectsByJob.values().stream()
         .flatMap(objects -> objects.keySet().stream())
-        .filter(key -> !isPublished(key))
+        .filter(key -> !isPublished(key) && !isUndecided(key))
         .findFirst()
         .orElse(null);
   }

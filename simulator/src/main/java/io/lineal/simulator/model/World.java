@@ -22,6 +22,7 @@ public final class World {
   final RemovedProtection removedProtection;
   final boolean checkInvariants;
   final SchedulerConfig config;
+  final CommitFaults commitFaults = new CommitFaults(this);
   final Warehouse warehouse;
   final FaultyStore store;
   final List<SimulatedWorker> workers = new ArrayList<>();

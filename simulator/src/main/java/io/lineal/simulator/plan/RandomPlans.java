@@ -54,6 +54,23 @@ public final class RandomPlans {
     return builder.buildPlan();
   }
 
+  /** Draws a chain of up to three stages, which may be large enough for its tasks to have owners. */
+  public static SimulatedPlan createChain(SplittableRandom random, int taskCount) {
+    PlanBuilder builder = new PlanBuilder(taskCount);
+    builder.setSetting("checkpoint", CHECKPOINT_MODES[random.nextInt(CHECKPOINT_MODES.length)]);
+    builder.setSetting("shuffle.prefetch", random.nextBoolean() ? "always" : "auto");
+    builder.setSetting("progress.timeout_seconds", "30");
+    PlanBuilder.Stage stage =
+        builder
+            .addStage(Determinism.DETERMINISTIC)
+            .setEstimatedBytes((long) taskCount << random.nextInt(10, 28));
+    for (int stageId = 1, lastId = random.nextInt(1, 4); stageId < lastId; stageId++) {
+      stage = builder.addStage(Determinism.DETERMINISTIC, stageId);
+    }
+    stage.writeTable("t" + random.nextInt(3), 0);
+    return builder.buildPlan();
+  }
+
   /** Favours the latest stage, which makes long chains. */
   private static BitSet drawProducers(SplittableRandom random, int candidateCount) {
     BitSet producerIds = new BitSet();

@@ -55,7 +55,7 @@ public final class ForeignMaintenance {
   void compactTable() {
     commitSnapshot(
         table -> {
-          RewriteFiles rewrite = table.newRewrite();
+          RewriteFiles rewrite = table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
           try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
             for (FileScanTask task : tasks) {
               ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(task.length()));

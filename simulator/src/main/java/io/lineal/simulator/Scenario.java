@@ -1,0 +1,18 @@
+package io.lineal.simulator;
+
+/** What the schedule of a seed contains. Tests pin seeds, so a seed never changes its scenario. */
+public enum Scenario {
+  /** Faults of processes, disks, the network and the store. */
+  PROCESS_FAULTS,
+  /** Also a restored or copied log, missing mounts, gateway replies, expiry and compaction. */
+  COMMIT_FAULTS,
+  /** Many jobs with short and long tasks, on workers that are replaced. */
+  SHARED_SLOTS;
+
+  /** Lower seeds have only process faults, and from here on the scenarios alternate. */
+  public static final long FIRST_MIXED_SEED = 60_000_000;
+
+  public static Scenario selectForSeed(long seed) {
+    return seed < FIRST_MIXED_SEED ? PROCESS_FAULTS : values()[(int) (seed % values().length)];
+  }
+}
