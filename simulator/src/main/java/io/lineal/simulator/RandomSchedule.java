@@ -88,7 +88,7 @@ public final class RandomSchedule {
     simulation.setObserver(observer);
     simulation.startProgressChecks();
     enabledFaults.addAll(
-        List.of(Fault.KILL_WORKER, Fault.CUT_POWER, Fault.DRAIN_WORKER, Fault.KILL_LEADER));
+        List.of(Fault.KILL_WORKER, Fault.CUT_POWER, Fault.DRAIN_WORKER, Fault.PAUSE_WORKER, Fault.KILL_LEADER));
     remainingFaultCount = random.nextInt(5);
     for (int jobCount = random.nextInt(2, 9); jobCount > 0; jobCount--) {
       boolean isLong = random.nextInt(4) == 0;

@@ -21,7 +21,7 @@ public final class SimulatorMain {
              calibration
              leader""";
 
-  private static final int MAX_PRINTED_FAILURE_COUNT = 10;
+  private static final int MAX_PRINTED_FAILURE_COUNT = 30;
 
   private SimulatorMain() {}
 

@@ -79,6 +79,32 @@ class SlotSharingTest {
     assertSucceeds("job", 10_000);
   }
 
+  /** The batch waits on a worker that is suspected for a while, which causes the duplicate. */
+  @Test
+  void batchAndItsDuplicateDoNotBothWaitInTheQueuesOfEndlessTasks() {
+    submitScanJob(ENDLESS, 3 * SLOT_COUNT, 64 * TASK_BYTES);
+    submitScanJob("job", 1, 1024 * TASK_BYTES);
+    long workerId = listAssignments("job").getFirst().workerId();
+    cluster.pauseWorker(workerId);
+    for (int step = 0; step < 100 && listAssignments("job").size() < 2; step++) {
+      cluster.advanceTime(STEP_MILLIS);
+    }
+    assertThat(listAssignments("job")).hasSize(2);
+    cluster.resumeWorker(workerId);
+    backgroundJobCount = 3;
+    runStep();
+
+    cluster.addWorker();
+
+    assertSucceeds("job", 20_000);
+  }
+
+  private List<Assignment> listAssignments(String jobId) {
+    return cluster.assignments.stream()
+        .filter(batch -> batch.getBatch().stage().jobId().equals(jobId))
+        .toList();
+  }
+
   @Test
   void moreJobsThanSlotsTakeTurnsAndNoneTimesOutWhileItWaits() {
     batchMillis = 10_000;

@@ -13,10 +13,13 @@ import java.util.Map;
  * public status. Each job must be a chain of stages, and no worker may be slow or broken.
  */
 final class ProgressChecker {
-  static final long INTERVAL_MILLIS = 500;
+  static final long INTERVAL_MILLIS = 1000;
 
   /** Exceeds the detection of a silent loss, a failover and a commit together. */
   private static final long MAX_WAIT_MILLIS = 15_000;
+
+  /** A reserved worker first finishes the batches of other jobs, which take up to two minutes. */
+  private static final long MAX_RESERVATION_MILLIS = 120_000 + MAX_WAIT_MILLIS;
 
   /** How many batches per job and slot may start while one job has none. */
   private static final int MAX_TURN_COUNT = 3;
@@ -29,10 +32,12 @@ final class ProgressChecker {
 
   private final World world;
   private final List<SimulatedClient> clients;
+  private final int workerCount;
   private final int slotCount;
   private final Map<String, Wait> waitsByJob = new HashMap<>();
 
-  ProgressChecker(World world, List<SimulatedClient> clients, int slotCount) {
+  ProgressChecker(World world, List<SimulatedClient> clients, int workerCount, int slotCount) {
+    this.workerCount = workerCount;
     this.world = world;
     this.clients = clients;
     this.slotCount = slotCount;
@@ -50,8 +55,9 @@ final class ProgressChecker {
     boolean hasIsolation = jobs.stream().anyMatch(ProgressChecker::isIsolated);
     int busySlotCount = hasIsolation ? 1 : slotCount;
     boolean hasUsableSlot =
-        world.workers.stream().anyMatch(worker -> worker.listBatches(true).size() < busySlotCount);
-    long batchCount = world.counts[Counter.STARTED_BATCH.ordinal()];
+        world.workers.stream()
+            .anyMatch(worker -> !worker.isDraining() && worker.listBatches(true).size() < busySlotCount);
+    long batchCount = world.counts[Counter.ASSIGNED_SLOT.ordinal()];
     for (JobStatus job : jobs) {
       Wait wait = waitsByJob.computeIfAbsent(job.jobId(), _ -> new Wait());
       boolean isStarved = started.stream().noneMatch(id -> id.stage().jobId().equals(job.jobId()));
@@ -73,12 +79,12 @@ final class ProgressChecker {
       } else {
         wait.starvedMillis = 0;
       }
-      if (wait.starvedMillis <= MAX_WAIT_MILLIS) {
+      if (wait.starvedMillis <= (isIsolated(job) ? MAX_RESERVATION_MILLIS : MAX_WAIT_MILLIS)) {
         wait.startedBatchCount = batchCount;
       }
       Violation.checkThat(
           batchCount - wait.startedBatchCount
-              <= (long) MAX_TURN_COUNT * jobs.size() * slotCount * world.workers.size(),
+              <= (long) MAX_TURN_COUNT * jobs.size() * slotCount * workerCount,
           "Invariant 9: %s has had no slot for %d ms, while other jobs started %d batches",
           job.jobId(),
           wait.starvedMillis,

@@ -68,6 +68,14 @@ final class SimulatedBatch {
     return assignment.immediate();
   }
 
+  BatchId getId() {
+    return id;
+  }
+
+  boolean isCancelled() {
+    return cancelled;
+  }
+
   boolean isStarted() {
     return started;
   }
@@ -84,7 +92,7 @@ final class SimulatedBatch {
   void startBatch() {
     if (!started) {
       started = true;
-      client.countStartedBatch();
+      client.countStartedBatch(isImmediate());
       startTimeMillis = world.loop.getNowMillis();
       scheduleStep(drawStepMillis(), () -> readInputs(true));
     }
@@ -166,6 +174,7 @@ final class SimulatedBatch {
     if (remainingMillis > 0) {
       long stepMillis = Math.min(remainingMillis, STALL_MILLIS);
       computedMillis += stepMillis;
+      client.addComputedMillis(stepMillis);
       scheduleStep(stepMillis, this::computeRows);
       return;
     }

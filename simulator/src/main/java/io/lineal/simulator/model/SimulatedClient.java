@@ -1,5 +1,6 @@
 package io.lineal.simulator.model;
 
+import io.lineal.client.StageStatus;
 import io.lineal.core.table.TableCommit;
 import java.util.Objects;
 import java.util.EnumSet;
@@ -44,6 +45,7 @@ public final class SimulatedClient {
   private @Nullable JobStatus statusAtBackup;
   private long undecidedSnapshotId;
   private long taskMillis;
+  private long computedMillis;
   private long startedBatchCount;
   private boolean cancelRequested;
   private int injectedFailureCount;
@@ -217,6 +219,7 @@ public final class SimulatedClient {
               status.rollbackCount() >= plan.plan().settings().getValue(Settings.ROLLBACK_LIMIT);
           case TASK_RETRY_LIMIT_EXCEEDED, OUT_OF_MEMORY -> injectedFailureCount >= 4;
           case ACCESS_DENIED -> deniedWorkerIds.size() >= getMinQuorum();
+          case NO_PROGRESS -> hasRepeatedWork(status);
           default -> commitFailureCodes.contains(code);
         };
     Violation.checkThat(
@@ -257,9 +260,22 @@ public final class SimulatedClient {
     return taskMillis;
   }
 
-  void countStartedBatch() {
+  void countStartedBatch(boolean isImmediate) {
     startedBatchCount++;
-    world.countEvent(Counter.STARTED_BATCH);
+    if (!isImmediate) {
+      world.countEvent(Counter.ASSIGNED_SLOT);
+    }
+  }
+
+  void addComputedMillis(long millis) {
+    computedMillis += millis;
+  }
+
+  /** Waiting is no cause of NO_PROGRESS. Losses also take time to detect, hence half the timeout. */
+  private boolean hasRepeatedWork(JobStatus status) {
+    long completedCount = status.stages().stream().mapToLong(StageStatus::completedTaskCount).sum();
+    return computedMillis - completedCount * taskMillis
+        >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
   }
 
   /** Returns the number of the job's batches that have started since the last call. */

@@ -1,6 +1,5 @@
 package io.lineal.simulator.model;
 
-import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -308,9 +307,14 @@ public final class SimulatedWorker {
 
   /** Returns the batches that have a slot, or those that wait for one. */
   List<BatchId> listBatches(boolean started) {
-    return batches.keySet().stream()
-        .filter(id -> Objects.requireNonNull(batches.get(id)).isStarted() == started)
+    return batches.values().stream()
+        .filter(batch -> batch.isStarted() == started && !batch.isCancelled())
+        .map(SimulatedBatch::getId)
         .toList();
+  }
+
+  boolean isDraining() {
+    return draining;
   }
 
   public boolean hasRunningBatch() {

@@ -111,7 +111,7 @@ public final class Simulation {
     if (world.checkInvariants) {
       new PausableExecutor(world.loop)
           .repeatAction(
-              ProgressChecker.INTERVAL_MILLIS, new ProgressChecker(world, clients, slotCount)::checkJobs);
+              ProgressChecker.INTERVAL_MILLIS, new ProgressChecker(world, clients, workerCount, slotCount)::checkJobs);
     }
   }
 

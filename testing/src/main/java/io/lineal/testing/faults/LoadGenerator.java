@@ -123,6 +123,9 @@ final class LoadGenerator {
       for (long marker = lastMarker.incrementAndGet();
           (marker <= options.jobCount || gate.hasPendingFaults()) && history.getTimeMillis() < options.duration.toMillis();
           marker = lastMarker.incrementAndGet()) {
+        if (marker >= options.jobCount) {
+          gate.markJobsStarted();
+        }
         Workload workload = options.workloads.get((int) (marker % options.workloads.size()));
         try (var _ = gate.startJob(marker)) {
           runJob(client, clientIndex, marker, workload);

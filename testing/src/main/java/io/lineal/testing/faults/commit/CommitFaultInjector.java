@@ -51,6 +51,7 @@ public final class CommitFaultInjector implements AutoCloseable {
   public record Schedule(List<CommitFaultKind> kinds, Duration maxOutage, long seed) {}
 
   private static final long COMMIT_WAIT_MILLIS = 15_000;
+  private static final long FAULT_INTERVAL_MILLIS = 1000;
   private static final long LOG_AGE_MILLIS = 2500;
 
   /** Longer than the first two cleanup passes of a job. */
@@ -102,19 +103,24 @@ public final class CommitFaultInjector implements AutoCloseable {
         Thread.sleep(100);
       }
       List<CommitFaultKind> kinds = new ArrayList<>(schedule.kinds());
-      for (int index = 0; !stopped; index = (index + 1) % kinds.size()) {
+      for (int index = 0; !stopped && (index > 0 || gate.hasPendingFaults() || gate.hasPendingJobs()); index = (index + 1) % kinds.size()) {
         if (index == 0) {
           Collections.shuffle(kinds, random);
         }
         long startMillis = history.getTimeMillis();
         String target = injectFault(kinds.get(index));
+        if (target != null) {
         history.recordEvent(
             new CommitFault(startMillis, history.getTimeMillis(), kinds.get(index), target));
+        }
+        if (kinds.get(index) == CommitFaultKind.RESTORE_OLD_LOG) {
+          // Compaction and expiry would erase the commits that these jobs must adopt.
+          gate.waitForRunningJobs();
+        }
         if (index == kinds.size() - 1) {
           gate.setPendingFaults(false);
         }
-        // A second fault could erase the evidence by which a job recovers from the first.
-        gate.waitForRunningJobs();
+        Thread.sleep(FAULT_INTERVAL_MILLIS);
       }
     } finally {
       gate.setPendingFaults(false);
@@ -122,8 +128,8 @@ public final class CommitFaultInjector implements AutoCloseable {
     return null;
   }
 
-  /** Returns the name of the affected table, or "" if the fault is not limited to one. */
-  private String injectFault(CommitFaultKind kind) throws IOException, InterruptedException {
+  /** Returns the affected table, "" if the fault is not limited to one, or null if it had none. */
+  private @Nullable String injectFault(CommitFaultKind kind) throws IOException, InterruptedException {
     switch (kind) {
       case RESTORE_OLD_LOG -> restoreOldLog();
       case RUN_COPIED_LOG -> runCopiedLog();
@@ -213,12 +219,12 @@ public final class CommitFaultInjector implements AutoCloseable {
   }
 
   /** Only a table of one client keeps its base version until the delayed request arrives. */
-  private String delayCommit(CatalogGateway catalog) throws IOException, InterruptedException {
+  private @Nullable String delayCommit(CatalogGateway catalog) throws IOException, InterruptedException {
     int status = random.nextBoolean() ? 400 : 404;
     CommitRequest request =
         catalog.takeRequest(commit -> commit.table().startsWith("client"), COMMIT_WAIT_MILLIS);
     if (request == null) {
-      return "";
+      return null;
     }
     catalog.rejectJob(request.jobId(), status);
     request.sendReply(504, "");
@@ -257,7 +263,8 @@ public final class CommitFaultInjector implements AutoCloseable {
               commit -> commit.table().equals(table.getTableName()), COMMIT_WAIT_MILLIS);
     }
     boolean isApplied = request != null && appliesRequest && request.applyRequest();
-    try {
+    // A stream of new jobs would win every race.
+    try (var _ = gate.blockRequests()) {
       if (kind != CommitFaultKind.EXPIRE_SNAPSHOTS) {
         table.compactTable();
       }

@@ -23,6 +23,7 @@ public final class LoadGate {
   private final Set<Long> runningMarkers = ConcurrentHashMap.newKeySet();
   private final AtomicInteger restoreCount = new AtomicInteger();
   private volatile boolean hasPendingFaults;
+  private volatile boolean hasPendingJobs = true;
 
   /** Covers a submit, a cancellation, or the recording of an outcome and its result. */
   public Permit startRequest() {
@@ -34,9 +35,11 @@ public final class LoadGate {
     return acquireLock(readerLock.readLock());
   }
 
-  /** Covers a job from its submit to its outcome. */
+  /** Covers a job from its submit to its outcome, and first waits while requests are blocked. */
   public Permit startJob(long marker) {
-    runningMarkers.add(marker);
+    try (var _ = startRequest()) {
+      runningMarkers.add(marker);
+    }
     return () -> runningMarkers.remove(marker);
   }
 
@@ -48,6 +51,15 @@ public final class LoadGate {
   /** Returns whether the load must continue, because some kind of fault has not occurred yet. */
   public boolean hasPendingFaults() {
     return hasPendingFaults;
+  }
+
+  /** Reports that the requested jobs have started, so that no further round of faults starts. */
+  public void markJobsStarted() {
+    hasPendingJobs = false;
+  }
+
+  boolean hasPendingJobs() {
+    return hasPendingJobs;
   }
 
   void setPendingFaults(boolean pending) {

@@ -2,6 +2,10 @@ package io.lineal.testing.faults.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
+import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
+import io.lineal.testing.faults.commit.CommitFaultKind;
+import java.util.Collections;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.faults.history.HistoryEvent.*;
@@ -54,7 +58,7 @@ class HistoryCheckerTest {
   void acceptsValidHistoryAfterFileRoundTrip(@TempDir Path directory) throws IOException {
     events.add(new ClusterStart(3));
     addJob(3, JobState.FAILED, ErrorCode.ROLLBACK_LIMIT_EXCEEDED);
-    events.add(new Fault(305, "KILL_WORKER", List.of("worker-0")));
+    events.add(new Fault(305, "KILL_WORKER", List.of("w0", "w1", "w2", "w3")));
     events.add(new FaultEnd(306, "KILL_WORKER"));
     addJob(4, JobState.CANCELLED, ErrorCode.CANCELLED);
     events.add(new CancelRequest(405, 4));
@@ -198,6 +202,7 @@ class HistoryCheckerTest {
     "ACCESS_DENIED, auto, 1, 10, BAD_CREDENTIALS, 1, 97, true",
     "ACCESS_DENIED, auto, 3, 10, KILL_WORKER, 2, 101, false",
     "ROLLBACK_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 4, 101, true",
+    "ROLLBACK_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 3, 101, false",
     "ROLLBACK_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 4, 50, false",
     "ROLLBACK_LIMIT_EXCEEDED, auto, 3, 10, KILL_WORKER, 4, 111, false",
     "ROLLBACK_LIMIT_EXCEEDED, always, 3, 10, KILL_WORKER, 4, 101, false",
@@ -262,6 +267,117 @@ class HistoryCheckerTest {
     assertViolation("P1: no fault explains a rollback of job 3");
     events.add(new Fault(305, "KILL_WORKER", List.of("worker-0")));
     assertViolation(null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, ", "2, 1, P1: job 3 rolled back one stage 2 times", "2, 2, "})
+  void eachRollbackOfAStageNeedsItsOwnLoss(
+      int rollbackCount, int killCount, @Nullable String violation) {
+    List<String> timeline =
+        new ArrayList<>(Collections.nCopies(rollbackCount, "ROLLBACK: because stage 2 is RANDOM"));
+    timeline.add("ROLLBACK: because stage 4 is RANDOM");
+    events.add(new Submission(300, 3, "test", Map.of(), List.of(), null));
+    events.add(new Outcome(310, 3, JobState.SUCCEEDED, null, null, List.of(), Map.of(), timeline));
+    events.addAll(Collections.nCopies(killCount, new Fault(305, "KILL_WORKER", List.of("w"))));
+    assertViolation(violation);
+  }
+
+  @Test
+  void rejectsADiskFailureUnderExhaustedDescriptors() {
+    List<String> timeline = List.of("BATCH_FAILED: failed with DISK_FAILED");
+    events.add(new Submission(300, 3, "test", Map.of(), List.of(), null));
+    events.add(new Outcome(310, 3, JobState.SUCCEEDED, null, null, List.of(), Map.of(), timeline));
+    events.add(new Fault(305, "EXHAUSTED_DESCRIPTORS", List.of("w")));
+    assertViolation("P4: job 3 blamed an undamaged disk");
+  }
+
+  /** Job 3 runs from 300 to 310, and has published t. */
+  @ParameterizedTest
+  @CsvSource({
+    "COMPACT_AND_EXPIRE, log, 305, 306, true",
+    "COMPACT_AND_EXPIRE, log, 200, 299, false",
+    "COMPACT_AND_EXPIRE, t, 305, 306, false",
+    "DELAY_COMMIT, log, 305, 306, true",
+    "COMPACT_TABLE, log, 305, 306, false",
+    "EXPIRE_SNAPSHOTS, log, 305, 306, false",
+    "REPLACE_COMMIT_REPLIES, '', 305, 306, false",
+    "RESTORE_OLD_LOG, '', 305, 306, false",
+    "UNMOUNT_WAREHOUSE, '', 305, 20000, false",
+    "UNMOUNT_WAREHOUSE, '', 305, 20305, true"
+  })
+  void acceptsAnUnknownOutcomeOnlyOfAnUndecidableCommit(
+      CommitFaultKind kind, String table, long startMillis, long endMillis, boolean isExplained) {
+    addJob(3, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, "t");
+    addRead("t", createRows(3));
+    events.add(new CommitFault(startMillis, endMillis, kind, table));
+    assertViolation(isExplained ? null : "P4: job 3 is FAILED without a valid cause");
+  }
+
+  @Test
+  void anUndecidedCommitMayBeVisibleButNeverVanishes() {
+    addJob(3, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, "t");
+    events.add(new CommitFault(305, 306, CommitFaultKind.COMPACT_AND_EXPIRE, "log"));
+    addRead("t", createRows(3));
+    addRead("log", createRows(1), createRows(2), createRows(3));
+    assertViolation(null);
+    events.add(new TableRead(950, 951, "log", 4, List.of(createRows(1), createRows(2))));
+    assertViolation("P3: version 4 of log has lost the rows of job 3");
+  }
+
+  @Test
+  void rejectsAVisibleOutputAfterTheUndecidedOne() {
+    addJob(3, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN);
+    addRead("log", createRows(1), createRows(2), createRows(3));
+    assertViolation("P3: job 3 in version 3 of log is visible");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE_UNSUPPORTED, job-3, 400, true, false, true",
+    "TABLE_NOT_FOUND, job-3, 404, true, false, true",
+    "TABLE_NOT_FOUND, job-3, 400, true, false, false",
+    "TABLE_UNSUPPORTED, job-2, 400, true, false, false",
+    "TABLE_UNSUPPORTED, job-3, 400, false, false, false",
+    "TABLE_UNSUPPORTED, job-3, 400, true, true, false",
+    "TABLE_UNSUPPORTED, job-3, 429, true, false, false",
+    "TABLE_UNSUPPORTED, job-3, 500, true, false, false",
+    "ACCESS_DENIED, job-3, 403, true, false, false"
+  })
+  void acceptsARefusalOnlyFromTheCatalog(
+      ErrorCode code,
+      String jobId,
+      int status,
+      boolean isCatalogError,
+      boolean isApplied,
+      boolean isExplained) {
+    addJob(3, JobState.FAILED, code);
+    events.add(new GatewayReply(jobId, status, isCatalogError, isApplied));
+    assertViolation(isExplained ? null : "P4: job 3 is FAILED without a valid cause");
+  }
+
+  /** Ten jobs take 10 s each without a fault. */
+  @ParameterizedTest
+  @CsvSource({
+    "25, KILL_WORKER, 1, auto,",
+    "26, KILL_WORKER, 1, auto, P5: job 13 took 26000 ms",
+    "26, KILL_WORKER, 2, auto,",
+    "26, KILL_WORKER, 1, never,",
+    "26, KILL_LEADER, 1, auto,"
+  })
+  void boundsTheSlowdownByKillsAtThePromisedRate(
+      long seconds, String faultKind, int faultCount, String mode, @Nullable String violation) {
+    events.add(new ClusterStart(20));
+    for (long marker = 3; marker <= 13; marker++) {
+      long startMillis = 100_000 * marker;
+      long endMillis = startMillis + 1000 * (marker == 13 ? seconds : 10);
+      events.add(
+          new Submission(startMillis, marker, "long", Map.of("checkpoint", mode), List.of(), null));
+      events.add(
+          new Outcome(
+              endMillis, marker, JobState.SUCCEEDED, null, null, List.of(), Map.of(), List.of()));
+    }
+    events.addAll(Collections.nCopies(faultCount, new Fault(1_301_000, faultKind, List.of("w"))));
+    assertViolation(violation);
   }
 
   @Test

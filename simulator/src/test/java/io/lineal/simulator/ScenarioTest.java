@@ -1,0 +1,46 @@
+package io.lineal.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.simulator.model.Counter;
+import io.lineal.simulator.model.RemovedProtection;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** The fixed quick subset of the schedules with commit faults or with competing jobs. */
+class ScenarioTest {
+  /** What only these schedules exercise. */
+  static final Set<Counter> COUNTERS = EnumSet.range(Counter.UNMOUNT, Counter.NO_PROGRESS);
+
+  static final Set<RemovedProtection> PROTECTIONS =
+      EnumSet.range(RemovedProtection.COMMIT_EVIDENCE, RemovedProtection.MOUNT_CHECK);
+
+  @Test
+  void allSchedulesPassAndExerciseEveryFault() {
+    ScheduleSummary summary =
+        ScheduleSummary.runSchedules(
+            Scenario.FIRST_MIXED_SEED, 3000, 4, RemovedProtection.NONE, true);
+
+    assertThat(summary.getFailures()).isEmpty();
+    assertThat(COUNTERS)
+        .allMatch(counter -> counter == Counter.NO_PROGRESS || summary.getScheduleCount(counter) > 0);
+  }
+
+  @ParameterizedTest
+  @FieldSource("PROTECTIONS")
+  void eachRemovedProtectionIsDetected(RemovedProtection protection) {
+    assertThat(
+            LongStream.range(Scenario.FIRST_MIXED_SEED, Scenario.FIRST_MIXED_SEED + 15_000)
+                .filter(seed -> Scenario.selectForSeed(seed) == Scenario.COMMIT_FAULTS)
+                .anyMatch(
+                    seed ->
+                        !ScheduleSummary.runSchedules(seed, 1, 1, protection, true)
+                            .getFailures()
+                            .isEmpty()))
+        .isTrue();
+  }
+}
