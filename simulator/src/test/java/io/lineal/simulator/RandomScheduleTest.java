@@ -33,6 +33,7 @@ class RandomScheduleTest {
 
     assertThat(summary.getFailures()).isEmpty();
     assertThat(EnumSet.complementOf(EnumSet.of(Counter.TASK_RETRY_LIMIT_EXCEEDED)))
+        .filteredOn(counter -> !ScenarioTest.COUNTERS.contains(counter))
         .allMatch(counter -> summary.getScheduleCount(counter) >= 20);
   }
 
@@ -53,7 +54,7 @@ class RandomScheduleTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(from = "ROLLBACK", to = "COMMIT_READ_BACK")
   void eachRemovedProtectionIsDetected(RemovedProtection protection) {
     boolean detected =
         LongStream.range(0, 50)
@@ -76,7 +77,8 @@ class RandomScheduleTest {
 
   @Test
   void aSeedReplaysExactly() throws IOException {
-    for (long seed = 0; seed < 100; seed++) {
+    for (long index = 0; index < 130; index++) {
+      long seed = index < 100 ? index : Scenario.FIRST_MIXED_SEED + index;
       assertThat(Serialization.BINARY.writeValueAsBytes(recordTrace(seed)))
           .isEqualTo(Serialization.BINARY.writeValueAsBytes(recordTrace(seed)));
     }

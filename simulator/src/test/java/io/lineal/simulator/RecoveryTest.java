@@ -4,6 +4,7 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
@@ -206,6 +207,21 @@ class RecoveryTest {
 
     assertThat(cluster.getStatus().rollbackCount()).isEqualTo(1);
     assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
+  }
+
+  @Test
+  void checkpointsALongJobFromItsStart() {
+    PlanBuilder plan = PlanBuilder.createAttributionJob(320);
+    plan.getStage(1).setEstimatedBytes(30L << 40);
+    cluster.setBatchNanos(3_600_000_000_000L);
+    cluster.submitJob(plan);
+
+    cluster.reportSuccess(cluster.getAssignmentOn(1));
+    cluster.advanceTime(1000);
+
+    assertThat(cluster.getCommands(Command.SendMessage.class))
+        .extracting(Command.SendMessage::message)
+        .anyMatch(CoordinatorMessage.CheckpointSegments.class::isInstance);
   }
 
   @Test

@@ -65,9 +65,10 @@ public final class SlotWaits {
     }
     long limitMillis = timers.getNowMillis() - detector.getRule().reactionMillis();
     for (Execution execution : run.claims.listExecutions()) {
-      if (!execution.hasStarted()
-          && execution.getAssignmentTimeMillis() < limitMillis
-          && run.claims.getExecutions(execution.getBatch().tasks()).equals(List.of(execution))) {
+      // A queued duplicate is no reason to keep a batch, and is taken back like it.
+      if (execution.getAssignmentTimeMillis() < limitMillis
+          && run.claims.getExecutions(execution.getBatch().tasks()).stream()
+              .noneMatch(Execution::hasStarted)) {
         workers.closeQueue(execution.getWorker());
         run.claims.revokeExecution(execution);
         run.job.undoTurn();

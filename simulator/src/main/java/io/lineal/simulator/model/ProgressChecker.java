@@ -21,6 +21,9 @@ final class ProgressChecker {
   /** A reserved worker first finishes the batches of other jobs, which take up to two minutes. */
   private static final long MAX_RESERVATION_MILLIS = 120_000 + MAX_WAIT_MILLIS;
 
+  /** A task stays with its owner while that ends sooner than a worker that takes thrice as long. */
+  private static final int STEAL_FACTOR = 3;
+
   /** How many batches per job and slot may start while one job has none. */
   private static final int MAX_TURN_COUNT = 3;
 
@@ -69,8 +72,9 @@ final class ProgressChecker {
           hasWaitingTask && hasUsableSlot && ownBatchCount == 0
               ? wait.idleSlotMillis + INTERVAL_MILLIS
               : 0;
+      long stealMillis = isStarved ? 0 : STEAL_FACTOR * world.getClient(job.jobId()).getTaskMillis();
       Violation.checkThat(
-          wait.idleSlotMillis <= MAX_WAIT_MILLIS,
+          wait.idleSlotMillis <= MAX_WAIT_MILLIS + stealMillis,
           "Invariant 9: a task of %s has waited for %d ms beside a usable slot",
           job.jobId(),
           wait.idleSlotMillis);
@@ -84,7 +88,7 @@ final class ProgressChecker {
       }
       Violation.checkThat(
           batchCount - wait.startedBatchCount
-              <= (long) MAX_TURN_COUNT * jobs.size() * slotCount * workerCount,
+              <= (long) MAX_TURN_COUNT * clients.size() * slotCount * workerCount,
           "Invariant 9: %s has had no slot for %d ms, while other jobs started %d batches",
           job.jobId(),
           wait.starvedMillis,

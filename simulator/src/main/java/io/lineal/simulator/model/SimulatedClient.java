@@ -129,8 +129,10 @@ public final class SimulatedClient {
   }
 
   void checkPublication(int stageId, long snapshotId, List<BatchOutput> files) {
+    // A copy of the log can make a commit of its own from the files that an unknown outcome keeps.
     Violation.checkThat(
-        finalStatus == null || snapshotId == undecidedSnapshotId, "P4: %s published stage %d after its end", jobId, stageId);
+        finalStatus == null || snapshotId == undecidedSnapshotId
+            || (finalStatus.errorCode() == ErrorCode.OUTCOME_UNKNOWN && world.commitFaults.hasStaleLog()), "P4: %s published stage %d after its end", jobId, stageId);
     if (finalStatus != null) {
       world.countEvent(Counter.COMMIT_AFTER_END);
     }

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults;
 
+import io.lineal.testing.faults.history.HistoryEvent.ReadFailure;
 import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.faults.history.HistoryChecker;
@@ -206,7 +207,8 @@ final class LoadGenerator {
         return new FileScan(history.getTimeMillis(), last, fileLister.get());
       } catch (RuntimeException e) {
         if (!TableObserver.isStoreUnavailable(e)) {
-          throw e;
+          history.recordEvent(new ReadFailure(history.getTimeMillis(), "*", e.toString()));
+          return new FileScan(history.getTimeMillis(), last, List.of());
         }
       }
     }

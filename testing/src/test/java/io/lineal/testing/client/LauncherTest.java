@@ -39,6 +39,17 @@ class LauncherTest {
   }
 
   @Test
+  void doesNotReportAnExhaustedHeapAsCancellation() throws IOException {
+    Path script = Files.writeString(directory.resolve("large.sql"), " ".repeat(70 << 20));
+
+    LinealCommand.Result result =
+        runInShell(Map.of("LINEAL_JAVA_OPTIONS", "-Xmx64m"), "exec \"$0\" run " + script);
+
+    assertThat(result.errorOutput()).contains("OutOfMemoryError");
+    assertThat(result.exitCode()).isEqualTo(137);
+  }
+
+  @Test
   void firstProcessOfAContainerExitsWith137WhenItsHeapIsExhausted() throws IOException {
     String unshare = "exec unshare --map-root-user --pid --fork ";
     assumeTrue(runInShell(Map.of(), unshare + "true").exitCode() == 0, "No user namespaces");
