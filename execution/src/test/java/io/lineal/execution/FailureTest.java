@@ -89,6 +89,29 @@ class FailureTest {
             LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FAILED));
   }
 
+  /** A link to itself makes the same call fail as exhausted descriptors do. */
+  @Test
+  void spillFileThatCannotBeReopenedIsNotDiskFailed() {
+    TestStage stage =
+        new TestStage(directory).setBudget(0).setCancellationCheck(this::replaceFirstRunByALink);
+
+    assertThatThrownBy(() -> stage.run(SORT))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
+  }
+
+  private void replaceFirstRunByALink() {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(path -> path.endsWith("spill-0")).toList()) {
+        Files.delete(path);
+        Files.createSymbolicLink(path, path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void damageFirstRun(Damage damage) {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.filter(path -> path.endsWith("spill-0")).toList()) {

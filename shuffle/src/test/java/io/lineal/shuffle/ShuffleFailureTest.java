@@ -372,6 +372,21 @@ class ShuffleFailureTest {
     }
   }
 
+  /** A link to itself makes the same call fail as exhausted descriptors do. */
+  @Test
+  void doesNotBlameTheDiskForASegmentThatCannotBeOpened() throws Exception {
+    LocalSegment segment = segments.getFirst();
+    Files.delete(segment.getFile());
+    Files.createSymbolicLink(segment.getFile(), segment.getFile());
+    BlockingQueue<WorkerMessage> reports = new LinkedBlockingQueue<>();
+
+    new CheckpointQueue(1, writer.segments, Duration.ofMinutes(1))
+        .addRequest(segment.getId(), fixture.checkpoints, () -> {}, true, reports::add);
+
+    assertThat(((WorkerMessage.CheckpointFailed) reports.take()).code())
+        .isEqualTo(ErrorCode.DISK_WRITE_FAILED);
+  }
+
   @Test
   @Timeout(30)
   void failsTheUploadsOfADiskThatDoesNotAnswer() throws Exception {

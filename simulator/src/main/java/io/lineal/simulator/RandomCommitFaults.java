@@ -79,7 +79,9 @@ final class RandomCommitFaults {
       case BACK_UP_LOG -> {
         faults.backUpLog();
         if (random.nextInt(4) > 0) {
-          simulation.getLoop().scheduleAction(random.nextLong(MAX_BACKUP_AGE_MILLIS), faults::restoreLog);
+          simulation
+              .getLoop()
+              .scheduleAction(random.nextLong(MAX_BACKUP_AGE_MILLIS), faults::restoreLog);
         }
       }
     }

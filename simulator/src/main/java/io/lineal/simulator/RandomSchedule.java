@@ -1,7 +1,5 @@
 package io.lineal.simulator;
 
-import io.lineal.simulator.plan.SimulatedPlan;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.LogRecord;
@@ -11,12 +9,14 @@ import io.lineal.simulator.model.SimulatedCoordinator;
 import io.lineal.simulator.model.SimulatedWorker;
 import io.lineal.simulator.model.Simulation;
 import io.lineal.simulator.plan.RandomPlans;
+import io.lineal.simulator.plan.SimulatedPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster, its jobs and its faults from a seed, and runs them to completion. */
 public final class RandomSchedule {
@@ -88,7 +88,12 @@ public final class RandomSchedule {
     simulation.setObserver(observer);
     simulation.startProgressChecks();
     enabledFaults.addAll(
-        List.of(Fault.KILL_WORKER, Fault.CUT_POWER, Fault.DRAIN_WORKER, Fault.PAUSE_WORKER, Fault.KILL_LEADER));
+        List.of(
+            Fault.KILL_WORKER,
+            Fault.CUT_POWER,
+            Fault.DRAIN_WORKER,
+            Fault.PAUSE_WORKER,
+            Fault.KILL_LEADER));
     remainingFaultCount = random.nextInt(5);
     for (int jobCount = random.nextInt(2, 9); jobCount > 0; jobCount--) {
       boolean isLong = random.nextInt(4) == 0;

@@ -21,11 +21,23 @@ public final class ScheduleSummary {
       int threadCount,
       RemovedProtection removedProtection,
       boolean checkInvariants) {
+    return runSchedules(
+        LongStream.range(firstSeed, firstSeed + seedCount),
+        threadCount,
+        removedProtection,
+        checkInvariants);
+  }
+
+  static ScheduleSummary runSchedules(
+      LongStream seeds,
+      int threadCount,
+      RemovedProtection removedProtection,
+      boolean checkInvariants) {
     ScheduleSummary summary = new ScheduleSummary();
     try (ForkJoinPool pool = new ForkJoinPool(threadCount)) {
       pool.submit(
               () ->
-                  LongStream.range(firstSeed, firstSeed + seedCount)
+                  seeds
                       .parallel()
                       .forEach(
                           seed -> summary.runSchedule(seed, removedProtection, checkInvariants)))

@@ -92,11 +92,14 @@ public final class SimulatorMain {
     boolean allDetected = true;
     for (RemovedProtection protection : EnumSet.complementOf(EnumSet.of(RemovedProtection.NONE))) {
       int failureCount =
-          ScheduleSummary.runSchedules(Scenario.FIRST_MIXED_SEED, seedCount, threadCount, protection, true)
+          ScheduleSummary.runSchedules(
+                  Scenario.FIRST_MIXED_SEED, seedCount, threadCount, protection, true)
               .getFailures()
               .size();
       NavigableMap<Long, RuntimeException> visibleFailures =
-          ScheduleSummary.runSchedules(Scenario.FIRST_MIXED_SEED, seedCount, threadCount, protection, false).getFailures();
+          ScheduleSummary.runSchedules(
+                  Scenario.FIRST_MIXED_SEED, seedCount, threadCount, protection, false)
+              .getFailures();
       System.out.printf(
           "%-25s %,7d failures, %,7d visible to users; first: %s%n",
           protection, failureCount, visibleFailures.size(), visibleFailures.firstEntry());

@@ -4,7 +4,6 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;

@@ -23,24 +23,33 @@ class ScenarioTest {
   void allSchedulesPassAndExerciseEveryFault() {
     ScheduleSummary summary =
         ScheduleSummary.runSchedules(
-            Scenario.FIRST_MIXED_SEED, 3000, 4, RemovedProtection.NONE, true);
+            LongStream.concat(
+                listSeeds(Scenario.COMMIT_FAULTS, 3000), listSeeds(Scenario.SHARED_SLOTS, 300)),
+            4,
+            RemovedProtection.NONE,
+            true);
 
     assertThat(summary.getFailures()).isEmpty();
     assertThat(COUNTERS)
-        .allMatch(counter -> counter == Counter.NO_PROGRESS || summary.getScheduleCount(counter) > 0);
+        .allMatch(
+            counter -> counter == Counter.NO_PROGRESS || summary.getScheduleCount(counter) > 0);
   }
 
   @ParameterizedTest
   @FieldSource("PROTECTIONS")
   void eachRemovedProtectionIsDetected(RemovedProtection protection) {
     assertThat(
-            LongStream.range(Scenario.FIRST_MIXED_SEED, Scenario.FIRST_MIXED_SEED + 15_000)
-                .filter(seed -> Scenario.selectForSeed(seed) == Scenario.COMMIT_FAULTS)
+            listSeeds(Scenario.COMMIT_FAULTS, 5000)
                 .anyMatch(
                     seed ->
                         !ScheduleSummary.runSchedules(seed, 1, 1, protection, true)
                             .getFailures()
                             .isEmpty()))
         .isTrue();
+  }
+
+  private static LongStream listSeeds(Scenario scenario, int count) {
+    return LongStream.range(Scenario.FIRST_MIXED_SEED, Scenario.FIRST_MIXED_SEED + 3L * count)
+        .filter(seed -> Scenario.selectForSeed(seed) == scenario);
   }
 }

@@ -84,9 +84,16 @@ public final class SpillFile implements PageFile {
     int length = (int) (pageOffsets[pageIndex + 1] - offset);
     buffer.setSize(0);
     ByteBuffer bytes = ByteBuffer.wrap(buffer.reserveBytes(length), 0, length);
+    FileChannel source;
+    try {
+      source = openChannel();
+    } catch (IOException e) {
+      // Opening creates the file, so it fails for the causes of a write, such as no descriptor.
+      throw createWriteFailure(e);
+    }
     try {
       while (bytes.hasRemaining()) {
-        if (openChannel().read(bytes, offset + bytes.position()) < 0) {
+        if (source.read(bytes, offset + bytes.position()) < 0) {
           throw new EOFException("the file ends before byte " + (offset + length));
         }
       }

@@ -8,7 +8,6 @@ import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 

@@ -99,6 +99,10 @@ public final class CommitFaults {
     world.countEvent(Counter.COPIED_LOG);
     String directory = FaultyStore.STATE_DIRECTORY + "/copy";
     writeBackup(directory);
+    if (world.random.nextBoolean()) {
+      // The copy then cannot search the tables, and is cleaned without its commits.
+      unmountWarehouse(COPY_RUN_MILLIS);
+    }
     SimulatedCoordinator copy = new SimulatedCoordinator(world, directory);
     copy.startTakeover();
     world.loop.runFor(world.random.nextLong(50, COPY_RUN_MILLIS));

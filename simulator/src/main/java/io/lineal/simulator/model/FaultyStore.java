@@ -1,9 +1,9 @@
 package io.lineal.simulator.model;
 
-import io.lineal.storage.MountedStore;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -45,7 +45,9 @@ final class FaultyStore implements Store {
       }
       case 1 -> createObject(uri, content);
       case 2 ->
-          world.loop.scheduleAction(world.random.nextLong(2000), () -> {
+          world.loop.scheduleAction(
+              world.random.nextLong(2000),
+              () -> {
                 if (!world.commitFaults.isStateUnmounted()) {
                   createObject(uri, content);
                 }

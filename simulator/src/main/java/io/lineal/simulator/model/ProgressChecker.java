@@ -59,7 +59,8 @@ final class ProgressChecker {
     int busySlotCount = hasIsolation ? 1 : slotCount;
     boolean hasUsableSlot =
         world.workers.stream()
-            .anyMatch(worker -> !worker.isDraining() && worker.listBatches(true).size() < busySlotCount);
+            .anyMatch(
+                worker -> !worker.isDraining() && worker.listBatches(true).size() < busySlotCount);
     long batchCount = world.counts[Counter.ASSIGNED_SLOT.ordinal()];
     for (JobStatus job : jobs) {
       Wait wait = waitsByJob.computeIfAbsent(job.jobId(), _ -> new Wait());
@@ -72,7 +73,8 @@ final class ProgressChecker {
           hasWaitingTask && hasUsableSlot && ownBatchCount == 0
               ? wait.idleSlotMillis + INTERVAL_MILLIS
               : 0;
-      long stealMillis = isStarved ? 0 : STEAL_FACTOR * world.getClient(job.jobId()).getTaskMillis();
+      long stealMillis =
+          isStarved ? 0 : STEAL_FACTOR * world.getClient(job.jobId()).getTaskMillis();
       Violation.checkThat(
           wait.idleSlotMillis <= MAX_WAIT_MILLIS + stealMillis,
           "Invariant 9: a task of %s has waited for %d ms beside a usable slot",
@@ -104,12 +106,14 @@ final class ProgressChecker {
   private static boolean hasPendingTask(JobStatus job) {
     List<StageStatus> stages = job.stages();
     int index = stages.size();
-    while (index > 0 && stages.get(index - 1).completedTaskCount() < stages.get(index - 1).taskCount()) {
+    while (index > 0
+        && stages.get(index - 1).completedTaskCount() < stages.get(index - 1).taskCount()) {
       index--;
     }
     return index < stages.size()
         && stages.subList(index, Math.min(index + 2, stages.size())).stream()
-            .allMatch(stage -> stage.completedTaskCount() + stage.runningTaskCount() < stage.taskCount());
+            .allMatch(
+                stage -> stage.completedTaskCount() + stage.runningTaskCount() < stage.taskCount());
   }
 
   private boolean hasQueuedTask(String jobId, List<BatchId> started) {
@@ -120,6 +124,8 @@ final class ProgressChecker {
             queued ->
                 started.stream()
                     .noneMatch(
-                        id -> id.stage().equals(queued.stage()) && id.tasks().overlaps(queued.tasks())));
+                        id ->
+                            id.stage().equals(queued.stage())
+                                && id.tasks().overlaps(queued.tasks())));
   }
 }

@@ -298,7 +298,12 @@ final class SimulatedBatch {
     List<DataFile> files = new ArrayList<>();
     if (assignment.outputDirectory() != null) {
       // A restored log repeats execution ids, so real names have a random part.
-      String uri = assignment.outputDirectory() + "/" + id.executionId() + "-" + world.commitFaults.getRestoreCount();
+      String uri =
+          assignment.outputDirectory()
+              + "/"
+              + id.executionId()
+              + "-"
+              + world.commitFaults.getRestoreCount();
       files.add(new DataFile(uri, 1, id.tasks().getTaskCount(), 0, List.of(), List.of()));
       world.warehouse.writeObject(uri, output);
     }

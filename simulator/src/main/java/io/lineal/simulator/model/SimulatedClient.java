@@ -1,25 +1,25 @@
 package io.lineal.simulator.model;
 
-import io.lineal.client.StageStatus;
-import io.lineal.core.table.TableCommit;
-import java.util.Objects;
-import java.util.EnumSet;
-import java.util.ArrayList;
 import io.lineal.client.JobStatus;
+import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.simulator.check.BatchOutput;
 import io.lineal.simulator.check.ConsistencyChecker;
 import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.plan.SimulatedPlan;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -131,8 +131,13 @@ public final class SimulatedClient {
   void checkPublication(int stageId, long snapshotId, List<BatchOutput> files) {
     // A copy of the log can make a commit of its own from the files that an unknown outcome keeps.
     Violation.checkThat(
-        finalStatus == null || snapshotId == undecidedSnapshotId
-            || (finalStatus.errorCode() == ErrorCode.OUTCOME_UNKNOWN && world.commitFaults.hasStaleLog()), "P4: %s published stage %d after its end", jobId, stageId);
+        finalStatus == null
+            || snapshotId == undecidedSnapshotId
+            || (finalStatus.errorCode() == ErrorCode.OUTCOME_UNKNOWN
+                && world.commitFaults.hasStaleLog()),
+        "P4: %s published stage %d after its end",
+        jobId,
+        stageId);
     if (finalStatus != null) {
       world.countEvent(Counter.COMMIT_AFTER_END);
     }
@@ -198,8 +203,8 @@ public final class SimulatedClient {
         // A restored log can name a result that has expired, which its reader is then told.
         if (!world.commitFaults.hasStaleLog()
             || world.warehouse.hasFiles(job.status().jobId(), job.resultFiles())) {
-        consistency.checkOutput(
-            stage.id(), world.warehouse.readFiles(job.status().jobId(), job.resultFiles()));
+          consistency.checkOutput(
+              stage.id(), world.warehouse.readFiles(job.status().jobId(), job.resultFiles()));
         }
       } else if (stage.output() instanceof StageOutput.TableWrite) {
         Violation.checkThat(
@@ -273,7 +278,9 @@ public final class SimulatedClient {
     computedMillis += millis;
   }
 
-  /** Waiting is no cause of NO_PROGRESS. Losses also take time to detect, hence half the timeout. */
+  /**
+   * Waiting is no cause of NO_PROGRESS. Losses also take time to detect, hence half the timeout.
+   */
   private boolean hasRepeatedWork(JobStatus status) {
     long completedCount = status.stages().stream().mapToLong(StageStatus::completedTaskCount).sum();
     return computedMillis - completedCount * taskMillis

@@ -60,8 +60,7 @@ public final class SimulatedCoordinator {
     this.isCopy = !logDirectory.equals(FaultyStore.LOG_DIRECTORY);
     this.world = world;
     this.process = new PausableExecutor(world.loop);
-    this.log =
-        new FencedLog(world.store, logDirectory, "coordinator-" + world.allocateId());
+    this.log = new FencedLog(world.store, logDirectory, "coordinator-" + world.allocateId());
     this.scheduler = new Scheduler(world.config);
     this.clockOffsetMillis = world.coordinators.isEmpty() ? 0 : world.random.nextLong(-1000, 1000);
   }

@@ -76,7 +76,8 @@ public final class Simulation {
   /** Stops random faults, then requires that all jobs end and that nothing of them is left. */
   public void runToCompletion() {
     world.faultRates = FaultRates.NONE;
-    if (!world.loop.runUntil(() -> haveAllJobsEnded() && !world.commitFaults.isPending(), TIMEOUT_MILLIS)) {
+    if (!world.loop.runUntil(
+        () -> haveAllJobsEnded() && !world.commitFaults.isPending(), TIMEOUT_MILLIS)) {
       throw new Violation(
           "The jobs did not end after faults stopped: "
               + clients.stream().map(SimulatedClient::findStatus).toList());
@@ -111,7 +112,8 @@ public final class Simulation {
     if (world.checkInvariants) {
       new PausableExecutor(world.loop)
           .repeatAction(
-              ProgressChecker.INTERVAL_MILLIS, new ProgressChecker(world, clients, workerCount, slotCount)::checkJobs);
+              ProgressChecker.INTERVAL_MILLIS,
+              new ProgressChecker(world, clients, workerCount, slotCount)::checkJobs);
     }
   }
 

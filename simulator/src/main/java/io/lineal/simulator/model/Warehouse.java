@@ -1,14 +1,13 @@
 package io.lineal.simulator.model;
 
-import io.lineal.core.error.LinealException;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.table.TableTarget;
-import java.util.LinkedHashSet;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.Command;
 import io.lineal.simulator.check.BatchOutput;
 import io.lineal.simulator.check.Violation;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * in an Iceberg directory, and is checked at the instant of its creation.
  */
 final class Warehouse {
-  private record Snapshot(String jobId, int stageId, String location, String key, List<DataFile> files) {}
+  private record Snapshot(
+      String jobId, int stageId, String location, String key, List<DataFile> files) {}
 
   private static final String TABLE_DIRECTORY = "file:///tables/";
 
@@ -98,7 +99,11 @@ final class Warehouse {
     preparedSnapshots.put(
         snapshotId,
         new Snapshot(
-            command.job().jobId(), command.stageId(), location, getNextVersionUri(location), command.files()));
+            command.job().jobId(),
+            command.stageId(),
+            location,
+            getNextVersionUri(location),
+            command.files()));
     return new CommitIntent(
         new TableCommit(command.target().name(), snapshotId, command.files().size(), "", false),
         getNextVersionUri(location),

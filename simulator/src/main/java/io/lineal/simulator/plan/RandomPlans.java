@@ -54,7 +54,9 @@ public final class RandomPlans {
     return builder.buildPlan();
   }
 
-  /** Draws a chain of up to three stages, which may be large enough for its tasks to have owners. */
+  /**
+   * Draws a chain of up to three stages, which may be large enough for its tasks to have owners.
+   */
   public static SimulatedPlan createChain(SplittableRandom random, int taskCount) {
     PlanBuilder builder = new PlanBuilder(taskCount);
     builder.setSetting("checkpoint", CHECKPOINT_MODES[random.nextInt(CHECKPOINT_MODES.length)]);

@@ -1,11 +1,11 @@
 package io.lineal.testing.faults;
 
-import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.Workload;
@@ -25,7 +25,8 @@ final class ClusterClient implements JobClient {
   private final HistoryFile history;
   private final LoadGate gate;
 
-  ClusterClient(JobService service, ResultFetcher resultFetcher, HistoryFile history, LoadGate gate) {
+  ClusterClient(
+      JobService service, ResultFetcher resultFetcher, HistoryFile history, LoadGate gate) {
     this.gate = gate;
     this.service = service;
     this.resultFetcher = resultFetcher;
@@ -67,10 +68,10 @@ final class ClusterClient implements JobClient {
   private String submitJob(long marker, JobRequest request, long deadlineMillis)
       throws InterruptedException, TimeoutException {
     try (var _ = gate.startRequest()) {
-    String jobId = callUntilAnswered(() -> service.submitJob(request), deadlineMillis).jobId();
-    history.recordEvent(new Acknowledgement(history.getTimeMillis(), marker, jobId));
-    return jobId;
-}
+      String jobId = callUntilAnswered(() -> service.submitJob(request), deadlineMillis).jobId();
+      history.recordEvent(new Acknowledgement(history.getTimeMillis(), marker, jobId));
+      return jobId;
+    }
   }
 
   private JobStatus callUntilAnswered(Supplier<JobStatus> call, long deadlineMillis)

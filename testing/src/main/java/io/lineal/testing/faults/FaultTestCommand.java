@@ -1,8 +1,8 @@
 package io.lineal.testing.faults;
 
-import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.client.JobState;
 import io.lineal.testing.faults.cluster.FaultKind;
+import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryChecker;
 import io.lineal.testing.faults.history.HistoryEvent;

@@ -1,12 +1,5 @@
 package io.lineal.testing.faults;
 
-import io.lineal.testing.faults.cluster.ClusterLogFaults;
-import java.nio.file.Path;
-import io.lineal.testing.faults.commit.StandaloneLogFaults;
-import io.lineal.testing.faults.commit.ForeignMaintenance;
-import io.lineal.testing.faults.commit.CommitFaultInjector;
-import io.lineal.testing.faults.commit.LogFaults;
-import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
@@ -17,9 +10,15 @@ import io.lineal.protocol.Addresses;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.testing.faults.cluster.ClusterLogFaults;
 import io.lineal.testing.faults.cluster.FaultInjector;
 import io.lineal.testing.faults.cluster.ProxiedCluster;
 import io.lineal.testing.faults.cluster.TcpProxy;
+import io.lineal.testing.faults.commit.CommitFaultInjector;
+import io.lineal.testing.faults.commit.ForeignMaintenance;
+import io.lineal.testing.faults.commit.LoadGate;
+import io.lineal.testing.faults.commit.LogFaults;
+import io.lineal.testing.faults.commit.StandaloneLogFaults;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
@@ -28,6 +27,7 @@ import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +103,8 @@ final class FaultTestRun {
       Warehouse direct = createWarehouse(rootUri, catalog == null ? null : catalog.getUrl());
       String table = WorkloadData.APPENDED_TABLE;
       ForeignMaintenance maintenance =
-          new ForeignMaintenance(store, direct.openCatalog(store, table), table, direct.getAddress());
+          new ForeignMaintenance(
+              store, direct.openCatalog(store, table), table, direct.getAddress());
       CommitFaults commitFaults =
           (state, service, logs) ->
               options.commitFaultKinds.isEmpty()
@@ -135,13 +136,19 @@ final class FaultTestRun {
         @Nullable Path state, @Nullable JobService service, LogFaults logs);
   }
 
-  private void runStandalone(Store store, String rootUri, Warehouse warehouse, LinealCommand lineal, CommitFaults commitFaults)
+  private void runStandalone(
+      Store store,
+      String rootUri,
+      Warehouse warehouse,
+      LinealCommand lineal,
+      CommitFaults commitFaults)
       throws Exception {
     Load load = createLoad(store, rootUri, warehouse, null);
     Path directory = options.directory.resolve("store").resolve(RestCatalogServer.NAMESPACE);
-    try (var _ = commitFaults.startInjector(null, null, new StandaloneLogFaults(directory, lineal))) {
-    load.generator()
-        .runJobs(() -> new StandaloneClient(options, lineal, history), load.storeLister());
+    try (var _ =
+        commitFaults.startInjector(null, null, new StandaloneLogFaults(directory, lineal))) {
+      load.generator()
+          .runJobs(() -> new StandaloneClient(options, lineal, history), load.storeLister());
     }
     StandaloneClient client = new StandaloneClient(options, lineal, history);
     client.runLastJob(warehouse.getAddress());
@@ -155,7 +162,8 @@ final class FaultTestRun {
       String rootUri,
       Warehouse warehouse,
       @Nullable MinioServer minio,
-      @Nullable FaultyProxy catalogProxy, CommitFaults commitFaults)
+      @Nullable FaultyProxy catalogProxy,
+      CommitFaults commitFaults)
       throws Exception {
     history.recordEvent(new HistoryEvent.ClusterStart(options.workerCount));
     String stateUri = Uris.resolveUri(rootUri, "state");
@@ -171,15 +179,17 @@ final class FaultTestRun {
       }
       Path state = options.directory.resolve("store/state");
       try (var _ =
-          new FaultInjector(
-              cluster,
-              catalogProxy,
-              store,
-              checkpointUri,
-              history,
-              new FaultInjector.Schedule(
-                  options.faultKinds, options.faultInterval, options.maxOutage, options.seed));
- var _ = commitFaults.startInjector(state, cluster.createClient(), new ClusterLogFaults(cluster, state, history))) {
+              new FaultInjector(
+                  cluster,
+                  catalogProxy,
+                  store,
+                  checkpointUri,
+                  history,
+                  new FaultInjector.Schedule(
+                      options.faultKinds, options.faultInterval, options.maxOutage, options.seed));
+          var _ =
+              commitFaults.startInjector(
+                  state, cluster.createClient(), new ClusterLogFaults(cluster, state, history))) {
         load.generator().runJobs(() -> createClient(cluster.createClient()), load.storeLister());
       }
       load.recordFinalState(cluster::listWorkerFiles);

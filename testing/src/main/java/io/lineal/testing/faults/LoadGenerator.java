@@ -1,11 +1,11 @@
 package io.lineal.testing.faults;
 
-import io.lineal.testing.faults.history.HistoryEvent.ReadFailure;
-import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.core.error.LinealException;
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryChecker;
 import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
 import io.lineal.testing.faults.history.HistoryEvent.FileScan;
+import io.lineal.testing.faults.history.HistoryEvent.ReadFailure;
 import io.lineal.testing.faults.history.HistoryEvent.Submission;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.Workload;
@@ -68,7 +68,11 @@ final class LoadGenerator {
   private final CountDownLatch runningClients;
 
   LoadGenerator(
-      FaultTestCommand options, WorkloadData data, TableObserver observer, HistoryFile history, LoadGate gate) {
+      FaultTestCommand options,
+      WorkloadData data,
+      TableObserver observer,
+      HistoryFile history,
+      LoadGate gate) {
     this.gate = gate;
     this.options = options;
     this.data = data;
@@ -122,7 +126,8 @@ final class LoadGenerator {
   private Void runClient(JobClient client, int clientIndex) throws Exception {
     try {
       for (long marker = lastMarker.incrementAndGet();
-          (marker <= options.jobCount || gate.hasPendingFaults()) && history.getTimeMillis() < options.duration.toMillis();
+          (marker <= options.jobCount || gate.hasPendingFaults())
+              && history.getTimeMillis() < options.duration.toMillis();
           marker = lastMarker.incrementAndGet()) {
         if (marker >= options.jobCount) {
           gate.markJobsStarted();

@@ -1,33 +1,31 @@
 package io.lineal.testing.faults;
 
-import org.apache.iceberg.ManifestFiles;
-import java.io.UncheckedIOException;
-import java.util.HashSet;
-import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.io.CloseableIterable;
 
@@ -46,7 +44,8 @@ final class TableObserver {
       Warehouse warehouse,
       ReferenceEngine reference,
       HistoryFile history,
-      LoadGate gate, Path scratchDirectory) {
+      LoadGate gate,
+      Path scratchDirectory) {
     this.gate = gate;
     this.store = store;
     this.warehouse = warehouse;
@@ -129,7 +128,8 @@ final class TableObserver {
           files.remove(uri);
           // The record of a live file outlives its snapshot.
           String recordPrefix =
-              uri.substring(0, uri.lastIndexOf('/')).replace("/data/", "/metadata/") + "/consistency-";
+              uri.substring(0, uri.lastIndexOf('/')).replace("/data/", "/metadata/")
+                  + "/consistency-";
           if (table.snapshots().iterator().next().sequenceNumber() > 1) {
             files.removeIf(file -> file.startsWith(recordPrefix));
           }

@@ -1,10 +1,10 @@
 package io.lineal.testing.faults;
 
-import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.StoreFileIO;
 import java.util.Comparator;

@@ -14,6 +14,7 @@ import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -65,8 +66,8 @@ public final class Checkpoints {
    * Makes a durable copy of a segment. After an exception the copy must not be used. It uploads
    * only verified bytes, because another holder may already have written the same objects.
    *
-   * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt, and
-   *     DISK_FAILED if it cannot be read for another reason
+   * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt,
+   *     DISK_WRITE_FAILED if it cannot be opened, and DISK_FAILED if it cannot be read
    */
   public void writeCheckpoint(LocalSegment segment, UploadListener listener) {
     listener.beforeDiskRead();
@@ -96,10 +97,20 @@ public final class Checkpoints {
       }
     } catch (IOException | CorruptFrameException e) {
       throw new LinealException(
-          LocalSegment.isDamage(e) ? ErrorCode.SEGMENT_UNAVAILABLE : ErrorCode.DISK_FAILED,
+          classifyFailure(e),
           "Cannot checkpoint segment " + SegmentIndex.formatId(segment.getId()) + ": " + e,
           e);
     }
+  }
+
+  /** Only opening a file throws FileSystemException, as it does without a free descriptor. */
+  private static ErrorCode classifyFailure(Exception failure) {
+    if (LocalSegment.isDamage(failure)) {
+      return ErrorCode.SEGMENT_UNAVAILABLE;
+    }
+    return failure instanceof FileSystemException
+        ? ErrorCode.DISK_WRITE_FAILED
+        : ErrorCode.DISK_FAILED;
   }
 
   /** Fills {@code part} with the content of one object, and returns its checksum. */

@@ -62,7 +62,8 @@ public record ClusterLogFaults(ProxiedCluster cluster, Path state, HistoryFile h
       nodes.forEach(Node::releaseReservation);
     }
     kinds.forEach(
-        kind -> history.recordEvent(new HistoryEvent.FaultEnd(history.getTimeMillis(), kind.name())));
+        kind ->
+            history.recordEvent(new HistoryEvent.FaultEnd(history.getTimeMillis(), kind.name())));
   }
 
   /** The copy has no worker, so its jobs end only by adopting their commits or by cancellation. */

@@ -1,6 +1,5 @@
 package io.lineal.testing.faults.cluster;
 
-import java.util.stream.Stream;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
@@ -14,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** File operations on directories that a running process changes at the same time. */
 public final class Disks {

@@ -18,7 +18,10 @@ final class CatalogGateway {
 
   /** A request whose sender waits for {@link #sendReply}. */
   record CommitRequest(
-      String jobId, String table, FaultyProxy.Forwarder forwarder, CompletableFuture<byte[]> reply) {
+      String jobId,
+      String table,
+      FaultyProxy.Forwarder forwarder,
+      CompletableFuture<byte[]> reply) {
     /** Returns whether the catalog has accepted the request. */
     boolean applyRequest() throws IOException {
       return new String(forwarder.forwardRequest(), StandardCharsets.ISO_8859_1)

@@ -2,12 +2,12 @@ package io.lineal.testing.faults.commit;
 
 import io.lineal.client.JobService;
 import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.FaultyProxy;
 import io.lineal.testing.faults.cluster.Disks;
 import io.lineal.testing.faults.commit.CatalogGateway.CommitRequest;
 import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
 import io.lineal.testing.faults.history.HistoryFile;
-import io.lineal.fixtures.FaultyProxy;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -52,6 +52,7 @@ public final class CommitFaultInjector implements AutoCloseable {
 
   private static final long COMMIT_WAIT_MILLIS = 15_000;
   private static final long FAULT_INTERVAL_MILLIS = 1000;
+  private static final long END_TIMEOUT_MILLIS = 180_000;
   private static final long LOG_AGE_MILLIS = 2500;
 
   /** Longer than the first two cleanup passes of a job. */
@@ -103,15 +104,17 @@ public final class CommitFaultInjector implements AutoCloseable {
         Thread.sleep(100);
       }
       List<CommitFaultKind> kinds = new ArrayList<>(schedule.kinds());
-      for (int index = 0; !stopped && (index > 0 || gate.hasPendingFaults() || gate.hasPendingJobs()); index = (index + 1) % kinds.size()) {
+      for (int index = 0;
+          !stopped && (index > 0 || gate.hasPendingFaults() || gate.hasPendingJobs());
+          index = (index + 1) % kinds.size()) {
         if (index == 0) {
           Collections.shuffle(kinds, random);
         }
         long startMillis = history.getTimeMillis();
         String target = injectFault(kinds.get(index));
         if (target != null) {
-        history.recordEvent(
-            new CommitFault(startMillis, history.getTimeMillis(), kinds.get(index), target));
+          history.recordEvent(
+              new CommitFault(startMillis, history.getTimeMillis(), kinds.get(index), target));
         }
         if (kinds.get(index) == CommitFaultKind.RESTORE_OLD_LOG) {
           // Compaction and expiry would erase the commits that these jobs must adopt.
@@ -129,7 +132,8 @@ public final class CommitFaultInjector implements AutoCloseable {
   }
 
   /** Returns the affected table, "" if the fault is not limited to one, or null if it had none. */
-  private @Nullable String injectFault(CommitFaultKind kind) throws IOException, InterruptedException {
+  private @Nullable String injectFault(CommitFaultKind kind)
+      throws IOException, InterruptedException {
     switch (kind) {
       case RESTORE_OLD_LOG -> restoreOldLog();
       case RUN_COPIED_LOG -> runCopiedLog();
@@ -219,7 +223,8 @@ public final class CommitFaultInjector implements AutoCloseable {
   }
 
   /** Only a table of one client keeps its base version until the delayed request arrives. */
-  private @Nullable String delayCommit(CatalogGateway catalog) throws IOException, InterruptedException {
+  private @Nullable String delayCommit(CatalogGateway catalog)
+      throws IOException, InterruptedException {
     int status = random.nextBoolean() ? 400 : 404;
     CommitRequest request =
         catalog.takeRequest(commit -> commit.table().startsWith("client"), COMMIT_WAIT_MILLIS);
@@ -238,7 +243,8 @@ public final class CommitFaultInjector implements AutoCloseable {
 
   private void waitForEnd(String jobId) throws InterruptedException {
     JobService service = Objects.requireNonNull(targets.service());
-    while (!stopped) {
+    long deadlineMillis = history.getTimeMillis() + END_TIMEOUT_MILLIS;
+    while (history.getTimeMillis() < deadlineMillis) {
       try {
         if (service.waitForJob(jobId, Duration.ofSeconds(1)).state().isTerminal()) {
           return;
@@ -248,6 +254,9 @@ public final class CommitFaultInjector implements AutoCloseable {
         Thread.sleep(200);
       }
     }
+    throw new IllegalStateException(
+        "Job %s has not ended %d ms after its commit was first rejected"
+            .formatted(jobId, END_TIMEOUT_MILLIS));
   }
 
   /** A REST commit is held open at the gateway. One to a directory races with the maintenance. */

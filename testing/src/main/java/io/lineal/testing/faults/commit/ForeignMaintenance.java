@@ -55,7 +55,8 @@ public final class ForeignMaintenance {
   void compactTable() {
     commitSnapshot(
         table -> {
-          RewriteFiles rewrite = table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
+          RewriteFiles rewrite =
+              table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
           try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
             for (FileScanTask task : tasks) {
               ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(task.length()));
@@ -88,7 +89,9 @@ public final class ForeignMaintenance {
       Snapshot snapshot =
           writer.apply(StagingOperations.createTable(store, base, directoryUri, snapshotId));
       TableMetadata updated =
-          TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH).build();
+          TableMetadata.buildFrom(base)
+              .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
+              .build();
       if (catalog.applyProposal(catalog.proposeChange(base, updated))) {
         return;
       }

@@ -1,14 +1,14 @@
 package io.lineal.testing.faults.history;
 
-import io.lineal.testing.faults.history.HistoryEvent.Acknowledgement;
 import io.lineal.core.error.ErrorCode;
-import java.util.Objects;
 import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryEvent.Acknowledgement;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

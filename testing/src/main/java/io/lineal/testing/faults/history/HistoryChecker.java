@@ -124,7 +124,10 @@ public final class HistoryChecker {
         == switch (outcome.state()) {
           case SUCCEEDED -> ExitCodes.SUCCESS;
           case CANCELLED -> ExitCodes.CANCELLED;
-          default -> outcome.errorCode() == ErrorCode.OUTCOME_UNKNOWN ? ExitCodes.OUTCOME_UNKNOWN : ExitCodes.FAILED;
+          default ->
+              outcome.errorCode() == ErrorCode.OUTCOME_UNKNOWN
+                  ? ExitCodes.OUTCOME_UNKNOWN
+                  : ExitCodes.FAILED;
         };
   }
 

@@ -1,10 +1,10 @@
 package io.lineal.testing.faults.history;
 
-import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.testing.faults.commit.CommitFaultKind;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,8 +1,8 @@
 package io.lineal.testing.faults.history;
 
-import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.client.JobState;
 import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import java.io.PrintStream;
 import java.util.Map;
 import java.util.TreeMap;

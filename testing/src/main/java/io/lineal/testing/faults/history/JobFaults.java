@@ -1,22 +1,22 @@
 package io.lineal.testing.faults.history;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.util.Set;
-import io.lineal.testing.faults.commit.CommitFaultKind;
-import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
-import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.core.plan.Settings;
 import io.lineal.testing.faults.cluster.FaultKind;
+import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
+import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.history.HistoryEvent.FaultEnd;
+import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
 import io.lineal.testing.faults.history.HistoryEvent.Outcome;
 import io.lineal.testing.faults.history.HistoryEvent.Submission;
 import io.lineal.testing.faults.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The faults that overlapped one job, and the failures and recoveries that they explain. */
 final class JobFaults {
@@ -77,7 +77,8 @@ final class JobFaults {
       case CONSUMER_ALREADY_COMMITTED -> explainsRollback() && !outcome.publishedTables().isEmpty();
       case ROLLBACK_LIMIT_EXCEEDED ->
           explainsRollback()
-              && getMaxRollbackCount() > new Settings(job.settings()).getValue(Settings.ROLLBACK_LIMIT);
+              && getMaxRollbackCount()
+                  > new Settings(job.settings()).getValue(Settings.ROLLBACK_LIMIT);
       case TASK_RETRY_LIMIT_EXCEEDED ->
           hasUnrecordedFaults
               || faults.stream().mapToInt(fault -> fault.targets().size()).sum() >= minQuorum;
@@ -111,11 +112,13 @@ final class JobFaults {
    * reclassified. A fault without an end can make its worker lose output repeatedly.
    */
   long getMaxRollbackCount() {
-    List<String> endedKinds = history.getEvents(FaultEnd.class).stream().map(FaultEnd::kind).toList();
+    List<String> endedKinds =
+        history.getEvents(FaultEnd.class).stream().map(FaultEnd::kind).toList();
     boolean hasPermanentFault =
         faults.stream()
             .anyMatch(
-                fault -> PERMANENT_KINDS.contains(fault.kind()) && !endedKinds.contains(fault.kind()));
+                fault ->
+                    PERMANENT_KINDS.contains(fault.kind()) && !endedKinds.contains(fault.kind()));
     return hasUnrecordedFaults || hasPermanentFault
         ? Long.MAX_VALUE
         : faults.stream().mapToLong(fault -> Math.max(1, fault.targets().size())).sum()

@@ -21,7 +21,8 @@ final class SlowdownChecker {
   private static final double MAX_FACTOR = 2.5;
   private static final long KILL_INTERVAL_MILLIS = 600_000;
   private static final int WORKERS_PER_KILL = 20;
-  private static final Set<String> KILL_KINDS = Set.of("KILL_WORKER", "ERASE_DISK", "RESTORE_OLD_DISK");
+  private static final Set<String> KILL_KINDS =
+      Set.of("KILL_WORKER", "ERASE_DISK", "RESTORE_OLD_DISK");
 
   /** The jobs of a workload differ in their settings, so a few samples are no baseline. */
   private static final int MIN_SAMPLE_COUNT = 10;
@@ -35,7 +36,8 @@ final class SlowdownChecker {
     return listSlowdowns(history).stream()
         .filter(
             job ->
-                job.durationMillis() > MAX_FACTOR * Math.max(MIN_BASELINE_MILLIS, job.baselineMillis()))
+                job.durationMillis()
+                    > MAX_FACTOR * Math.max(MIN_BASELINE_MILLIS, job.baselineMillis()))
         .map(
             job ->
                 "P5: job %d took %d ms with worker kills, and its workload at most %d ms without"
@@ -62,7 +64,9 @@ final class SlowdownChecker {
           Math.ceilDiv(workerCount, WORKERS_PER_KILL)
               * Math.ceilDiv(durationMillis, KILL_INTERVAL_MILLIS);
       if (faults != null && faults.isEmpty()) {
-        baselines.computeIfAbsent(job.workload(), _ -> new LongSummaryStatistics()).accept(durationMillis);
+        baselines
+            .computeIfAbsent(job.workload(), _ -> new LongSummaryStatistics())
+            .accept(durationMillis);
       } else if (faults != null
           && faults.size() <= maxKillCount
           && faults.stream().allMatch(fault -> KILL_KINDS.contains(fault.kind()))

@@ -2,19 +2,19 @@ package io.lineal.testing.faults.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
-import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
-import io.lineal.testing.faults.commit.CommitFaultKind;
-import java.util.Collections;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
+import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.history.HistoryEvent.FaultEnd;
+import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
