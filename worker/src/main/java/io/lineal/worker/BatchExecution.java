@@ -90,7 +90,7 @@ final class BatchExecution {
     inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
     mountCheck = job.getMountCheck();
     checkpointMode = job.getPlan().settings().getValue(Settings.CHECKPOINT);
-    stage = job.acquireStage(command.batch().stage());
+    stage = job.acquireStage(command.batch().stage(), command.attemptStartMillis());
   }
 
   BatchId getId() {
@@ -179,16 +179,20 @@ final class BatchExecution {
     try (inputs) {
       checkNotCancelled();
       resources.directory().restoreLock();
-      mountCheck.checkMount();
-      if (stage.getPlan().output() instanceof StageOutput.TableWrite write) {
-        mountCheck.checkTableMount(write.target(), getId().stage().jobId());
-      }
+      checkMounts();
       inputs.prefetchInputs();
       return Cancellation.runWithCheck(this::checkNotCancelled, () -> writeOutput(slotRelease));
     } catch (Throwable e) {
       return new BatchOutcome(createFailureReport(e), null);
     } finally {
       releaseResources();
+    }
+  }
+
+  private void checkMounts() {
+    mountCheck.checkMount();
+    if (stage.getPlan().output() instanceof StageOutput.TableWrite write) {
+      mountCheck.checkTableMount(write.target(), getId().stage().jobId());
     }
   }
 
@@ -254,6 +258,8 @@ final class BatchExecution {
                   ? new RemovalSink(writer, target.schema().size(), files::add)
                   : writer);
       files.addAll(finishFiles(writer, slotRelease));
+      // If a mount has gone since the start, the files are in its mount point.
+      checkMounts();
       BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
       return new BatchOutcome(
           new WorkerMessage.BatchSucceeded(getId(), results, files, PartitionSizes.NONE, metrics),

@@ -84,11 +84,20 @@ final class JobState {
   }
 
   /** Returns the stage's cached state, which the caller must release. */
-  StageState acquireStage(StageAttempt stage) {
+  StageState acquireStage(StageAttempt stage, long attemptStartMillis) {
+    StageState cached = stages.get(stage);
+    if (cached != null && cached.getAttemptStartMillis() != attemptStartMillis) {
+      // A restored log has started the attempt again, and its broadcasts may have other rows.
+      releaseStage(stage);
+    }
     StageState state =
         stages.computeIfAbsent(
             stage,
-            _ -> new StageState(plan.getStage(stage.stageId()), () -> createExecutor(stage)));
+            _ ->
+                new StageState(
+                    plan.getStage(stage.stageId()),
+                    attemptStartMillis,
+                    () -> createExecutor(stage)));
     state.retainReference();
     return state;
   }

@@ -9,13 +9,19 @@ import org.jspecify.annotations.Nullable;
 /** What the batches of one stage attempt share on a worker. Reference-counted and thread-safe. */
 final class StageState {
   private final StagePlan plan;
+  private final long attemptStartMillis;
   private final Supplier<StageExecutor> executorFactory;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private @Nullable StageExecutor executor;
 
-  StageState(StagePlan plan, Supplier<StageExecutor> executorFactory) {
+  StageState(StagePlan plan, long attemptStartMillis, Supplier<StageExecutor> executorFactory) {
+    this.attemptStartMillis = attemptStartMillis;
     this.plan = plan;
     this.executorFactory = executorFactory;
+  }
+
+  long getAttemptStartMillis() {
+    return attemptStartMillis;
   }
 
   StagePlan getPlan() {

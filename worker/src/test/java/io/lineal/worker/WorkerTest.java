@@ -55,6 +55,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class WorkerTest {
@@ -88,6 +90,8 @@ class WorkerTest {
   private Worker worker;
   private WorkerAddress address;
   private long nextSequence;
+  private long attemptStartMillis;
+  private final Semaphore uploadStarts = new Semaphore(0);
 
   @BeforeEach
   void startWorker() throws InterruptedException {
@@ -130,6 +134,7 @@ class WorkerTest {
     InvocationHandler handler =
         (_, method, arguments) -> {
           if (method.getName().matches("put(Equivalent)?Object")) {
+            uploadStarts.release();
             uploadPermit.acquire();
             uploadPermit.release();
           }
@@ -249,6 +254,43 @@ class WorkerTest {
     leader.sendMessage(new CoordinatorMessage.EndJob("job"));
     standby.sendMessage(new CoordinatorMessage.CheckpointSegments(List.of(segment), true));
     standby.receiveMessage(WorkerMessage.CheckpointSucceeded.class);
+  }
+
+  @Test
+  void readsTheBroadcastAgainForAnAttemptThatARestoredLogHasRestarted() throws Exception {
+    listSegment(runProducer(), address, false);
+    assertThat(countJoinerInputRows()).isEqualTo(ROW_COUNT);
+    assertThat(countJoinerInputRows()).isZero();
+
+    attemptStartMillis++;
+
+    assertThat(countJoinerInputRows()).isEqualTo(ROW_COUNT);
+  }
+
+  private long countJoinerInputRows() throws InterruptedException {
+    startBatch(JOINER, false);
+    return leader.receiveMessage(BatchSucceeded.class).metrics().inputRowCount();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsAnUploadDuringWhichTheMountDisappears(boolean checkpoint) throws Exception {
+    BatchId segment = runProducer();
+    uploadPermit.acquire();
+    if (checkpoint) {
+      leader.sendMessage(new CoordinatorMessage.CheckpointSegments(List.of(segment), true));
+    } else {
+      startBatch(WRITER, false);
+    }
+    uploadStarts.acquire();
+    Files.delete(directory.resolve("put-if-absent-probe"));
+    uploadPermit.release();
+
+    assertThat(
+            checkpoint
+                ? leader.receiveMessage(WorkerMessage.CheckpointFailed.class).code()
+                : leader.receiveMessage(BatchFailed.class).code())
+        .isEqualTo(ErrorCode.ACCESS_DENIED);
   }
 
   @Test
@@ -483,6 +525,7 @@ class WorkerTest {
         new CoordinatorMessage.RunBatch(
             id,
             1,
+            attemptStartMillis,
             stage.equals(CONSUMER) || stage.equals(JOINER) ? List.of(PRODUCER) : List.of(),
             null,
             stage.equals(WRITER) ? Uris.convertToUri(directory.resolve("result")) : null,

@@ -65,6 +65,7 @@ public sealed interface CoordinatorMessage {
    * exactly one BatchSucceeded or BatchFailed.
    *
    * @param stageAttemptId the value of STAGE_ATTEMPT_ID()
+   * @param attemptStartMillis tells apart two attempts with one number, which a restored log starts
    * @param inputs the attempt to read of each producer stage
    * @param skewSplit set only for a batch of one task
    * @param outputDirectory for table or result files, whose names must contain the execution id;
@@ -75,6 +76,7 @@ public sealed interface CoordinatorMessage {
   record RunBatch(
       BatchId batch,
       long stageAttemptId,
+      long attemptStartMillis,
       List<StageAttempt> inputs,
       @Nullable SkewSplit skewSplit,
       @Nullable String outputDirectory,

@@ -323,7 +323,7 @@ public final class Dispatcher {
   /** Assigns pending tasks, or a duplicate of a claim. */
   void assignBatch(StageRun run, TaskRange tasks, Worker worker, boolean immediate) {
     run.announceRepair(tasks);
-    BatchId batch = new BatchId(run.getId(), ids.allocateExecutionId(), tasks);
+    BatchId batch = new BatchId(run.getId(), ids.allocateExecutionId(timers.getNowMillis()), tasks);
     Execution execution = new Execution(batch, worker, immediate);
     if (!run.claims.tryClaim(execution)) {
       throw new IllegalStateException(
@@ -337,6 +337,7 @@ public final class Dispatcher {
         new CoordinatorMessage.RunBatch(
             batch,
             job.state.getStageAttemptId(run.getId()),
+            run.attempt.getStartTimeMillis(),
             run.attempt.getInputs(),
             run.attempt.getSkewSplits().get(tasks.start()),
             findOutputDirectory(run),

@@ -141,7 +141,10 @@ final class Registrations {
     Execution execution = new Execution(id, worker, false);
     workers.addExecution(execution);
     StageRun run = jobs.findCurrentRun(id.stage());
-    if (run != null && run.claims.tryClaim(execution)) {
+    // After a restore, a batch that is older than its attempt has read the inputs of another.
+    if (run != null
+        && !IdAllocator.wasAllocatedBefore(id.executionId(), run.attempt.getStartTimeMillis())
+        && run.claims.tryClaim(execution)) {
       dispatcher.prepareWorker(run, worker);
       run.job.markChanged();
     } else {

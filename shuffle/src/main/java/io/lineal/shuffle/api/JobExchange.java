@@ -70,7 +70,7 @@ public final class JobExchange implements AutoCloseable {
   /**
    * Copies a local segment to the store in the background, and reports the outcome.
    *
-   * @param storeCheck runs before the upload, and fails it by throwing
+   * @param storeCheck runs before and after the upload, and fails it by throwing
    */
   public void startCheckpoint(BatchId segment, boolean urgent, Runnable storeCheck) {
     exchange.uploads.addRequest(segment, checkpoints, storeCheck, urgent, reporter);

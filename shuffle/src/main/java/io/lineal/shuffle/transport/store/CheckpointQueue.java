@@ -183,6 +183,7 @@ public final class CheckpointQueue {
       }
       request.storeCheck.run();
       request.checkpoints.writeCheckpoint(segment, request);
+      request.storeCheck.run();
       return new WorkerMessage.CheckpointSucceeded(request.segment);
     } catch (LinealException e) {
       return new WorkerMessage.CheckpointFailed(
