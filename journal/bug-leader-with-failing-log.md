@@ -1,6 +1,6 @@
 # A leader whose log writes failed was never replaced
 
-Script: `load-5-leader-with-failing-writes-is-not-replaced`, case `log`. Found by a model that tested the cluster under load.
+Script: `load-5-leader-with-failing-writes-is-not-replaced`. Found by a model that tested the cluster under load.
 
 **How it showed.** The store took the leader's heartbeats and refused its larger log entries. No job started, beside a healthy standby.
 
@@ -10,7 +10,10 @@ Script: `load-5-leader-with-failing-writes-is-not-replaced`, case `log`. Found b
 
 **Cost.** If the store refuses the entries of every coordinator, they take over in turn.
 
-**Still open.** Case `tables`: a leader that alone cannot write the warehouse keeps leading. One unwritable table is no reason for a failover,
-so a fix needs the standby to show that it can write that location.
+**Case `tables`.** A leader that alone could not write the warehouse kept leading. One unwritable table is no reason for a failover, so the leader probes the tables of a job whose
+commit meets an outage, and names a directory that it cannot write in its heartbeat. A standby that writes there ten times in a row takes over. A missing or empty local directory
+is never probed, since it may be a mount point. The heartbeat gains an optional field. A kill during a probe can leave a hidden file of 1 KiB.
+Not covered: a separate `data_directory`, a write that hangs, and a failure that begins after the intent.
 
-**Tests.** `JobLogTest.standbyReplacesALeaderWhoseLogWritesFail`, `JobLogTest.failedSnapshotDoesNotBlockTheLog`.
+**Tests.** `JobLogTest.standbyReplacesALeaderWhoseLogWritesFail`, `failedSnapshotDoesNotBlockTheLog`, `standbyReplacesALeaderThatAloneCannotWriteTheWarehouse`,
+`warehouseThatNoCoordinatorCanWriteCausesNoTakeover`.

@@ -10,3 +10,5 @@ Script: `files-k38-wrong-error-cause`. Found by a model that tested the file rea
 
 No cost. The general case is open: a defect that throws an untyped exception in a decoder is still reported as `CORRUPT_INPUT`,
 because malformed bytes raise the same exceptions.
+Classifying by the class that threw was considered and not built: Lineal's own decoders rely on bounds checks to find malformed bytes, so damaged files would become `INTERNAL`.
+Both messages quote the exception. One untyped exception of a store had [a cause of its own](bug-s3-response-without-cause.md).

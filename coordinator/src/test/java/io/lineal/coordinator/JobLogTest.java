@@ -185,10 +185,9 @@ class JobLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A standby judges the leader by its access to the state directory alone",
-      withExceptions = AssertionError.class)
-  void takeoverFromALeaderThatCannotWriteTheWarehouseIsExpectedToFail() {
+  void standbyReplacesALeaderThatAloneCannotWriteTheWarehouse() throws IOException {
+    // An empty warehouse could be a mount point, and is not probed.
+    Files.createDirectories(cluster.directory.resolve("warehouse/other"));
     Coordinator standby = cluster.startCoordinator(cluster.createStore());
     cluster.startWorker(cluster.createStore(), leader, standby);
     leaderStore.failWritesTo("/warehouse/");
@@ -198,6 +197,19 @@ class JobLogTest {
         client.waitForJob(client.submitJob(KEYED_APPEND).jobId(), Duration.ofSeconds(15));
 
     assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void warehouseThatNoCoordinatorCanWriteCausesNoTakeover() throws IOException {
+    Files.createDirectories(cluster.directory.resolve("warehouse/other"));
+    FaultyStore standbyStore = cluster.createStore();
+    standbyStore.failWritesTo("/warehouse/");
+    leaderStore.failWritesTo("/warehouse/");
+    cluster.startCoordinator(standbyStore);
+
+    service.waitForJob(service.submitJob(KEYED_APPEND).jobId(), Duration.ofSeconds(8));
+
+    assertThat(service.getClusterStatus().epoch()).isEqualTo(1);
   }
 
   @Test

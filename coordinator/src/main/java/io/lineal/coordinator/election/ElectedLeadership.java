@@ -36,6 +36,8 @@ public final class ElectedLeadership implements Leadership {
   private final PresencePublisher publisher;
   private final ExecutorService electionExecutor = Threads.createBoundedExecutor("election", 1);
   private final ScheduledExecutorService expiryExecutor = Threads.createScheduledExecutor("expiry");
+  private final ScheduledExecutorService probeExecutor = Threads.createScheduledExecutor("probe");
+  private final WriteProbe writeProbe;
   private volatile @Nullable Leader leader;
   private volatile String leaderId = "";
 
@@ -49,6 +51,7 @@ public final class ElectedLeadership implements Leadership {
     this.controlServer = controlServer;
     this.url = url;
     this.peers = new PeerDirectory(context.store(), context.layout().getPresenceDirectory());
+    this.writeProbe = new WriteProbe(context.store(), context.coordinatorId());
     this.publisher =
         new PresencePublisher(
             context.store(),
@@ -61,6 +64,8 @@ public final class ElectedLeadership implements Leadership {
     publisher.startPublishing(PeerDirectory.POLL_INTERVAL, this::isLogFailing);
     electionExecutor.execute(this::runElectionLoop);
     Threads.repeatTask(expiryExecutor, EXPIRY_INTERVAL, EXPIRY_INTERVAL, this::expireHistory);
+    Threads.repeatTask(
+        probeExecutor, PeerDirectory.POLL_INTERVAL, PeerDirectory.POLL_INTERVAL, this::probeTables);
   }
 
   @Override
@@ -106,6 +111,8 @@ public final class ElectedLeadership implements Leadership {
     electionExecutor.shutdownNow();
     electionExecutor.close();
     expiryExecutor.close();
+    probeExecutor.shutdownNow();
+    probeExecutor.close();
     publisher.close();
   }
 
@@ -140,6 +147,9 @@ public final class ElectedLeadership implements Leadership {
           leaderId.equals(context.coordinatorId())
               ? "the previous term of this coordinator failed"
               : policy.findTakeoverReason(leaderId, epoch, controlServer.getConnectionCount());
+      if (reason == null && writeProbe.isBetterThanLeader() && findLeadersUnwritableUri() != null) {
+        reason = "only leader " + leaderId + " cannot write " + findLeadersUnwritableUri();
+      }
       Leader newLeader = reason == null ? null : takeOverEpoch(standby, epoch);
       if (newLeader != null) {
         LOG.log(Level.INFO, "Leading epoch " + newLeader.getEpoch() + " because " + reason);
@@ -190,6 +200,20 @@ public final class ElectedLeadership implements Leadership {
     return current != null && current.isLogFailing();
   }
 
+  private void probeTables() {
+    Leader current = leader;
+    if (current != null) {
+      writeProbe.probeAsLeader(current.listFailingTableUris());
+    } else {
+      writeProbe.probeAsStandby(findLeadersUnwritableUri());
+    }
+  }
+
+  private @Nullable String findLeadersUnwritableUri() {
+    PeerDirectory.Peer peer = peers.findPeer(leaderId);
+    return peer == null ? null : peer.presence().unwritableUri();
+  }
+
   private void expireHistory() {
     Leader current = leader;
     if (current != null) {
@@ -209,6 +233,7 @@ public final class ElectedLeadership implements Leadership {
         Addresses.formatAddress(address),
         ProcessHandle.current().pid(),
         sequence,
-        controlServer.getConnectionCount());
+        controlServer.getConnectionCount(),
+        writeProbe.findUnwritableUri());
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param url null if the coordinator serves no HTTP
  * @param sequence increases with each heartbeat
  * @param workerCount the workers that are connected to it; they connect to standbys too
+ * @param unwritableUri a table's directory in which this leader's writes fail
  */
 public record Presence(
     String coordinatorId,
@@ -16,4 +17,5 @@ public record Presence(
     String controlAddress,
     long pid,
     long sequence,
-    int workerCount) {}
+    int workerCount,
+    @Nullable String unwritableUri) {}

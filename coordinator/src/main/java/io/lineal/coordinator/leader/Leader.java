@@ -8,6 +8,9 @@ import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
@@ -42,6 +45,11 @@ public final class Leader implements AutoCloseable {
     void runLoop() throws InterruptedException;
   }
 
+  private record WriteFailure(List<String> tableUris, long timeNanos) {}
+
+  /** Longer than a store retries one request. */
+  private static final Duration WRITE_FAILURE_RETENTION = Duration.ofMinutes(2);
+
   private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
 
   /** Less than the silence after which a standby replaces a paused leader. */
@@ -74,6 +82,7 @@ public final class Leader implements AutoCloseable {
       createExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
   private final PassLimiter passLimiter = new PassLimiter();
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
+  private volatile WriteFailure lastWriteFailure = new WriteFailure(List.of(), System.nanoTime());
 
   Leader(LeaderContext context, FencedLog log, Scheduler scheduler) {
     this.epoch = log.getEpoch();
@@ -137,6 +146,14 @@ public final class Leader implements AutoCloseable {
 
   public boolean isLogFailing() {
     return logWriter.isFailing();
+  }
+
+  /** Returns the tables of the last job that a store has lately kept from its commit. */
+  public List<String> listFailingTableUris() {
+    WriteFailure failure = lastWriteFailure;
+    return System.nanoTime() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
+        ? failure.tableUris()
+        : List.of();
   }
 
   /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
@@ -293,9 +310,13 @@ public final class Leader implements AutoCloseable {
       case Command.Reply reply ->
           Objects.requireNonNull(replies.remove(reply.requestId())).complete(reply);
       case Command.WriteMountProbes write ->
-          executeTask(commitExecutor, () -> events.postEvent(storeTasks.writeMountProbes(write)));
+          executeTask(
+              commitExecutor,
+              () -> postCommitEvent(write.job(), storeTasks.writeMountProbes(write)));
       case Command.PrepareCommit prepare ->
-          executeTask(commitExecutor, () -> events.postEvent(storeTasks.prepareCommit(prepare)));
+          executeTask(
+              commitExecutor,
+              () -> postCommitEvent(prepare.job(), storeTasks.prepareCommit(prepare)));
       case Command.FindCommit find ->
           executeTask(commitExecutor, () -> events.postEvent(storeTasks.findCommit(find)));
       case Command.PublishCommit publish ->
@@ -305,6 +326,20 @@ public final class Leader implements AutoCloseable {
       case Command.WriteHistory write ->
           executeTask(historyExecutor, () -> events.postEvent(writeHistory(write.job())));
     }
+  }
+
+  private void postCommitEvent(JobSubmission job, Event event) {
+    if (event instanceof Event.PrepareFailed failure
+        && failure.code() == ErrorCode.STORE_UNAVAILABLE) {
+      List<String> tableUris = new ArrayList<>();
+      for (StagePlan stage : job.plan().stages()) {
+        if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
+          tableUris.add(target.location());
+        }
+      }
+      lastWriteFailure = new WriteFailure(tableUris, System.nanoTime());
+    }
+    events.postEvent(event);
   }
 
   private void startPass(Command.CleanJob command) {

@@ -107,7 +107,8 @@ class TakeoverPolicyTest {
             Addresses.formatAddress(controlPort.getAddress()),
             1,
             sequence,
-            workerCount));
+            workerCount,
+            null));
   }
 
   private String pollForReason(int workerCount) {

@@ -108,14 +108,15 @@ class StandaloneRunTest {
           "--warehouse=" + catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
       String scratch = "--scratch-directory=" + directory.resolve("scratch");
       LINEAL.runCommand("run", script.toString(), warehouse, scratch).getCheckedOutput();
-      CountDownLatch commitRequest = new CountDownLatch(1);
+      // The planner sends the first POST.
+      CountDownLatch commitRequest = new CountDownLatch(2);
       catalog.setGate(
           request -> {
             if (!request.method().equals("POST") || !request.path().endsWith("/tables/t")) {
               return 0;
             }
             commitRequest.countDown();
-            return 503;
+            return commitRequest.getCount() == 0 ? 503 : 0;
           });
       LinealCommand.Execution run =
           LINEAL.startCommand(List.of("run", script.toString(), warehouse, scratch));
