@@ -183,6 +183,9 @@ final class ExpressionCompiler {
 
   private static Node createCallNode(Overload overload, CallSite site) {
     FunctionProperties properties = overload.getProperties();
+    if (properties.hasTrait(Trait.PROPAGATES_FIRST_NULL)) {
+      return site.createFirstShortCircuit(overload::createNode);
+    }
     if (!properties.hasTrait(Trait.PROPAGATES_NULL)
         || properties.hasTrait(Trait.EVALUATES_ALL_ARGUMENTS)) {
       return overload.createNode(site);

@@ -64,6 +64,15 @@ public record CallSite(
             .stream()
                 .sorted(Comparator.comparingInt(i -> isNullLiteral(i) ? 0 : isConstant(i) ? 1 : 2))
                 .toList();
+    return createShortCircuit(order, order.size(), nodeFactory);
+  }
+
+  /** As {@link #createShortCircuit}, for a call that is NULL if its first argument is. */
+  public Node createFirstShortCircuit(Function<CallSite, Node> nodeFactory) {
+    return createShortCircuit(IntStream.range(0, getArgumentCount()).boxed().toList(), 1, nodeFactory);
+  }
+
+  private Node createShortCircuit(List<Integer> order, int testedCount, Function<CallSite, Node> nodeFactory) {
     // The evaluation after an error would repeat a volatile call.
     if (!context.isDeterministic()
         || arguments.stream().anyMatch(Lambdas::isLambda)
@@ -79,7 +88,7 @@ public record CallSite(
     return new ShortCircuitNode(
         nodeFactory.apply(
             new CallSite(name, arguments, operands, resultType, environment, nullOnError, context)),
-        order.stream().map(operands::get).toList(),
+        order.stream().limit(testedCount).map(operands::get).toList(),
         resultType);
   }
 

@@ -98,6 +98,11 @@ final class Sequences {
     return common == null || !TypeCoercion.isDateTime(common) || signature.startsWith(common + ",");
   }
 
+  /** An untyped NULL does not say which kind of interval the step is. */
+  private static boolean lacksIntervalType(String signature, List<DataType> types) {
+    return signature.contains("INTERVAL") && types.size() > 2 && types.getLast().equals(DataType.NULL);
+  }
+
   private static void defineSequence(
       FunctionFamily family,
       String signature,
@@ -107,7 +112,7 @@ final class Sequences {
     family
         .define("sequence(" + signature, EXPANDING)
         .requireWidening()
-        .refuseTypes(types -> !keepsCommonType(signature, types))
+        .refuseTypes(types -> !keepsCommonType(signature, types) || lacksIntervalType(signature, types))
         .implementKernel(
             ArrayTransforms.createKernel(
                 (row, elements) -> {

@@ -52,10 +52,8 @@ final class RandomStatements {
       for (NestedField column : table.schema().columns()) {
         String type = formatType(column.type());
         if (random.nextInt(4) > 0) {
-          String compatibleType = random.nextBoolean() ? type : PROMOTIONS.getOrDefault(type, type);
-          List<String> otherTypes = column.name().startsWith("p") ? PARTITION_TYPES : TYPES;
           types.put(
-              column.name(), random.nextInt(6) == 0 ? values.choose(otherTypes) : compatibleType);
+              column.name(), random.nextBoolean() ? type : PROMOTIONS.getOrDefault(type, type));
         }
       }
     }
@@ -103,6 +101,16 @@ final class RandomStatements {
             .map(
                 column -> "CAST(NULL AS %s) %s".formatted(formatType(column.type()), column.name()))
             .collect(Collectors.joining(", ", " AS SELECT ", ""));
+  }
+
+  /** Returns a CREATE OR REPLACE TABLE that keeps the names, but draws all types again. */
+  String createRetypedDefinition(TableMetadata table) {
+    List<String> partitionNames = getPartitionNames(table);
+    return table.schema().columns().stream()
+            .map(NestedField::name)
+            .map(name -> name + " " + values.choose(name.startsWith("p") ? PARTITION_TYPES : TYPES))
+            .collect(Collectors.joining(", ", "CREATE OR REPLACE TABLE $T (", ") USING iceberg"))
+        + (partitionNames.isEmpty() ? "" : " PARTITIONED BY (" + String.join(", ", partitionNames) + ")");
   }
 
   /** Returns what follows the table's name in an INSERT. */

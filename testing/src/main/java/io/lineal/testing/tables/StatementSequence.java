@@ -86,7 +86,24 @@ final class StatementSequence implements Sequence {
     runWrite("static", statements.createSameDefinition(lineal.loadMetadata(expectedName)));
     compareMetadata(false);
     compareOldRows();
+    replaceTypes();
     runScript();
+  }
+
+  /** Lineal gives a column of an incompatible type a new id, so only rows are compared from now on. */
+  private void replaceTypes() {
+    TableMetadata table = lineal.loadMetadata(expectedName);
+    // Lineal refuses the replacement while there is another branch.
+    table
+        .refs()
+        .forEach(
+            (name, ref) -> {
+              if (ref.isBranch() && !name.equals("main")) {
+                runInSpark("ALTER TABLE $T DROP BRANCH " + name);
+              }
+            });
+    runWrite("static", statements.createRetypedDefinition(table));
+    runWrite("static", "INSERT INTO $T " + statements.createInsertSource(lineal.loadMetadata(expectedName)));
   }
 
   private void runRowChange() {
