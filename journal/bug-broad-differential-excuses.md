@@ -4,19 +4,20 @@ Known bugs K46, K47 and K50, found by a model that read the tests.
 
 | Before | Now |
 | --- | --- |
-| Any failure beside a NULL | [Fixed](bug-unneeded-value-fails-query.md); the rule names only an argument of `split_part`, `right` and `regexp_extract` |
+| Any failure beside a NULL | [Fixed](bug-unneeded-value-fails-query.md); the rule names only an argument of `split_part`, `right`, `regexp_extract` and `concat` of arrays |
 | Any failed cast in a `try_` function | Fixed, and the rule is deleted |
 | Any NULL of four `try_` functions where Spark fails | Only a malformed string literal beside a column, in three of them, and overflows in `try_make_timestamp` |
 | Any `percentile_approx` result with 16 digits | Each value must equal Spark's as a double |
 | 15% of the clause queries, which Spark cannot resolve | Must equal Spark's rows for the same query in layers (`ClauseQuery`). This found [one wrong result](bug-window-argument-misses-group-key.md) |
-| No rule covered an overflow of Spark's partial `sum` (seed range 81000) | No rule either: the rows must equal those of Spark's sum of decimals |
+| No rule covered an overflow of Spark's partial `sum` (seed range 81000) | No rule either: the rows must equal the exact sums of the terms that Spark lists |
 | Table changes never had a plain `<>` | Lineal gets it, and only Spark the test for NULL that avoids its bug |
 | Spark never merged on read in a compared change | It does, unless the source of a former partition field is dropped, on which it fails |
 | A replacement kept or promoted each type | A late step draws all types again. Only rows are compared after it, since Lineal gives such a column a new id, as documented |
 | Queries that DuckDB cannot run, and one refusal, were skipped without limit | Both are identified by their messages and bounded. The former must give equal rows under all plans |
 | `WebUiTest` skipped without `chromedriver` | It fails |
 
-New seeds showed two more differences. `sequence` of dates with an untyped NULL step is now refused, as in Spark. For 531,386,244 seconds Spark's `make_timestamp`
-wraps around to 5.2 seconds, where Lineal fails as documented; no rule excuses that, so `--seed 92000 --samples 60` prints it.
+New seeds showed further differences. `sequence` of dates with an untyped NULL step is now refused, as in Spark, and [`ILIKE`](bug-ilike-malformed-pattern.md) is fixed.
+Two documented ones have no rule, so `bin/spark-differential` prints them: Spark's `make_timestamp` wraps 531,386,244 seconds around where Lineal fails (`--seed 92000 --samples 60`),
+and Spark refuses a date plus a string column with another message than the rule for that cast names (`--seed 104000 --samples 20`).
 
 The table comparison still has no REST catalog, concurrent commit, declared narrow type or `MERGE` that Spark gets wrong; other tests cover these without Spark.

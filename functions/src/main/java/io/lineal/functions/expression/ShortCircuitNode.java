@@ -29,7 +29,10 @@ public final class ShortCircuitNode implements Node {
   private final DataType type;
   private boolean hasFailed;
 
-  /** {@code operands} are the argument nodes whose NULL decides {@code call}, in the order of evaluation. */
+  /**
+   * {@code operands} are the argument nodes whose NULL decides {@code call}, in the order of
+   * evaluation.
+   */
   public ShortCircuitNode(Node call, List<Node> operands, DataType type) {
     this.call = call;
     this.operands = operands;

@@ -69,10 +69,12 @@ public record CallSite(
 
   /** As {@link #createShortCircuit}, for a call that is NULL if its first argument is. */
   public Node createFirstShortCircuit(Function<CallSite, Node> nodeFactory) {
-    return createShortCircuit(IntStream.range(0, getArgumentCount()).boxed().toList(), 1, nodeFactory);
+    return createShortCircuit(
+        IntStream.range(0, getArgumentCount()).boxed().toList(), 1, nodeFactory);
   }
 
-  private Node createShortCircuit(List<Integer> order, int testedCount, Function<CallSite, Node> nodeFactory) {
+  private Node createShortCircuit(
+      List<Integer> order, int testedCount, Function<CallSite, Node> nodeFactory) {
     // The evaluation after an error would repeat a volatile call.
     if (!context.isDeterministic()
         || arguments.stream().anyMatch(Lambdas::isLambda)

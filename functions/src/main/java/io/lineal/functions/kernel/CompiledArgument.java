@@ -13,6 +13,7 @@ public final class CompiledArgument<T> {
 
   private final int argument;
   private final boolean isConstant;
+  private final Function<Slice, String> decoder;
   private final BiFunction<String, Arguments, T> compiler;
   private final Map<String, T> cache = new HashMap<>();
   private byte[] lastText = new byte[0];
@@ -20,7 +21,7 @@ public final class CompiledArgument<T> {
 
   /** Compiles a literal at once, so that the planner can refuse an invalid one. */
   public CompiledArgument(CallSite site, int argument, Function<String, T> compiler) {
-    this(site, argument, (text, _) -> compiler.apply(text));
+    this(site, argument, Slice::toString, (text, _) -> compiler.apply(text));
     if (isConstant
         && site.arguments().get(argument) instanceof Expression.Literal literal
         && literal.value() != null) {
@@ -32,7 +33,13 @@ public final class CompiledArgument<T> {
     }
   }
 
-  private CompiledArgument(CallSite site, int argument, BiFunction<String, Arguments, T> compiler) {
+  /** As {@link #createWithRow}, with the conversion of the argument's bytes to text. */
+  public CompiledArgument(
+      CallSite site,
+      int argument,
+      Function<Slice, String> decoder,
+      BiFunction<String, Arguments, T> compiler) {
+    this.decoder = decoder;
     this.argument = argument;
     this.isConstant = argument < site.getArgumentCount() && site.isConstant(argument);
     this.compiler = compiler;
@@ -41,7 +48,7 @@ public final class CompiledArgument<T> {
   /** Compiles at the first row that needs the value, and may read that row's constant arguments. */
   public static <T> CompiledArgument<T> createWithRow(
       CallSite site, int argument, BiFunction<String, Arguments, T> compiler) {
-    return new CompiledArgument<>(site, argument, compiler);
+    return new CompiledArgument<>(site, argument, Slice::toString, compiler);
   }
 
   public T getValue(Arguments row) {
@@ -49,7 +56,9 @@ public final class CompiledArgument<T> {
       if (cache.size() == MAX_CACHED_COUNT) {
         cache.clear();
       }
-      lastValue = cache.computeIfAbsent(row.getString(argument), text -> compileText(text, row));
+      lastValue =
+          cache.computeIfAbsent(
+              decoder.apply(row.getSlice(argument)), text -> compileText(text, row));
       lastText = row.getSlice(argument).copyBytes();
     }
     return lastValue;

@@ -100,7 +100,9 @@ final class Sequences {
 
   /** An untyped NULL does not say which kind of interval the step is. */
   private static boolean lacksIntervalType(String signature, List<DataType> types) {
-    return signature.contains("INTERVAL") && types.size() > 2 && types.getLast().equals(DataType.NULL);
+    return signature.contains("INTERVAL")
+        && types.size() > 2
+        && types.getLast().equals(DataType.NULL);
   }
 
   private static void defineSequence(
@@ -112,7 +114,8 @@ final class Sequences {
     family
         .define("sequence(" + signature, EXPANDING)
         .requireWidening()
-        .refuseTypes(types -> !keepsCommonType(signature, types) || lacksIntervalType(signature, types))
+        .refuseTypes(
+            types -> !keepsCommonType(signature, types) || lacksIntervalType(signature, types))
         .implementKernel(
             ArrayTransforms.createKernel(
                 (row, elements) -> {

@@ -70,7 +70,7 @@ final class Conditionals {
                         new NullTestNode(site.getNode(0), false), site.getNode(1), site.getNode(2)),
                     site.resultType()));
     family
-        .define("nullif(T, T) -> ANY", FALLIBLE)
+        .define("nullif(T, T) -> ANY", FALLIBLE.with(Trait.PROPAGATES_FIRST_NULL))
         .resolveWith(Conditionals::bindNullIf)
         .refuseMaps()
         .implementNode(site -> createNullIf(site, site.getNode(1), site.getType(1)));

@@ -43,7 +43,7 @@ final class Concatenation {
         .resolveWith(Concatenation::bindBinary)
         .implementKernel(Concatenation::concatenateColumns);
     family
-        .define("concat(ARRAY<T>...) -> ARRAY<T>", TOTAL)
+        .define("concat(ARRAY<T>...) -> ARRAY<T>", TOTAL.with(Trait.EVALUATES_ALL_ARGUMENTS))
         .implementKernel(Kernels.buildColumn(Concatenation::appendArrays));
     family
         .define("concat_ws(STRING, STRING or ARRAY<STRING>...) -> STRING", TOTAL)

@@ -153,9 +153,11 @@ public final class StringFunctions {
           ErrorCode.SQL_INVALID, "The ESCAPE character of LIKE must be a constant");
     }
     CompiledArgument<LikePattern> pattern =
-        CompiledArgument.createWithRow(
+        new CompiledArgument<>(
             site,
             1,
+            // The pattern must get the same substitutions for malformed bytes as the lowered text.
+            ignoresCase ? MalformedUtf8::decodeAsUnicode : Slice::toString,
             (text, row) ->
                 new LikePattern(
                     ignoresCase ? LetterCase.toLowerCase(text) : text,

@@ -110,7 +110,9 @@ final class RandomStatements {
             .map(NestedField::name)
             .map(name -> name + " " + values.choose(name.startsWith("p") ? PARTITION_TYPES : TYPES))
             .collect(Collectors.joining(", ", "CREATE OR REPLACE TABLE $T (", ") USING iceberg"))
-        + (partitionNames.isEmpty() ? "" : " PARTITIONED BY (" + String.join(", ", partitionNames) + ")");
+        + (partitionNames.isEmpty()
+            ? ""
+            : " PARTITIONED BY (" + String.join(", ", partitionNames) + ")");
   }
 
   /** Returns what follows the table's name in an INSERT. */

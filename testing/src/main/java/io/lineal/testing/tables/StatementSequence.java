@@ -90,7 +90,9 @@ final class StatementSequence implements Sequence {
     runScript();
   }
 
-  /** Lineal gives a column of an incompatible type a new id, so only rows are compared from now on. */
+  /**
+   * Lineal gives a column of an incompatible type a new id, so only rows are compared from now on.
+   */
   private void replaceTypes() {
     TableMetadata table = lineal.loadMetadata(expectedName);
     // Lineal refuses the replacement while there is another branch.
@@ -103,7 +105,9 @@ final class StatementSequence implements Sequence {
               }
             });
     runWrite("static", statements.createRetypedDefinition(table));
-    runWrite("static", "INSERT INTO $T " + statements.createInsertSource(lineal.loadMetadata(expectedName)));
+    runWrite(
+        "static",
+        "INSERT INTO $T " + statements.createInsertSource(lineal.loadMetadata(expectedName)));
   }
 
   private void runRowChange() {

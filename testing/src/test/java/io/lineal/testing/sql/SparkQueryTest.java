@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.testing.sql.SparkComparison.Verdict;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,7 @@ class SparkQueryTest {
 
   private static final Pattern APPROXIMATE_PERCENTILE =
       Pattern.compile("percentile_approx|approx_percentile");
+  private static final Pattern INNER_LIST = Pattern.compile("(?<=\\[|, )\\[([^\\[\\]]*)]");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+\\.\\d+(E-?\\d+)?");
   private static final double RELATIVE_TOLERANCE = 1e-12;
 
@@ -137,16 +140,31 @@ class SparkQueryTest {
             .equals(differential.runInSpark(ClauseQueries.createReference(seed), TIME_ZONE));
   }
 
-  /** Whether a partial sum of integers overflows in Spark depends on the order of the rows. */
+  /**
+   * Whether a partial sum overflows in Spark depends on the row order, so it only lists the terms.
+   */
   private static boolean matchesExactSum(SparkComparison comparison) {
-    if (!comparison.spark().text().startsWith("FAILED [ARITHMETIC_OVERFLOW]")) {
+    if (!comparison.spark().text().startsWith("FAILED [ARITHMETIC_OVERFLOW]")
+        || !comparison.lineal().text().matches("(int, )?(bigint|decimal).*")
+        || !comparison.sql().contains(" sum(")) {
       return false;
     }
-    String sql = comparison.sql().replaceAll("\\b(sum\\((?:DISTINCT )?)x\\)", "$1x::DECIMAL(20))");
-    return comparison
-        .lineal()
-        .text()
-        .equals(differential.runInSpark(sql, TIME_ZONE).text().replace("decimal(30,0)", "bigint"));
+    String terms =
+        differential
+            .runInSpark(comparison.sql().replace(" sum(", " collect_list("), TIME_ZONE)
+            .text();
+    String sums =
+        INNER_LIST
+            .matcher(terms)
+            .replaceAll(
+                list ->
+                    Stream.of(list.group(1).split(", "))
+                        .filter(term -> !term.isEmpty())
+                        .map(BigDecimal::new)
+                        .reduce(BigDecimal::add)
+                        .map(BigDecimal::toString)
+                        .orElse("NULL"));
+    return comparison.lineal().text().endsWith(sums.replaceFirst(".*? = ", " = "));
   }
 
   /** {@code matchesEquivalent} compares Lineal's rows with Spark's for an equivalent query. */

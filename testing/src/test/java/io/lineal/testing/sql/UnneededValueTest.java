@@ -62,6 +62,7 @@ class UnneededValueTest {
           SELECT sum(if(id = 0, NULL, array(5L, 7L))[int(1 DIV id)]) FROM range(3) ==> 12
           SELECT count(regexp_extract('1', string(1 DIV (id + 1)), 0)) + count(nullif(id, 0) + 1 DIV id) FROM range(3) ==> 5
           SELECT count(*) FROM range(3) WHERE nullif(id, 0) IN (2 DIV id, 1) ==> 1
+          SELECT count(nullif(nullif(id, 0), 2 DIV id)) FROM range(3) ==> 2
           SELECT sum(try_multiply(id, elt(int(id) + 1, 'x', '5', '7'))) FROM range(3) ==> 19
           SELECT count(*) FROM (SELECT (SELECT b.id FROM range(4) b WHERE b.id % 2 = a.id) FROM range(3) a) ==> 3
           """)
