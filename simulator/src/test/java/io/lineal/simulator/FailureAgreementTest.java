@@ -195,19 +195,34 @@ class FailureAgreementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new leader knows only the workers that have registered with it",
-      withExceptions = AssertionError.class)
-  void aNewLeadersOnlyWorkerIsNoQuorum() {
+  void aNewLeadersOnlyWorkerIsNoQuorumUntilTheOthersHaveStayedAway() {
     ManualCluster cluster = new ManualCluster(3);
     cluster.submitJob(createSingleTask());
     cluster.assignments.clear();
     cluster.replaceLeader();
     cluster.registerWorker(1);
 
-    failBatchesFor(cluster, 60);
-
+    failBatchesFor(cluster, 240);
     assertThat(cluster.getStatus().errorCode()).isNull();
+
+    failBatchesFor(cluster, 90);
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.ACCESS_DENIED);
+  }
+
+  @Test
+  void theFirstWorkerRetriesOnceTheSecondHasFailedDifferently() {
+    ManualCluster cluster = new ManualCluster(2);
+    cluster.killWorker(2);
+    cluster.submitJob(createSingleTask());
+    failBatchesFor(cluster, 20);
+
+    long workerId = cluster.addWorker();
+    cluster.reportFailure(cluster.getAssignmentOn(workerId), ErrorCode.STORE_UNAVAILABLE);
+    cluster.advanceTime(1000);
+    cluster.reportSuccess(cluster.getAssignmentOn(1));
+    cluster.completeCommit();
+
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed quick subset of the random schedules. */
 class RandomScheduleTest {
@@ -45,7 +44,6 @@ class RandomScheduleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A reader repeats a failed fetch", withExceptions = AssertionError.class)
   void jobEndsOnceItsFaultsHaveStopped() {
     assertThat(
             ScheduleSummary.runSchedules(52_163_367, 1, 1, RemovedProtection.NONE, true)

@@ -237,6 +237,7 @@ public final class JobRun {
     awaitingAdoption = true;
     awaitingRegistrations = true;
     unloggedCommitsPossible = true;
+    exclusions.expectEarlierWorkers();
   }
 
   /** Returns whether the job's next table must be searched for its commit before it can stop. */

@@ -172,8 +172,9 @@ public final class TaskFailures {
     UnconfirmedError unconfirmed = unconfirmedErrors.get(taskIndex);
     if (untried.isEmpty() && unconfirmed != null) {
       Set<String> reporterIds = findReporterIds(taskIndex, unconfirmed.code());
-      if (needsSecondWorker(taskIndex, reporterIds)) {
-        // Further failures would prove nothing, and their backoff would delay every job.
+      // Further failures would prove nothing, and their backoff would delay every job. Once another
+      // voter has failed differently, the first error may have passed, so both try again.
+      if (exclusions.containsMajority(reporterIds) && needsSecondWorker(taskIndex, reporterIds)) {
         return worker -> !reporterIds.contains(worker.getId());
       }
     }

@@ -21,6 +21,7 @@ public final class WorkerExclusions {
   private final WorkerPool workers;
   private final JobRun job;
   private final Map<String, Quarantine> quarantinesByWorkerId = new HashMap<>();
+  private long returnDeadlineMillis = Long.MIN_VALUE;
 
   WorkerExclusions(Timers timers, WorkerPool workers, JobRun job) {
     this.timers = timers;
@@ -84,7 +85,13 @@ public final class WorkerExclusions {
 
   /** One worker decides only in a cluster of one, not while the others are absent or excluded. */
   boolean needsSecondWorker(Set<String> workerIds) {
-    return workerIds.size() < 2 && workers.expectsSeveralWorkers();
+    return workerIds.size() < 2
+        && (workers.expectsSeveralWorkers() || timers.getNowMillis() < returnDeadlineMillis);
+  }
+
+  /** A new leader cannot know how many workers the job had, or whether they are being replaced. */
+  void expectEarlierWorkers() {
+    returnDeadlineMillis = timers.getNowMillis() + WorkerPool.REPLACEMENT_MILLIS;
   }
 
   /** Lists the connected workers that are excluded, or were so within the last minute. */

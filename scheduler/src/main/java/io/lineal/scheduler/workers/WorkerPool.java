@@ -29,7 +29,7 @@ public final class WorkerPool {
   }
 
   /** How long the replacement of a lost worker may take. */
-  private static final long REPLACEMENT_MILLIS = 300_000;
+  public static final long REPLACEMENT_MILLIS = 300_000;
 
   private final LongSupplier clock;
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
