@@ -18,6 +18,7 @@ A model that tested this fix found two new bugs:
 Their tests are `aTaskThatWaitsForASecondWorkerIsNotRepeatedOnTheFirst` and `aWorkerThatFailsEveryTaskDoesNotKeepAFaultyJobAlive`.
 
 Cost: on a cluster that has just shrunk to one worker, a faulty job waits for up to 5 minutes before it fails.
-Not covered: a new leader knows only the workers that have registered with it, and a broken worker that restarts votes again under its new id.
+A new leader knows only the workers that have registered with it, so a job that it resumes expects a second worker for 5 minutes too
+(`aNewLeadersOnlyWorkerIsNoQuorumUntilTheOthersHaveStayedAway`). Not covered: a broken worker that restarts votes again under its new id.
 
 Tests: `FailureAgreementTest.theLastWorkerIsNoQuorumUntilTheOthersHaveStayedAway` and `theLastWorkerAloneDropsNoCheckpoint`; both fail without the fix.

@@ -10,9 +10,6 @@ public final class StageReplication {
   /** Whether the last batches of a nondeterministic stage are accepted before their copies. */
   public boolean acceptsEarly;
 
-  /** Whether a nondeterministic segment that goes to peers gets two copies there. */
-  public boolean copiedTwice;
-
   /** Whether one segment was given to a peer, to measure the cost of a copy there. */
   public boolean peersProbed;
 

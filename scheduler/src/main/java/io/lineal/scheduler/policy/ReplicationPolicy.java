@@ -105,19 +105,6 @@ public record ReplicationPolicy(
   }
 
   /**
-   * Returns whether a second copy on peers is cheaper than the outages that take both holders of a
-   * segment. Copysets of three have as many pairs as there are workers.
-   */
-  public boolean isSecondPeerCopyCheaper(int stageId, int workerCount) {
-    Comparison first = compareCopy(stageId, 1, OptionalDouble.empty());
-    double jobSeconds = estimates.stream().mapToDouble(StageEstimate::remainingSeconds).sum();
-    double lostShare = forecasts.apply(jobSeconds).lostShare();
-    double lostPairCount = lostShare * (lostShare * workerCount - 1);
-    return first.outageCount() * Math.min(1, lostPairCount) * first.redoSeconds()
-        > COPY_LATENCY_SECONDS + getEstimate(stageId).seconds();
-  }
-
-  /**
    * Returns whether the consumers of a nondeterministic stage should wait for its last copies: if
    * the rollbacks that are expected during that wait would take longer than it.
    */

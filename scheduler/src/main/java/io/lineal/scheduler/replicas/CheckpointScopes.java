@@ -177,12 +177,6 @@ public final class CheckpointScopes {
     if (!isCheckpointed(run)) {
       compareCopy(policy, run);
     }
-    if (isRequiredBeforeAcceptance(run)
-        && !run.replication.copiedTwice
-        && policy.isSecondPeerCopyCheaper(stageId, workers.getConnectedWorkerCount())) {
-      run.replication.copiedTwice = true;
-      markSegmentsChanged(run);
-    }
     // Copies that peers take are limited by the links, which the consumers need too.
     run.replication.acceptsEarly =
         !CheckpointTargets.mayUsePeers(run)
@@ -218,7 +212,8 @@ public final class CheckpointScopes {
     ReplicationPolicy.Comparison comparison =
         policy.compareCopy(
             stageId,
-            CheckpointTargets.getPeerCopyCount(run),
+            // A batch waits only for its first copy.
+            Math.min(1, CheckpointTargets.getPeerCopyCount(run)),
             copySpeeds.estimateUploadMillis(run.getId(), bytesPerSlot).stream()
                 .map(millis -> millis / 1000)
                 .findFirst());

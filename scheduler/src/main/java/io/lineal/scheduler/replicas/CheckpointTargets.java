@@ -61,9 +61,7 @@ final class CheckpointTargets {
     if (!mayUsePeers(run)) {
       return 0;
     }
-    boolean twice =
-        run.replication.copiedTwice || run.job.checkpointTarget == Settings.CheckpointTarget.PEER;
-    return twice && !run.stage.isDeterministic() ? PeerPlacement.COPYSET_SIZE - 1 : 1;
+    return run.stage.isDeterministic() ? 1 : PeerPlacement.COPYSET_SIZE - 1;
   }
 
   /** Returns whether the stage's next segment goes to peers. */

@@ -160,15 +160,6 @@ class ReplicationPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, false", "400, true"})
-  void makesASecondPeerCopyOnlyIfOutagesTakeSeveralWorkers(int workerCount, boolean expected) {
-    assertThat(
-            createPolicy(1 / 100.0, STORE_BYTES_PER_SECOND, Set.of())
-                .isSecondPeerCopyCheaper(RANDOM_ID, workerCount))
-        .isEqualTo(expected);
-  }
-
-  @ParameterizedTest
   @CsvSource({"1e9, true", "40e9, false"})
   void copiesAFinishedScanOnlyIfTheCopyEndsBeforeItsConsumer(double outputBytes, boolean expected) {
     List<StageEstimate> estimates = new ArrayList<>(ESTIMATES);

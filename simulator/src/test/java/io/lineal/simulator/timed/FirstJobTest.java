@@ -133,9 +133,18 @@ class FirstJobTest {
     assertThat(status.wallSeconds()).isLessThan(1.3 * baseSeconds);
   }
 
+  /** With these seeds, a burst takes two of three workers that hold each other's copies. */
+  @ParameterizedTest
+  @ValueSource(longs = {17, 39, 74})
+  void aNewClustersFirstBurstCausesNoRollback(long seed) {
+    KillSchedule kills = new KillSchedule(3, (long) (1000 * getBaseSeconds() / 2), 2000);
+
+    assertThat(runJob(ONE_MINUTE_CPU_FACTOR, "auto", kills, seed).rollbackCount()).isZero();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "About one run in twenty rolls back",
+      value = "A burst takes both holders before the second copy is complete",
       withExceptions = AssertionError.class)
   void aBurstOfSilentLossesCausesNoRollbackWithAnySeed() {
     KillSchedule kills = new KillSchedule(3, (long) (1000 * getBaseSeconds() / 2), 2000);
