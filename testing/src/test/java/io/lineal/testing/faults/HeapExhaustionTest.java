@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,13 +86,33 @@ class HeapExhaustionTest {
     assertThat(runAllocation(method, mebibytes)).isNull();
   }
 
-  /** Returns the job's error code, and requires that the worker survives. */
+  @Test
+  @ExpectedToFail(
+      value = "The memory per aggregate is not reserved",
+      withExceptions = AssertionError.class)
+  void thousandsOfAggregatesFailOnlyTheirJob() throws Exception {
+    List<String> names = IntStream.range(0, 2000).mapToObj(index -> "c" + index).toList();
+    String sums =
+        IntStream.range(0, names.size())
+            .mapToObj(index -> "sum(id + %d) AS %s".formatted(index, names.get(index)))
+            .collect(Collectors.joining(", "));
+    String sql =
+        "SELECT sum(greatest(%s)) FROM (SELECT id %% 10000, %s FROM range(10000) GROUP BY 1)"
+            .formatted(String.join(", ", names), sums);
+
+    assertThat(runQuery(sql)).isIn(null, ErrorCode.OUT_OF_MEMORY);
+  }
+
   private @Nullable ErrorCode runAllocation(String method, int mebibytes) throws Exception {
+    return runQuery("SELECT allocate('%s', id + %d) FROM range(1)".formatted(method, mebibytes));
+  }
+
+  /** Returns the job's error code, and requires that the worker survives. */
+  private @Nullable ErrorCode runQuery(String sql) throws Exception {
     JobService client = cluster.createClient();
     cluster.waitForWorkers();
     long processId = client.getClusterStatus().workers().getFirst().pid();
     ProcessHandle worker = ProcessHandle.of(processId).orElseThrow();
-    String sql = "SELECT allocate('%s', id + %d) FROM range(1)".formatted(method, mebibytes);
     JobStatus status =
         client.submitJob(
             new JobRequest(
