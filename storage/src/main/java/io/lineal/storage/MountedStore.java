@@ -17,15 +17,22 @@ import org.jspecify.annotations.Nullable;
  * put-if-absent probe identifies it, and is read before and after each request.
  */
 public final class MountedStore implements Store {
+  /**
+   * The cause is judged at the start, because later writes can create a deleted directory again.
+   */
+  private record Outage(long startNanos, boolean isUnmount) {}
+
   private final Store delegate;
   private final String directoryUri;
   private final String uriPrefix;
   private final byte[] probeContent;
   private final Duration timeout;
-  private final AtomicReference<@Nullable Long> outageStartNanos = new AtomicReference<>();
+  private final DirectoryIdentity identity;
+  private final AtomicReference<@Nullable Outage> outage = new AtomicReference<>();
 
   private MountedStore(Store delegate, String directoryUri, byte[] probeContent, Duration timeout) {
     this.timeout = timeout;
+    this.identity = new DirectoryIdentity(directoryUri);
     this.delegate = delegate;
     this.directoryUri = directoryUri;
     this.uriPrefix = Uris.resolveUri(directoryUri, "");
@@ -37,7 +44,7 @@ public final class MountedStore implements Store {
     return guardDirectory(store, directoryUri, ChronoUnit.FOREVER.getDuration());
   }
 
-  /** After an outage of {@code timeout} the directory counts as deleted, which is not transient. */
+  /** A deletion, unlike an unmount, is no longer transient after {@code timeout}. */
   public static Store guardDirectory(Store store, String directoryUri, Duration timeout) {
     ConditionalWrites.verifyPutIfAbsent(store, directoryUri);
     if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
@@ -148,15 +155,17 @@ public final class MountedStore implements Store {
 
   private void checkMount() {
     if (Arrays.equals(ConditionalWrites.readProbe(delegate, directoryUri), probeContent)) {
-      outageStartNanos.set(null);
+      outage.set(null);
       return;
     }
     long nowNanos = System.nanoTime();
-    Long startNanos = outageStartNanos.compareAndExchange(null, nowNanos);
-    if (startNanos != null && Duration.ofNanos(nowNanos - startNanos).compareTo(timeout) >= 0) {
+    Outage current = outage.compareAndExchange(null, new Outage(nowNanos, identity.isUnmounted()));
+    if (current != null
+        && !current.isUnmount()
+        && Duration.ofNanos(nowNanos - current.startNanos()).compareTo(timeout) >= 0) {
       throw new LinealException(
           ErrorCode.STORE_UNSUPPORTED,
-          "%s was deleted or replaced, or has been unmounted for %d s"
+          "%s was deleted or moved, and has not returned within %d s"
               .formatted(directoryUri, timeout.toSeconds()));
     }
     throw createOutage(directoryUri);

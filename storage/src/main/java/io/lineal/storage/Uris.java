@@ -94,6 +94,11 @@ public final class Uris {
     return uri.substring(uri.lastIndexOf('/') + 1);
   }
 
+  /** Returns the scheme with the bucket or host. */
+  public static String getServerUri(String uri) {
+    return uri.replaceFirst("(://[^/]*)/.*", "$1");
+  }
+
   /** Returns whether an object only stands for a directory, as the S3 console and EMR write it. */
   public static boolean isDirectoryMarker(String uri) {
     return uri.endsWith("/") || uri.endsWith("_$folder$");

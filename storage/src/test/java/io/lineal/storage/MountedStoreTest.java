@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
+import java.io.IOException;
 import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MountedStoreTest {
   private static final String DIRECTORY = "file:///state";
@@ -54,6 +58,20 @@ class MountedStoreTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
     assertThatThrownBy(() -> store.readObject(DIRECTORY + "/key"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNSUPPORTED);
+  }
+
+  @Test
+  void unmountStaysTransientAfterTheTimeout(@TempDir Path directory) throws IOException {
+    Path mountPoint = directory.resolve("mount");
+    String uri = Uris.convertToUri(mountPoint.resolve("state"));
+    Store store = MountedStore.guardDirectory(Stores.create(), uri, Duration.ZERO);
+    Files.move(mountPoint, directory.resolve("disk"));
+    Files.createDirectory(mountPoint);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> store.readObject(uri + "/key"))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.lineal.table;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.Uris;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,7 @@ final class CircuitBreaker {
 
   /** Runs a step that sends requests to {@code uris}. */
   int runStep(List<String> uris, IntSupplier step) {
-    List<String> servers =
-        uris.stream().map(uri -> uri.replaceFirst("(://[^/]*)/.*", "$1")).distinct().toList();
+    List<String> servers = uris.stream().map(Uris::getServerUri).distinct().toList();
     long startNanos = nanoClock.getAsLong();
     closeNanosByServers.values().removeIf(closeNanos -> startNanos - closeNanos >= 0);
     if (closeNanosByServers.containsKey(servers)) {

@@ -3,11 +3,17 @@ package io.lineal.table;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.RecordCopies;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -51,24 +57,35 @@ final class CommitAdoption {
   /** Like {@link #findCommit}, for a job that makes no new commit. */
   static @Nullable TableCommit findUnloggedCommit(
       Store store, CommitRequest request, @Nullable TableMetadata table) {
+    if (mayHaveWrittenOtherTable(store, request, table)) {
+      throw new LinealException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The job may have written table %s before that was renamed, moved or dropped, although its log has no such commit. Check the catalog before you run the job again"
+              .formatted(request.target().name()));
+    }
     if (table == null) {
-      if (request.target().catalogUrl() != null
-          && hasUnloggedRecord(store, request)
-          && RenamedTables.streamVersions(store, request.jobId(), request.target(), null)
-              .anyMatch(other -> !other.listOwnSnapshots().isEmpty())) {
-        throw new LinealException(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "The job log was restored or copied after the job had written table %s, which may since have been renamed or dropped. Check the catalog before you run the job again"
-                .formatted(request.target().name()));
-      }
       return null;
     }
     JobSnapshots snapshots = new JobSnapshots(store, request.jobId(), request.target(), table);
     List<TableCommit> loggedCommits = request.listEarlierCommitsToTarget();
     long loggedSequenceNumber =
         loggedCommits.stream().mapToLong(TableCommit::sequenceNumber).max().orElse(0);
+    TableBase base = request.target().base();
+    // A plan or log record before version 3 has no sequence number to compare snapshots with.
+    boolean hasSequenceNumber = loggedCommits.isEmpty() || loggedSequenceNumber > 0;
+    boolean readsHistory =
+        request.isResumed()
+            && hasSequenceNumber
+            && (base != null || !request.target().existedAtSubmit());
+    SnapshotHistory history =
+        readsHistory
+            ? SnapshotHistory.readHistory(
+                store,
+                table,
+                Math.max(loggedSequenceNumber, base == null ? 0 : base.lastSequenceNumber()))
+            : new SnapshotHistory(snapshots.listLaterSnapshots(), Set.of());
     Snapshot snapshot =
-        snapshots.listOwnSnapshots().stream()
+        snapshots.selectOwnSnapshots(history.snapshots()).stream()
             .filter(own -> own.sequenceNumber() > loggedSequenceNumber)
             .filter(
                 own -> loggedCommits.stream().noneMatch(c -> c.snapshotId() == own.snapshotId()))
@@ -86,16 +103,41 @@ final class CommitAdoption {
           snapshot.sequenceNumber(),
           true);
     }
-    // A log record before version 3 has no sequence number to compare the job's files with.
-    boolean hasSequenceNumber = loggedCommits.isEmpty() || loggedSequenceNumber > 0;
+    Set<Long> unknownNumbers = new HashSet<>(history.unknownNumbers());
     if ((!loggedCommits.isEmpty() && loggedCommits.getLast().adopted())
         ? snapshots.hasExpiredSnapshot()
-        : hasSequenceNumber && snapshots.hasExpiredCommitAfter(loggedSequenceNumber)) {
+        : hasSequenceNumber
+            && (snapshots.hasExpiredCommitAfter(loggedSequenceNumber, unknownNumbers)
+                || !unknownNumbers.isEmpty())) {
       throw new LinealException(
           ErrorCode.OUTCOME_UNKNOWN,
-          "The job log was restored or copied after the job had written table %s, and an expired snapshot may have been this commit. Check the table before you run the job again"
+          "An expired snapshot of table %s may have been this commit, if the job log was restored or copied. Check the table before you run the job again"
               .formatted(request.target().name()));
     }
     return null;
+  }
+
+  /**
+   * The plan identifies a table that existed at submit, and the log one that the job has written.
+   */
+  private static boolean mayHaveWrittenOtherTable(
+      Store store, CommitRequest request, @Nullable TableMetadata table) {
+    TableTarget target = request.target();
+    if (target.existedAtSubmit() || !request.listEarlierCommitsToTarget().isEmpty()) {
+      return false;
+    }
+    boolean hasSentCommit =
+        RecordCopies.readSentRecords(store, request.jobId(), target).stream()
+            .map(ConsistencyRecord::publication)
+            .filter(Objects::nonNull)
+            .anyMatch(
+                publication -> table == null || !publication.tableUuid().equals(table.uuid()));
+    // The records of earlier releases have no copy.
+    return hasSentCommit
+        || (table == null
+            && target.catalogUrl() != null
+            && hasUnloggedRecord(store, request)
+            && RenamedTables.streamVersions(store, request.jobId(), target, null)
+                .anyMatch(other -> !other.listOwnSnapshots().isEmpty()));
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
  * @param inputs the job's scans, for the consistency record
  * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
  * @param earlierCommits the job's logged commits, to any table
+ * @param isResumed whether a leader has taken the job over, so that its log may be a restored one
  */
 public record CommitRequest(
     String jobId,
@@ -21,7 +22,19 @@ public record CommitRequest(
     List<DataFile> entries,
     List<TableScan> inputs,
     Map<Integer, Long> stageAttemptIds,
-    List<TableCommit> earlierCommits) {
+    List<TableCommit> earlierCommits,
+    boolean isResumed) {
+
+  /** Describes a commit of a job that no leader has taken over. */
+  public CommitRequest(
+      String jobId,
+      TableTarget target,
+      List<DataFile> entries,
+      List<TableScan> inputs,
+      Map<Integer, Long> stageAttemptIds,
+      List<TableCommit> earlierCommits) {
+    this(jobId, target, entries, inputs, stageAttemptIds, earlierCommits, false);
+  }
 
   /** Describes the first commit of a job. */
   public CommitRequest(

@@ -9,12 +9,14 @@ import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntSupplier;
@@ -27,10 +29,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what an ended job wrote and its tables do not name. It looks only at the job's own
- * directories, and never at a file's age (F29, F34). The job's log can make it keep a file, but
- * only the table itself can make it delete one. Idempotent and thread-safe.
+ * directories, and never at a file's age (F29, F34). It deletes a file only if the table, or else a
+ * complete log together with the records of sent commits, shows that no commit names it. Idempotent
+ * and thread-safe.
  */
 public final class JobCleaner {
+  /** Which commits of a job its log can lack. */
+  public enum LogState {
+    /** None: the log has every commit of the plan. */
+    SUCCEEDED,
+    /** Those of a live copy of the log. One leader has led the job from its submit to its end. */
+    UNINTERRUPTED,
+    /** Any, because the log may be a restored one. */
+    RESUMED
+  }
+
+  private record Job(
+      String id,
+      List<TableCommit> commits,
+      @Nullable TableCommit undecidedCommit,
+      LogState logState) {}
+
   private final Store store;
   private final CircuitBreaker breaker;
 
@@ -45,7 +64,7 @@ public final class JobCleaner {
 
   /** Cleans the tables of a job whose intents are all resolved. */
   public int cleanTables(String jobId, List<TableTarget> targets, List<TableCommit> commits) {
-    return cleanTables(jobId, targets, commits, null);
+    return cleanTables(jobId, targets, commits, null, LogState.RESUMED);
   }
 
   /**
@@ -59,7 +78,9 @@ public final class JobCleaner {
       String jobId,
       List<TableTarget> targets,
       List<TableCommit> commits,
-      @Nullable TableCommit undecidedCommit) {
+      @Nullable TableCommit undecidedCommit,
+      LogState logState) {
+    Job job = new Job(jobId, commits, undecidedCommit, logState);
     // Tables can share a data directory, and a script can write one table several times.
     Collection<List<TableTarget>> groups =
         targets.stream().collect(Collectors.groupingBy(TableTarget::dataLocation)).values();
@@ -67,10 +88,7 @@ public final class JobCleaner {
         groups.stream()
             .<IntSupplier>map(
                 group ->
-                    () ->
-                        breaker.runStep(
-                            listLocations(group),
-                            () -> cleanDirectories(jobId, group, commits, undecidedCommit)))
+                    () -> breaker.runStep(listLocations(group), () -> cleanDirectories(job, group)))
             .toList());
   }
 
@@ -113,40 +131,48 @@ public final class JobCleaner {
         .toList();
   }
 
-  private int cleanDirectories(
-      String jobId,
-      List<TableTarget> targets,
-      List<TableCommit> commits,
-      @Nullable TableCommit undecidedCommit) {
+  private int cleanDirectories(Job job, List<TableTarget> targets) {
     List<String> directoryUris =
         targets.stream()
             .flatMap(
                 target ->
                     Stream.of(
-                        JobLayout.getDataDirectory(target, jobId),
-                        JobLayout.getMetadataDirectory(target, jobId)))
+                        JobLayout.getDataDirectory(target, job.id()),
+                        JobLayout.getMetadataDirectory(target, job.id())))
             .distinct()
             .toList();
     // Listed before the tables are loaded, so a file that a restore adds meanwhile is not judged.
     Set<String> candidateUris = new HashSet<>();
     directoryUris.forEach(directoryUri -> candidateUris.addAll(listUris(directoryUri)));
-    String probeUri = JobLayout.getMountProbeUri(targets.getFirst(), jobId);
-    List<String> uris = new ArrayList<>();
-    if (candidateUris.remove(probeUri)) {
-      uris.add(probeUri);
+    String probeUri = JobLayout.getMountProbeUri(targets.getFirst(), job.id());
+    boolean hasProbe = candidateUris.remove(probeUri);
+    Set<String> lockUris = new HashSet<>();
+    directoryUris.stream()
+        .map(CleanupLock::getLockUri)
+        .filter(candidateUris::remove)
+        .forEach(lockUris::add);
+    targets.forEach(target -> removeNamedUris(candidateUris, job, target));
+    if (job.logState() != LogState.SUCCEEDED) {
+      for (String directoryUri : directoryUris) {
+        if (candidateUris.stream().anyMatch(uri -> uri.startsWith(directoryUri + "/"))) {
+          CleanupLock.writeLock(store, directoryUri);
+          lockUris.add(CleanupLock.getLockUri(directoryUri));
+        }
+      }
+      targets.forEach(target -> removeNamedUris(candidateUris, job, target));
     }
-    for (TableTarget target : targets) {
-      removeNamedUris(
-          candidateUris,
-          jobId,
-          target,
-          commits.stream().filter(commit -> commit.isTo(target)).toList(),
-          undecidedCommit != null && undecidedCommit.isTo(target) ? undecidedCommit : null);
+    if (hasProbe) {
+      candidateUris.add(probeUri);
     }
-    uris.addAll(candidateUris);
-    store.deleteObjects(uris);
+    // A withdrawal outlasts its copy, and a lock the files that it covers.
+    Map<Boolean, List<String>> urisByIsLast =
+        Stream.concat(candidateUris.stream(), lockUris.stream())
+            .collect(
+                Collectors.partitioningBy(
+                    uri -> RecordCopies.isWithdrawalUri(uri) || lockUris.contains(uri)));
+    Stream.of(false, true).map(urisByIsLast::get).forEach(store::deleteObjects);
     directoryUris.forEach(store::deleteEmptyDirectories);
-    return uris.size()
+    return candidateUris.size()
         + targets.stream()
             .filter(target -> target.catalogUrl() == null)
             .map(TableTarget::location)
@@ -156,51 +182,92 @@ public final class JobCleaner {
   }
 
   /** Removes the candidates that the table names or may name. Most passes need not load it. */
-  private void removeNamedUris(
-      Set<String> candidateUris,
-      String jobId,
-      TableTarget target,
-      List<TableCommit> commits,
-      @Nullable TableCommit undecidedCommit) {
-    commits.forEach(commit -> removeRecordedUris(candidateUris, commit));
+  private void removeNamedUris(Set<String> candidateUris, Job job, TableTarget target) {
     if (candidateUris.isEmpty()) {
       return;
     }
+    List<TableCommit> commits =
+        job.commits().stream().filter(commit -> commit.isTo(target)).toList();
+    boolean hasAllRecords = true;
+    for (TableCommit commit : commits) {
+      hasAllRecords &= removeRecordedUris(candidateUris, job, target, commit);
+    }
+    if (candidateUris.isEmpty()) {
+      return;
+    }
+    List<ConsistencyRecord> sentRecords = RecordCopies.readSentRecords(store, job.id(), target);
     TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
-    JobSnapshots snapshots = table == null ? null : new JobSnapshots(store, jobId, target, table);
+    JobSnapshots snapshots =
+        table == null ? null : new JobSnapshots(store, job.id(), target, table);
+    // Once its sequence number is taken, a sent commit is in the table or never will be.
+    for (ConsistencyRecord record : sentRecords) {
+      ConsistencyRecord.Publication sent = Objects.requireNonNull(record.publication());
+      if (snapshots == null || !snapshots.hasReached(sent.tableUuid(), sent.sequenceNumber())) {
+        removeRecordedUris(candidateUris, record);
+      }
+    }
+    TableCommit undecided = job.undecidedCommit();
+    if (undecided != null
+        && undecided.isTo(target)
+        && (snapshots == null || !snapshots.followsCommit(undecided))
+        && !removeRecordedUris(candidateUris, job, target, undecided)) {
+      candidateUris.clear();
+      return;
+    }
     boolean isSameTable =
         snapshots == null
             ? !target.existedAtSubmit() && commits.isEmpty()
             : commits.isEmpty()
                 ? snapshots.followsSubmit()
                 : commits.stream().allMatch(snapshots::followsCommit);
-    // Once its sequence number is taken, an undecided commit is in the table or never will be.
-    boolean isCommitOpen =
-        undecidedCommit != null && (snapshots == null || !snapshots.followsCommit(undecidedCommit));
-    if (!isSameTable
-        || (isCommitOpen && !removeRecordedUris(candidateUris, undecidedCommit))
-        || RenamedTables.streamVersions(store, jobId, target, table)
-            .anyMatch(other -> !other.listOwnSnapshots().isEmpty() || other.hasExpiredSnapshot())) {
+    boolean knowsAllFiles = hasAllRecords && job.logState() != LogState.RESUMED;
+    if ((!isSameTable && !knowsAllFiles) || mayHaveRenamedTable(job, target, table)) {
       // The table was dropped, moved, replaced or restored, or is not mounted.
       candidateUris.clear();
-    } else if (snapshots != null) {
-      removeReachableUris(candidateUris, JobLayout.getDataDirectory(target, jobId), snapshots);
+    } else if (snapshots != null && isSameTable) {
+      removeReachableUris(candidateUris, JobLayout.getDataDirectory(target, job.id()), snapshots);
+    } else {
+      sentRecords.forEach(record -> removeRecordedUris(candidateUris, record));
     }
   }
 
-  /** Returns false if the record does not exist: expiry and orphan file removal delete it. */
-  private boolean removeRecordedUris(Set<String> candidateUris, @Nullable TableCommit commit) {
-    byte[] content = commit == null ? null : store.readObject(commit.recordUri());
-    if (commit == null || content == null) {
-      return false;
+  /** Finds the unlogged commits of earlier releases, whose records have no copy. */
+  private boolean mayHaveRenamedTable(Job job, TableTarget target, @Nullable TableMetadata table) {
+    return job.logState() != LogState.UNINTERRUPTED
+        && RenamedTables.streamVersions(store, job.id(), target, table)
+            .filter(
+                other ->
+                    job.commits().stream()
+                        .map(TableCommit::tableUuid)
+                        .filter(Objects::nonNull)
+                        .noneMatch(uuid -> other.hasReached(uuid, 0)))
+            .anyMatch(other -> !other.listOwnSnapshots().isEmpty() || other.hasExpiredSnapshot());
+  }
+
+  /** Returns false if the record does not exist: expiry deletes it, and a drop of the table. */
+  private boolean removeRecordedUris(
+      Set<String> candidateUris, Job job, TableTarget target, TableCommit commit) {
+    for (String uri :
+        Stream.concat(
+                Stream.of(commit.recordUri()),
+                RecordCopies.streamCopyUris(target, job.id(), commit.snapshotId()))
+            .toList()) {
+      byte[] content = store.readObject(uri);
+      if (content != null) {
+        removeRecordedUris(candidateUris, ConsistencyRecord.decodeRecord(uri, content));
+        return true;
+      }
     }
+    return false;
+  }
+
+  private static void removeRecordedUris(Set<String> candidateUris, ConsistencyRecord record) {
     Set<String> names =
-        ConsistencyRecord.decodeRecord(commit.recordUri(), content).listUris().stream()
+        record.listUris().stream()
             .map(Uris::getFileName)
             .collect(Collectors.toCollection(HashSet::new));
-    names.add(Uris.getFileName(commit.recordUri()));
+    names.add(ConsistencyRecord.formatFileName(record.snapshotId()));
     candidateUris.removeIf(uri -> names.contains(Uris.getFileName(uri)));
-    return true;
   }
 
   private static void removeReachableUris(

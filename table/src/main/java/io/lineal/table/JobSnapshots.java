@@ -7,7 +7,9 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.iceberg.Manifests;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -49,13 +51,20 @@ final class JobSnapshots {
   boolean followsCommit(TableCommit commit) {
     return commit.tableUuid() == null
         ? table.snapshot(commit.snapshotId()) != null
-        : commit.tableUuid().equals(table.uuid())
-            && table.lastSequenceNumber() >= commit.sequenceNumber();
+        : hasReached(commit.tableUuid(), commit.sequenceNumber());
+  }
+
+  boolean hasReached(String tableUuid, long sequenceNumber) {
+    return tableUuid.equals(table.uuid()) && table.lastSequenceNumber() >= sequenceNumber;
   }
 
   /** Returns the job's snapshots that have not expired, oldest first. */
   List<Snapshot> listOwnSnapshots() {
-    return listLaterSnapshots().stream()
+    return selectOwnSnapshots(listLaterSnapshots());
+  }
+
+  List<Snapshot> selectOwnSnapshots(Collection<Snapshot> snapshots) {
+    return snapshots.stream()
         .filter(
             snapshot ->
                 snapshot.summary() != null
@@ -88,12 +97,15 @@ final class JobSnapshots {
   /**
    * Returns whether a manifest or data file shows a commit of the job after {@code sequenceNumber}.
    * The caller has found no such snapshot, so the files are read only if one may have expired.
+   *
+   * @param unknownNumbers loses the sequence numbers that a manifest or data file has
    */
-  boolean hasExpiredCommitAfter(long sequenceNumber) {
+  boolean hasExpiredCommitAfter(long sequenceNumber, Set<Long> unknownNumbers) {
     long minimum = Math.max(sequenceNumber, baseSequenceNumber);
     if (!hasExpiredSnapshotAfter(minimum)) {
       return false;
     }
+    record Trace(long sequenceNumber, boolean isOwn) {}
     String jobDirectory = "/" + JobLayout.JOB_DIRECTORY_PREFIX + jobId + "/";
     Manifests manifests = new Manifests(store, table);
     List<ManifestFile> laterManifests =
@@ -102,15 +114,22 @@ final class JobSnapshots {
             .filter(manifest -> manifest.sequenceNumber() > minimum)
             .distinct()
             .toList();
-    return laterManifests.stream().anyMatch(manifest -> manifest.path().contains(jobDirectory))
-        || manifests
-            .mapDataFiles(
+    Set<Trace> traces =
+        new HashSet<>(
+            manifests.mapDataFiles(
                 laterManifests.stream()
                     .filter(manifest -> manifest.content() == ManifestContent.DATA)
                     .toList(),
-                file -> file.location().contains(jobDirectory) ? file.fileSequenceNumber() : null)
-            .stream()
-            .anyMatch(number -> number > minimum);
+                file ->
+                    new Trace(
+                        Objects.requireNonNullElse(file.fileSequenceNumber(), 0L),
+                        file.location().contains(jobDirectory))));
+    laterManifests.forEach(
+        manifest ->
+            traces.add(
+                new Trace(manifest.sequenceNumber(), manifest.path().contains(jobDirectory))));
+    traces.forEach(trace -> unknownNumbers.remove(trace.sequenceNumber()));
+    return traces.stream().anyMatch(trace -> trace.isOwn() && trace.sequenceNumber() > minimum);
   }
 
   /**

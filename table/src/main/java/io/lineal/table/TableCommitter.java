@@ -15,6 +15,7 @@ import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.commit.SnapshotWriter;
 import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.iceberg.CommitBlockedException.Evidence;
@@ -24,14 +25,17 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,10 @@ public final class TableCommitter {
    */
   private final Map<TableCommit, Boolean> rejectionsByCommit =
       Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** The commits that no earlier leader can have sent. Losing an entry is safe. */
+  private final Set<TableCommit> ownCommits =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   public TableCommitter(Store store) {
     this.store = store;
@@ -93,17 +101,25 @@ public final class TableCommitter {
             "preload", target, List.of(file), List.of(), Map.of(1, 1L), List.of(intent.commit())));
   }
 
+  /** Writes the probe of a job that no leader has taken over. */
+  public void writeMountProbe(String jobId, TableTarget target) {
+    writeMountProbe(jobId, target, false);
+  }
+
   /**
    * Writes the file by which workers recognize the file system of a table.
    *
    * @throws CommitBlockedException if the table is missing, as it is without its mount
    */
-  public void writeMountProbe(String jobId, TableTarget target) {
+  public void writeMountProbe(String jobId, TableTarget target, boolean isResumed) {
     if (target.catalogUrl() == null && target.existedAtSubmit()) {
       checkDirectoryExists(target.location() + "/metadata");
     }
-    if (target.dataLocation().startsWith(Uris.FILE_PREFIX)) {
-      store.putObject(JobLayout.getMountProbeUri(target, jobId), List.of());
+    String probeUri = JobLayout.getMountProbeUri(target, jobId);
+    if (probeUri.startsWith(Uris.FILE_PREFIX) && store.findObject(probeUri) == null) {
+      // Without the mount, workers would see an earlier leader's probe. They empty what they see.
+      boolean needsConfirmation = isResumed && !target.existedAtSubmit();
+      store.putObject(probeUri, List.of(ByteBuffer.allocate(needsConfirmation ? 1 : 0)));
     }
   }
 
@@ -132,10 +148,14 @@ public final class TableCommitter {
     if (!request.files().isEmpty() || base == null || base.currentSnapshot() == null) {
       checkDirectoryExists(JobLayout.getDataDirectory(target, request.jobId()));
     }
+    if (base == null && request.files().isEmpty()) {
+      checkProbeConfirmed(request);
+    }
     CommitIntent intent =
         readSnapshots(
             catalog, base, () -> new SnapshotWriter(store, request).writeSnapshot(catalog, base));
     rejectionsByCommit.put(intent.commit(), false);
+    ownCommits.add(intent.commit());
     return intent;
   }
 
@@ -146,7 +166,7 @@ public final class TableCommitter {
   public @Nullable CommitIntent findUnloggedCommit(
       String jobId, TableTarget target, List<TableCommit> loggedCommits) {
     CommitRequest request =
-        new CommitRequest(jobId, target, List.of(), List.of(), Map.of(), loggedCommits);
+        new CommitRequest(jobId, target, List.of(), List.of(), Map.of(), loggedCommits, true);
     MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
     TableMetadata table;
     try {
@@ -198,12 +218,109 @@ public final class TableCommitter {
     if (intent.commit().adopted()) {
       return true;
     }
-    if (!hasStagedFiles(intent.commit())) {
+    byte[] content = store.readObject(intent.commit().recordUri());
+    ConsistencyRecord record =
+        content == null
+            ? null
+            : ConsistencyRecord.decodeRecord(intent.commit().recordUri(), content);
+    // The copy must not be written below an empty mount point.
+    if (content == null || record == null || !hasFirstDataFile(record)) {
       // The next preparation names the missing file.
       return revokeCommit(intent);
     }
+    boolean isNewCopy =
+        record.publication() != null
+            && RecordCopies.writeCopy(store, record.publication().copyUri(), content);
+    if (isNewCopy) {
+      ownCommits.add(intent.commit());
+    }
+    boolean isLocked =
+        streamDirectoryUris(record).anyMatch(uri -> CleanupLock.isLocked(store, uri));
+    if (!hasStagedFiles(record)) {
+      return revokeCommit(intent);
+    }
+    boolean isCommitted;
+    try {
+      isCommitted = sendUnlessBlocked(intent, record, isLocked, isNewCopy);
+    } catch (CommitRefusedException e) {
+      withdrawCommit(intent);
+      throw e;
+    } catch (CommitBlockedException e) {
+      if (e.isUnapplied()) {
+        withdrawCommit(intent);
+      }
+      throw e;
+    }
+    if (!isCommitted) {
+      withdrawCommit(intent);
+    }
+    return isCommitted;
+  }
+
+  private boolean sendUnlessBlocked(
+      CommitIntent intent, ConsistencyRecord record, boolean isLocked, boolean isNewCopy) {
+    String otherTable = findClashingTable(intent, record, true);
+    if ((otherTable == null && !isLocked)
+        || findOutcome(intent, Evidence.NONE) != CommitOutcome.PENDING) {
+      return sendCommit(intent, null);
+    }
+    if (isLocked) {
+      return sendCommit(
+          intent,
+          "the job has ended in another copy of its log, whose cleanup is deleting its files");
+    }
+    boolean isUnsent = isNewCopy || rejectionsByCommit.containsKey(intent.commit());
+    if (isUnsent && findClashingTable(intent, record, false) != null) {
+      // The next preparation names the other table.
+      return false;
+    }
+    return sendCommit(
+        intent,
+        "another job is creating the table %s, which has its name or that of its namespace"
+            .formatted(otherTable));
+  }
+
+  /** Of two jobs that have each written the copy of their record, at least one finds the other. */
+  private @Nullable String findClashingTable(
+      CommitIntent intent, ConsistencyRecord record, boolean includesPending) {
+    String warehouse = record.publication() == null ? null : record.publication().warehouse();
+    return warehouse == null
+        ? null
+        : new TableResolver(store, Map.of(), warehouse)
+            .findClashingTable(
+                intent.commit().tableName(), openCatalog(intent).getAddress(), includesPending);
+  }
+
+  /**
+   * Lets cleanup delete the files of a commit that has not applied, whatever becomes of its table.
+   */
+  private void withdrawCommit(CommitIntent intent) {
+    TableCommit commit = intent.commit();
+    if (commit.createsTable()
+        && TableDefinition.isCatalogUrl(intent.key())
+        && !ownCommits.contains(commit)) {
+      // The table that has the name may have got it after this commit's table was renamed.
+      return;
+    }
+    byte[] content = store.readObject(commit.recordUri());
+    ConsistencyRecord.Publication publication =
+        content == null
+            ? null
+            : ConsistencyRecord.decodeRecord(commit.recordUri(), content).publication();
+    if (publication != null) {
+      RecordCopies.withdrawCopy(store, publication.copyUri());
+    }
+  }
+
+  private boolean sendCommit(CommitIntent intent, @Nullable String obstacle) {
     Boolean wasRejected = rejectionsByCommit.remove(intent.commit());
     try {
+      if (obstacle != null) {
+        throw new CommitBlockedException(
+            ErrorCode.COMMIT_CONFLICT,
+            "Cannot commit to table %s: %s".formatted(intent.commit().tableName(), obstacle),
+            Evidence.UNSENT);
+      }
       return openCatalog(intent).applyProposal(getProposal(intent));
     } catch (CommitRefusedException e) {
       throw wasRejected != null ? e : new CommitBlockedException(e.getReply(), Evidence.NONE);
@@ -228,9 +345,14 @@ public final class TableCommitter {
    * @throws CommitBlockedException if it stays undecided, as one that creates its table can
    */
   public boolean revokeCommit(CommitIntent intent) {
-    if (intent.commit().adopted()) {
-      return true;
+    boolean isCommitted = intent.commit().adopted() || revokeProposal(intent);
+    if (!isCommitted) {
+      withdrawCommit(intent);
     }
+    return isCommitted;
+  }
+
+  private boolean revokeProposal(CommitIntent intent) {
     if (Boolean.FALSE.equals(rejectionsByCommit.get(intent.commit()))
         && findOutcome(intent, Evidence.UNSENT) != CommitOutcome.APPLIED) {
       return false;
@@ -263,21 +385,32 @@ public final class TableCommitter {
   }
 
   /** An intent can be days old, and the store that this process sees may not be the table's. */
-  private boolean hasStagedFiles(TableCommit commit) {
-    byte[] content = store.readObject(commit.recordUri());
-    if (content == null) {
-      return false;
-    }
-    ConsistencyRecord record = ConsistencyRecord.decodeRecord(commit.recordUri(), content);
+  private boolean hasStagedFiles(ConsistencyRecord record) {
     Map<String, Long> sizesByUri = new HashMap<>();
-    record.listUris().stream()
-        .map(TableCommitter::getParentUri)
-        .distinct()
+    streamDirectoryUris(record)
         .flatMap(directoryUri -> store.listObjects(directoryUri).stream())
         .forEach(object -> sizesByUri.put(object.uri(), object.size()));
     return sizesByUri.keySet().containsAll(record.metadataUris())
         && record.files().stream()
             .allMatch(file -> Objects.equals(sizesByUri.get(file.uri()), file.size()));
+  }
+
+  private boolean hasFirstDataFile(ConsistencyRecord record) {
+    return record.files().isEmpty() || store.findObject(record.files().getFirst().uri()) != null;
+  }
+
+  private static Stream<String> streamDirectoryUris(ConsistencyRecord record) {
+    return record.listUris().stream().map(TableCommitter::getParentUri).distinct();
+  }
+
+  /** A new table without data files has no other proof that the workers see this file system. */
+  private void checkProbeConfirmed(CommitRequest request) {
+    String probeUri = JobLayout.getMountProbeUri(request.target(), request.jobId());
+    Store.ObjectInfo probe =
+        probeUri.startsWith(Uris.FILE_PREFIX) ? store.findObject(probeUri) : null;
+    if (probe != null && probe.size() > 0) {
+      throw CommitBlockedException.createForMissingTable(getParentUri(probeUri));
+    }
   }
 
   /** An unmounted file system looks like an empty directory, which a write would fill. */

@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.files.Globs;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
@@ -66,8 +67,10 @@ public final class TableResolver {
   /**
    * Returns the address of a warehouse table that has the name of the new table at {@code address}
    * in another letter case, or that of one of its namespaces.
+   *
+   * @param includesPending whether a directory counts whose first commit is being published
    */
-  public @Nullable String findClashingTable(String name, String address) {
+  public @Nullable String findClashingTable(String name, String address, boolean includesPending) {
     String warehouse = Objects.requireNonNull(warehouseUri);
     if (TableDefinition.isCatalogUrl(warehouse)) {
       MetadataCatalog catalog = getCatalog(name);
@@ -81,7 +84,9 @@ public final class TableResolver {
             .toList()) {
       uris = uris.stream().flatMap(parent -> findChildren(parent, Uris.getFileName(uri))).toList();
       for (String other : uris) {
-        if (!other.equals(address) && isIcebergTable(other)) {
+        if (!other.equals(address)
+            && (isIcebergTable(other)
+                || (includesPending && RecordCopies.hasSentCommit(store, other)))) {
           return other;
         }
       }

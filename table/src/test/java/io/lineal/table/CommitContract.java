@@ -36,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The behavior of commits in every kind of catalog. */
 abstract class CommitContract {
@@ -227,9 +226,6 @@ abstract class CommitContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the preparation looks for another letter case",
-      withExceptions = AssertionError.class)
   void onlyOneOfTwoPreparedTablesInTwoLetterCasesIsPublished() {
     TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, SCHEMA, null, false);
     TableTarget other = warehouse.planWrite(APPEND);
@@ -321,6 +317,16 @@ abstract class CommitContract {
   }
 
   @Test
+  void twoFirstJobsOverwriteDifferentPartitions() {
+    TableTarget first = warehouse.planWrite(OVERWRITE_PARTITIONS, "region");
+    TableTarget second = warehouse.planWrite(OVERWRITE_PARTITIONS, "region");
+    warehouse.commitFiles(first, "a", warehouse.stageFile(first, "a", 1, "eu"));
+    warehouse.commitFiles(second, "b", warehouse.stageFile(second, "b", 2, "us"));
+
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void missingStagedFileFailsTheCommit() {
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "a", 1);
@@ -349,7 +355,7 @@ abstract class CommitContract {
             Stream.of(failedAttemptFile.uri(), lateFile.uri(), abandonedIntent.commit().recordUri())
                 .map(warehouse.store::findObject))
         .containsOnlyNulls();
-    assertThat(warehouse.store.listObjects(JobLayout.getMetadataDirectory(target, "a"))).hasSize(3);
+    assertThat(warehouse.store.listObjects(JobLayout.getMetadataDirectory(target, "a"))).hasSize(4);
     assertThat(warehouse.store.findObject(runningJobFile.uri())).isNotNull();
     assertThat(warehouse.readIds(commit.snapshotId(), null)).containsExactly(1L);
   }

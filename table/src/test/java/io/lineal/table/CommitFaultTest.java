@@ -59,7 +59,7 @@ class CommitFaultTest {
           .isEqualTo(hasConcurrentAppend ? List.of(1L, 2L, 3L) : List.of(1L, 2L));
       assertThat(reliable.store.listObjects(JobLayout.getDataDirectory(target, "job"))).hasSize(1);
       assertThat(reliable.store.listObjects(JobLayout.getMetadataDirectory(target, "job")))
-          .hasSize(3);
+          .hasSize(4);
       assertThat(reliable.store.readObject("s3://bucket/t/metadata/version-hint.text"))
           .asString()
           .isEqualTo(hasConcurrentAppend ? "3" : "2");

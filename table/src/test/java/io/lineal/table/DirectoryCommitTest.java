@@ -12,6 +12,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -20,6 +21,7 @@ import io.lineal.core.type.Field;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.table.JobCleaner.LogState;
 import io.lineal.table.files.Globs;
 import io.lineal.table.iceberg.CommitBlockedException;
 import java.io.IOException;
@@ -28,12 +30,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.iceberg.GenericStatisticsFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryCommitTest extends RestoredStateContract {
   private Path directory;
@@ -119,20 +123,200 @@ class DirectoryCommitTest extends RestoredStateContract {
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Neither the log nor the data directory shows that the job created a table",
-      withExceptions = AssertionError.class)
-  void restoredLogKeepsTheDataDirectoryOfANewTableThatWasMoved(@TempDir Path other)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredLogKeepsTheDataDirectoryOfANewTableThatWasMoved(
+      boolean reusesName, @TempDir Path other) throws IOException {
     TableTarget target = planWriteWithDataDirectory(other.resolve("data").toString());
     DataFile file = warehouse.stageFile(target, "a", 1);
     warehouse.commitFiles(target, "a", file);
     Files.move(Uris.convertToPath(target.location()), other.resolve("moved"));
+    warehouse.getCommits("a").clear();
+    if (reusesName) {
+      warehouse.commitRow(CREATE, "b", 2);
+    }
 
     new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
 
     assertThat(Uris.convertToPath(file.uri())).exists();
+    assertFailure(
+        ErrorCode.OUTCOME_UNKNOWN, "moved", () -> warehouse.prepareCommit(target, "a", file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanupDeletesFailedAttemptsOfAMovedTable(boolean isCommitted) throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = planWriteWithDataDirectory(directory.resolveSibling("bulk").toString());
+    DataFile unusedFile = warehouse.stageFile(target, "b", 9);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    if (isCommitted) {
+      warehouse.commitFiles(target, "b", file);
+    }
+    Files.move(directory.resolve("t"), directory.resolve("old"));
+
+    new JobCleaner(warehouse.store)
+        .cleanTables(
+            "b",
+            List.of(target),
+            warehouse.getCommits("b"),
+            null,
+            isCommitted ? LogState.SUCCEEDED : LogState.UNINTERRUPTED);
+
+    assertThat(Uris.convertToPath(unusedFile.uri())).doesNotExist();
+    assertThat(Files.exists(Uris.convertToPath(file.uri()))).isEqualTo(isCommitted);
+  }
+
+  @Test
+  void expiryDeletesTheRecordCopyInADataDirectory() {
+    Path dataDirectory = directory.resolveSibling("bulk");
+    TableTarget target = planWriteWithDataDirectory(dataDirectory.toString());
+    TableCommit commit = warehouse.commitFiles(target, "a", warehouse.stageFile(target, "a", 1));
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit));
+    warehouse.store.deleteObjects(List.of(commit.recordUri()));
+    assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+    warehouse.commitRow(OVERWRITE, "b", 2);
+
+    expireHistory();
+
+    assertThat(dataDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void resumedJobAdoptsAnExpiredOverwriteFromAnEarlierVersion() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(OVERWRITE);
+    TableCommit commit = warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    warehouse.commitRow(OVERWRITE, "d", 4);
+    expireHistory();
+
+    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of()).commit().snapshotId())
+        .isEqualTo(commit.snapshotId());
+    assertThat(prepareResumedCommit(target, "b").commit().snapshotId())
+        .isEqualTo(commit.snapshotId());
+    assertThat(prepareResumedCommit(target, "e").commit().adopted()).isFalse();
+  }
+
+  @Test
+  void newLeaderCreatesAnEmptyTableOnlyWhereAWorkerHasSeenItsProbe() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    CommitRequest request = new CommitRequest("a", target, List.of(), List.of(), Map.of());
+    warehouse.committer.writeMountProbe("a", target, true);
+
+    assertFailure(
+        ErrorCode.TABLE_NOT_FOUND, "mount", () -> warehouse.committer.prepareCommit(request));
+
+    warehouse.store.putObject(JobLayout.getMountProbeUri(target, "a"), List.of());
+    warehouse.committer.writeMountProbe("a", target, true);
+    assertThat(warehouse.committer.publishCommit(warehouse.committer.prepareCommit(request)))
+        .isTrue();
+  }
+
+  @Test
+  void onlyOneOfTwoConcurrentPublicationsInTwoLetterCasesApplies() {
+    TableTarget target =
+        warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
+    TableTarget other = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    CommitIntent otherIntent =
+        warehouse.prepareCommit(other, "b", warehouse.stageFile(other, "b", 2));
+    AtomicBoolean hasRaced = new AtomicBoolean();
+    TestWarehouse racingWarehouse =
+        warehouse.interceptRequests(
+            uri -> {
+              if (uri.equals(intent.key()) && !hasRaced.getAndSet(true)) {
+                assertFailure(
+                    ErrorCode.COMMIT_CONFLICT,
+                    "is creating",
+                    () -> warehouse.committer.publishCommit(otherIntent));
+              }
+            });
+
+    assertThat(racingWarehouse.committer.publishCommit(intent)).isTrue();
+
+    assertThat(hasRaced).isTrue();
+    assertThat(warehouse.committer.publishCommit(otherIntent)).isFalse();
+  }
+
+  @Test
+  void tableThatWasCreatedThroughALinkExpiresByItsRealPath() throws IOException {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolveSibling("link"), Files.createDirectory(directory));
+    new TestWarehouse(warehouse.store, link.toString()).commitRow(CREATE, "a", 1);
+    warehouse.commitRow(OVERWRITE, "b", 2);
+
+    expireHistory();
+
+    assertThat(directory.resolve("t/data/lineal-a")).doesNotExist();
+    assertThat(warehouse.readIds()).containsExactly(2L);
+  }
+
+  @Test
+  void expiryDeletesNothingInTheBackupToWhichALinkNowLeads() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path link = Files.createSymbolicLink(directory.resolveSibling("link"), directory);
+    // An earlier release kept the path that the job was given.
+    TableTarget target =
+        new TableTarget(
+            "t",
+            Uris.convertToUri(link) + "/t",
+            APPEND,
+            TestWarehouse.SCHEMA,
+            Map.of("id", 1, "region", 2),
+            List.of(),
+            null,
+            false);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    warehouse.commitFiles(target, "b", file);
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    Path backup = directory.resolveSibling("backup");
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, backup.resolve(directory.relativize(path)));
+      }
+    }
+    Files.delete(link);
+    Files.createSymbolicLink(link, backup);
+
+    expireHistory();
+
+    assertThat(Uris.convertToPath(file.uri())).exists();
+    assertThat(directory.resolve("t/data/lineal-b")).doesNotExist();
+  }
+
+  @Test
+  void expiryDeletesTheStatisticsFilesOfItsSnapshots() throws IOException {
+    for (String jobId : List.of("a", "b")) {
+      long snapshotId = warehouse.commitRow(APPEND, jobId, 1).snapshotId();
+      String uri =
+          Uris.convertToUri(Files.createFile(directory.resolve("t/metadata/" + jobId + ".stats")));
+      warehouse.changeMetadata(
+          builder ->
+              builder.setStatistics(new GenericStatisticsFile(snapshotId, uri, 0, 0, List.of())));
+    }
+
+    expireHistory();
+
+    assertThat(directory.resolve("t/metadata/a.stats")).doesNotExist();
+    assertThat(directory.resolve("t/metadata/b.stats")).exists();
+  }
+
+  @Test
+  void droppedOutputTableDoesNotEndTheCleanupOfAnother() throws IOException {
+    TableTarget dropped = warehouse.planWrite(CREATE);
+    TableTarget other =
+        warehouse.createCatalog().planWrite("u", CREATE, TestWarehouse.SCHEMA, null, false);
+    DataFile unusedFile = warehouse.stageFile(other, "a", 9);
+    warehouse.commitFiles(dropped, "a", warehouse.stageFile(dropped, "a", 1));
+    warehouse.commitFiles(other, "a", warehouse.stageFile(other, "a", 2));
+    Directories.deleteRecursively(directory.resolve("t"));
+
+    new JobCleaner(warehouse.store)
+        .cleanTables("a", List.of(dropped, other), warehouse.getCommits("a"));
+
+    assertThat(Uris.convertToPath(unusedFile.uri())).doesNotExist();
   }
 
   private TableTarget planWriteWithDataDirectory(String dataDirectory) {

@@ -153,6 +153,8 @@ class RandomGatewayTest {
 
   private void cleanJob(
       String jobId, TableTarget target, List<TableCommit> commits, TableCommit undecidedCommit) {
-    new JobCleaner(warehouse.store).cleanTables(jobId, List.of(target), commits, undecidedCommit);
+    new JobCleaner(warehouse.store)
+        .cleanTables(
+            jobId, List.of(target), commits, undecidedCommit, JobCleaner.LogState.UNINTERRUPTED);
   }
 }

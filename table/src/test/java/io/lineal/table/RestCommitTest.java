@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
@@ -16,6 +17,7 @@ import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.CommitRefusedException;
@@ -36,8 +38,10 @@ import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits through Iceberg's reference REST server, behind a proxy that injects faults. */
 class RestCommitTest extends RestoredStateContract {
@@ -217,11 +221,7 @@ class RestCommitTest extends RestoredStateContract {
     DataFile file = warehouse.stageFile(target, "a", 1);
     TableCommit commit = warehouse.commitFiles(target, "a", file);
     warehouse.store.deleteObjects(List.of(commit.recordUri()));
-    postRequest(
-        "tables/rename",
-        """
-        {"source": {"namespace": ["analytics"], "name": "t"},
-         "destination": {"namespace": ["analytics"], "name": "old"}}""");
+    renameTable();
     warehouse.commitRow(CREATE, "b", 2);
 
     assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit)))
@@ -229,21 +229,23 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoredLogKeepsATableThatItsJobCreatedBeforeARename(boolean reusesName) throws Exception {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void restoredLogKeepsATableThatItsJobCreatedBeforeARename(
+      boolean reusesName, boolean isEarlierRelease) throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);
     warehouse.commitFiles(target, "a", file);
-    // Unlike a persistent catalog, the test's server keeps its metadata files in memory.
-    TableMetadataParser.write(
-        MetadataCatalog.openForTarget(warehouse.store, target).loadMetadata(),
-        new StoreFileIO(warehouse.store)
-            .newOutputFile(target.location() + "/metadata/00000-a.metadata.json"));
-    postRequest(
-        "tables/rename",
-        """
-        {"source": {"namespace": ["analytics"], "name": "t"},
-         "destination": {"namespace": ["analytics"], "name": "old"}}""");
+    if (isEarlierRelease) {
+      new JobCleaner(warehouse.store)
+          .deleteDirectory(
+              RecordCopies.getCopyDirectory(JobLayout.getMetadataDirectory(target, "a")));
+      // Unlike a persistent catalog, the test's server keeps its metadata files in memory.
+      TableMetadataParser.write(
+          MetadataCatalog.openForTarget(warehouse.store, target).loadMetadata(),
+          new StoreFileIO(warehouse.store)
+              .newOutputFile(target.location() + "/metadata/00000-a.metadata.json"));
+    }
+    renameTable();
     warehouse.getCommits("a").clear();
     if (reusesName) {
       warehouse.commitRow(CREATE, "b", 2);
@@ -254,6 +256,83 @@ class RestCommitTest extends RestoredStateContract {
 
     assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of()))
         .isZero();
+  }
+
+  @Test
+  void loggedIntentKeepsItsRenamedTableWhoseNameHasANewOne() throws Exception {
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", file);
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    renameTable();
+    warehouse.commitRow(CREATE, "b", 2);
+
+    new TableCommitter(warehouse.store).publishCommit(intent);
+
+    assertFailure(
+        ErrorCode.OUTCOME_UNKNOWN, "renamed", () -> warehouse.prepareCommit(target, "a", file));
+    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of()))
+        .isZero();
+  }
+
+  @Test
+  void refusedCreationLeavesNoFile() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    proxy.addFaults("POST", Fault.REPLY_CATALOG_400);
+    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
+        .isInstanceOf(CommitRefusedException.class);
+
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+
+    assertThat(warehouse.store.listObjects(target.location())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A REST catalog has no request that excludes a table of another name",
+      withExceptions = AssertionError.class)
+  void delayedCreationDoesNotApplyAfterOneInAnotherLetterCase() {
+    TableTarget target =
+        warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    warehouse.writeRecordCopy(intent);
+    warehouse.commitRow(APPEND, "b", 2);
+
+    assertThat(
+            new RestCatalog(warehouse.store, intent.key())
+                .applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content())))
+        .isFalse();
+  }
+
+  @Test
+  void nextExpiryDeletesTheFilesOfOneThatLostItsReply() {
+    TableCommit expired = warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(TableTarget.WriteMode.OVERWRITE, "b", 2);
+    TestWarehouse faultyWarehouse =
+        warehouse.interceptRequests(
+            uri -> {
+              if (uri.contains("_lineal-expiry-")) {
+                proxy.addFaults("POST", Fault.LOSE_REPLY);
+              }
+            });
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE,
+        "Catalog request",
+        () -> faultyWarehouse.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1));
+    assertThat(warehouse.openMaintenance().listHistory()).hasSize(1);
+
+    expireHistory();
+
+    assertThat(warehouse.store.findObject(expired.recordUri())).isNull();
+  }
+
+  private void renameTable() throws Exception {
+    postRequest(
+        "tables/rename",
+        """
+        {"source": {"namespace": ["analytics"], "name": "t"},
+         "destination": {"namespace": ["analytics"], "name": "old"}}""");
   }
 
   private void assertBlocked(CommitIntent intent, Evidence expectedEvidence) {

@@ -3,6 +3,8 @@ package io.lineal.table;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
+import static io.lineal.table.JobCleaner.LogState.RESUMED;
+import static io.lineal.table.JobCleaner.LogState.UNINTERRUPTED;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,12 +15,17 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
+import io.lineal.table.iceberg.CommitBlockedException;
+import io.lineal.table.iceberg.MetadataCatalog;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits and cleanup, in every kind of catalog, with a job log that does not match the table. */
@@ -154,10 +161,10 @@ abstract class RestoredStateContract extends CommitContract {
     TableCommit commit = warehouse.prepareCommit(target, "b", file).commit();
     JobCleaner cleaner = new JobCleaner(warehouse.store);
 
-    assertThat(cleaner.cleanTables("b", List.of(target), List.of(), commit)).isEqualTo(1);
+    assertThat(cleaner.cleanTables("b", List.of(target), List.of(), commit, RESUMED)).isEqualTo(1);
     assertThat(warehouse.store.findObject(unusedFile.uri())).isNull();
     warehouse.commitRow(APPEND, "c", 3);
-    cleaner.cleanTables("b", List.of(target), List.of(), commit);
+    cleaner.cleanTables("b", List.of(target), List.of(), commit, RESUMED);
 
     assertThat(warehouse.store.findObject(file.uri())).isNull();
   }
@@ -259,6 +266,109 @@ abstract class RestoredStateContract extends CommitContract {
         ErrorCode.OUTCOME_UNKNOWN,
         "no longer shows",
         () -> new TableCommitter(warehouse.store).publishCommit(intent));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "OVERWRITE"})
+  void resumedJobDoesNotRepeatACommitThatHasLeftNoTrace(TableTarget.WriteMode mode)
+      throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(mode);
+    warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    expireHistory();
+    deleteOldVersions();
+
+    assertFailure(
+        ErrorCode.OUTCOME_UNKNOWN, "expired snapshot", () -> prepareResumedCommit(target, "b"));
+  }
+
+  @Test
+  void resumedJobCommitsAfterTheExpiredAppendsOfOthers() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    warehouse.commitRow(APPEND, "c", 3);
+    warehouse.commitRow(APPEND, "d", 4);
+    expireHistory();
+    deleteOldVersions();
+
+    assertThat(prepareResumedCommit(target, "b").commit().adopted()).isFalse();
+  }
+
+  /**
+   * The job is cancelled in one copy of its log, and commits in the other at each step of cleanup.
+   */
+  @Test
+  void cleanupAndTheCommitOfALiveCopyExcludeEachOther() {
+    warehouse.commitRow(CREATE, "a", 1);
+    AtomicInteger remainingCount = new AtomicInteger(-1);
+    List<Boolean> outcomes = new ArrayList<>();
+    while (remainingCount.get() < 0) {
+      String jobId = "job" + outcomes.size();
+      TableTarget target = warehouse.planWrite(APPEND);
+      DataFile file = warehouse.stageFile(target, jobId, 2);
+      CommitIntent intent = warehouse.prepareCommit(target, jobId, file);
+      remainingCount.set(outcomes.size());
+      TestWarehouse racingWarehouse =
+          warehouse.interceptRequests(
+              _ -> {
+                if (remainingCount.getAndDecrement() == 0) {
+                  try {
+                    outcomes.add(warehouse.committer.publishCommit(intent));
+                  } catch (CommitBlockedException e) {
+                    outcomes.add(!e.isUnapplied());
+                  }
+                }
+              });
+
+      new JobCleaner(racingWarehouse.store)
+          .cleanTables(jobId, List.of(target), List.of(), null, UNINTERRUPTED);
+
+      assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+    }
+    assertThat(outcomes).contains(true, false);
+  }
+
+  @Test
+  void cleanupKeepsACommitThatALiveCopyHasInFlight() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    warehouse.writeRecordCopy(intent);
+
+    new JobCleaner(warehouse.store)
+        .cleanTables("b", List.of(target), List.of(), null, UNINTERRUPTED);
+
+    assertThat(
+            MetadataCatalog.openForTarget(warehouse.store, target)
+                .applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content())))
+        .isTrue();
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void creationThatLostItsRaceLeavesNoFile() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    warehouse.commitRow(CREATE, "b", 2);
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+
+    assertThat(warehouse.store.listObjects(target.location()))
+        .noneMatch(object -> object.uri().contains("/lineal-a/"));
+  }
+
+  CommitIntent prepareResumedCommit(TableTarget target, String jobId) {
+    return warehouse.committer.prepareCommit(
+        new CommitRequest(
+            jobId,
+            target,
+            List.of(warehouse.stageFile(target, jobId, 2)),
+            List.of(),
+            Map.of(),
+            List.of(),
+            true));
   }
 
   /** Deletes every metadata file but the current one, if the catalog could read them. */

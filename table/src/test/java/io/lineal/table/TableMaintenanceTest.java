@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableMaintenanceTest {
   private static final Instant FUTURE = Instant.parse("2200-01-01T00:00:00Z");
@@ -394,10 +393,7 @@ class TableMaintenanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No Iceberg metadata names a consistency record, and its name is not hidden",
-      withExceptions = AssertionError.class)
-  void verificationAfterOrphanRemovalIsExpectedToFail() {
+  void tableVerifiesAfterOrphanRemoval() {
     warehouse.commitRow(CREATE, "a", 1);
     TableMetadata table =
         new TableResolver(warehouse.store, Map.of(), warehouse.location)
@@ -411,10 +407,7 @@ class TableMaintenanceTest {
             .filter(uri -> !reachableUris.contains(uri) && !uri.contains("/_"))
             .toList());
 
-    // An AssertionError would count as the expected failure.
-    if (!warehouse.readIds().equals(List.of(1L))) {
-      throw new IllegalStateException("The removal of orphan files changed the table's rows");
-    }
+    assertThat(warehouse.readIds()).containsExactly(1L);
     assertThat(maintenance.verifySnapshot(null).problems()).isEmpty();
   }
 }

@@ -18,6 +18,8 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.maintenance.TableMaintenance;
@@ -131,6 +133,13 @@ class TestWarehouse {
         return intent.commit();
       }
     }
+  }
+
+  /** Leaves the store as it is while the intent's request is in flight. */
+  void writeRecordCopy(CommitIntent intent) {
+    byte[] content = store.readObject(intent.commit().recordUri());
+    ConsistencyRecord record = ConsistencyRecord.decodeRecord(intent.commit().recordUri(), content);
+    RecordCopies.writeCopy(store, record.publication().copyUri(), content);
   }
 
   /** Returns the commits that the job's log would have. */

@@ -7,6 +7,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.util.List;
 
 /**
  * Checks that this worker sees the coordinator's file store. Without the mount its writes would
@@ -21,9 +22,16 @@ record MountCheck(Store store, String rootUri) {
 
   /** A table may be on another file system than the coordinator's state. */
   void checkTableMount(TableTarget target, String jobId) {
-    if (target.dataLocation().startsWith(Uris.FILE_PREFIX)
-        && store.findObject(JobLayout.getMountProbeUri(target, jobId)) == null) {
+    if (!target.dataLocation().startsWith(Uris.FILE_PREFIX)) {
+      return;
+    }
+    Store.ObjectInfo probe = store.findObject(JobLayout.getMountProbeUri(target, jobId));
+    if (probe == null) {
       throw createFailure(target.dataLocation());
+    }
+    if (probe.size() > 0) {
+      // A new leader asks for the confirmation that it has the workers' mount.
+      store.putObject(probe.uri(), List.of());
     }
   }
 

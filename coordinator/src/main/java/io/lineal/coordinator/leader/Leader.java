@@ -16,9 +16,9 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +26,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,12 +71,14 @@ public final class Leader implements AutoCloseable {
   private final AtomicLong lastRequestId = new AtomicLong();
   private final Map<Long, CompletableFuture<Command.Reply>> replies = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> jobEnds = new HashMap<>();
-  private final List<ExecutorService> executors = new ArrayList<>();
+  private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final ExecutorService loopExecutor = createExecutor("leader", 2);
-  private final ExecutorService commitExecutor = createExecutor("commit", 16);
 
-  /** An intent holds its table's metadata, so it does not wait for the preparation of others. */
-  private final ExecutorService publishExecutor = createExecutor("publish", 16);
+  /**
+   * Each catalog and bucket has its own threads, so one that hangs delays no other. An intent holds
+   * its table's metadata, so it does not wait for the preparation of others either.
+   */
+  private final Map<List<String>, ExecutorService> commitExecutors = new HashMap<>();
 
   private final ExecutorService historyExecutor = createExecutor("history", 4);
   private final ExecutorService cleanupExecutor = createExecutor("cleanup", 4);
@@ -171,6 +175,7 @@ public final class Leader implements AutoCloseable {
     admission.reserveJob(submission);
     try {
       admissionListener.run();
+      storeTasks.addSubmittedJob(submission);
       cpuMeter.startJob(submission.jobId(), startCpuNanos);
       Command.Reply reply = sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
       return Objects.requireNonNull(reply.jobId());
@@ -261,6 +266,17 @@ public final class Leader implements AutoCloseable {
     return executors.getLast();
   }
 
+  /** Called on the event thread. {@code tableUri} is a table's URL, directory or metadata file. */
+  private void executeCommitTask(String name, String tableUri, Supplier<Event> task) {
+    ExecutorService executor =
+        commitExecutors.computeIfAbsent(
+            List.of(name, Uris.getServerUri(tableUri)), _ -> createExecutor(name, 16));
+    // The end of the term may have missed a new executor.
+    if (!endCause.isDone()) {
+      executeTask(executor, () -> events.postEvent(task.get()));
+    }
+  }
+
   private void startLoop(Loop loop) {
     executeBlockingTask(loopExecutor, loop);
   }
@@ -310,17 +326,20 @@ public final class Leader implements AutoCloseable {
       case Command.Reply reply ->
           Objects.requireNonNull(replies.remove(reply.requestId())).complete(reply);
       case Command.WriteMountProbes write ->
-          executeTask(
-              commitExecutor,
-              () -> postCommitEvent(write.job(), storeTasks.writeMountProbes(write)));
+          executeCommitTask(
+              "probe",
+              Uris.FILE_PREFIX,
+              () -> recordWriteFailure(write.job(), storeTasks.writeMountProbes(write)));
       case Command.PrepareCommit prepare ->
-          executeTask(
-              commitExecutor,
-              () -> postCommitEvent(prepare.job(), storeTasks.prepareCommit(prepare)));
+          executeCommitTask(
+              "commit",
+              prepare.target().getAddress(),
+              () -> recordWriteFailure(prepare.job(), storeTasks.prepareCommit(prepare)));
       case Command.FindCommit find ->
-          executeTask(commitExecutor, () -> events.postEvent(storeTasks.findCommit(find)));
+          executeCommitTask(
+              "commit", find.target().getAddress(), () -> storeTasks.findCommit(find));
       case Command.PublishCommit publish ->
-          executeTask(publishExecutor, () -> events.postEvent(commitResolver.apply(publish)));
+          executeCommitTask("publish", publish.intent().key(), () -> commitResolver.apply(publish));
       case Command.CleanJob clean -> startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->
@@ -328,7 +347,8 @@ public final class Leader implements AutoCloseable {
     }
   }
 
-  private void postCommitEvent(JobSubmission job, Event event) {
+  /** Returns {@code event}. */
+  private Event recordWriteFailure(JobSubmission job, Event event) {
     if (event instanceof Event.PrepareFailed failure
         && failure.code() == ErrorCode.STORE_UNAVAILABLE) {
       List<String> tableUris = new ArrayList<>();
@@ -339,7 +359,7 @@ public final class Leader implements AutoCloseable {
       }
       lastWriteFailure = new WriteFailure(tableUris, System.nanoTime());
     }
-    events.postEvent(event);
+    return event;
   }
 
   private void startPass(Command.CleanJob command) {

@@ -1,12 +1,12 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.client.JobState;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageOutput;
-import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableScan;
@@ -14,6 +14,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.JobCleaner;
@@ -32,6 +33,7 @@ final class StoreTasks {
   private final JobCleaner cleaner;
   private final CoordinatorMetrics metrics;
   private final CommitTimeouts timeouts;
+  private final ObservedJobs observedJobs = new ObservedJobs();
 
   StoreTasks(LeaderContext context) {
     this(context.store(), context.metrics(), new CommitTimeouts());
@@ -44,14 +46,18 @@ final class StoreTasks {
     this.timeouts = timeouts;
   }
 
+  /** Called before the job is logged. */
+  void addSubmittedJob(JobSubmission job) {
+    observedJobs.addJob(job.jobId(), listTargets(job), false);
+  }
+
   Event writeMountProbes(Command.WriteMountProbes command) {
     String jobId = command.job().jobId();
     try {
-      for (StagePlan stage : command.job().plan().stages()) {
-        if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
-          committer.writeMountProbe(jobId, target);
-        }
-      }
+      List<TableTarget> targets = listTargets(command.job());
+      targets.forEach(
+          target -> committer.writeMountProbe(jobId, target, observedJobs.isResumed(jobId)));
+      observedJobs.addJob(jobId, targets, true);
       timeouts.removeJob(jobId);
       return new Event.MountProbesWritten(jobId, command.requestId());
     } catch (LinealException e) {
@@ -72,8 +78,10 @@ final class StoreTasks {
               command.files(),
               listScans(command.job().plan()),
               command.stageAttemptIds(),
-              command.earlierCommits());
+              command.earlierCommits(),
+              observedJobs.isResumed(jobId));
       CommitIntent intent = committer.prepareCommit(request);
+      observedJobs.addJob(jobId, List.of(command.target()), true);
       timeouts.removeJob(jobId);
       return new Event.CommitPrepared(jobId, command.requestId(), intent);
     } catch (LinealException e) {
@@ -109,12 +117,20 @@ final class StoreTasks {
   /** A blocked step counts as an outage, which the scheduler retries, until its timeout. */
   private Event describeFailure(
       String jobId, long requestId, LinealException failure, boolean isBlocked) {
-    boolean isRetried = isBlocked && !timeouts.recordFailure(jobId, failure.getCode());
+    boolean isRetried =
+        isBlocked
+            && (isMountMissing(jobId, failure)
+                || !timeouts.recordFailure(jobId, failure.getCode()));
     return new Event.PrepareFailed(
         jobId,
         requestId,
         isRetried ? ErrorCode.STORE_UNAVAILABLE : failure.getCode(),
         String.valueOf(failure.getMessage()));
+  }
+
+  /** A mount can return, unlike a dropped table, so the job waits for it as for any store. */
+  private boolean isMountMissing(String jobId, LinealException failure) {
+    return failure.getCode() == ErrorCode.TABLE_NOT_FOUND && observedJobs.isUnmounted(jobId);
   }
 
   Event publishCommit(Command.PublishCommit command) {
@@ -136,7 +152,10 @@ final class StoreTasks {
       return new Event.CommitResolved(jobId, command.requestId(), committed);
     } catch (CommitBlockedException e) {
       // A renewed token decides a commit that may have applied, so that waits as for an outage.
-      boolean isOutage = e.getCode() == ErrorCode.ACCESS_DENIED && e.getEvidence() == Evidence.NONE;
+      boolean isOutage =
+          (e.getCode() == ErrorCode.ACCESS_DENIED && e.getEvidence() == Evidence.NONE)
+              || isMountMissing(jobId, e)
+              || (command.intent().commit().createsTable() && observedJobs.isUnmounted(jobId));
       return !isOutage && timeouts.recordFailure(jobId, e.getCode())
           ? endBlockedCommit(command, e)
           : describeUnknownOutcome(command, e);
@@ -199,12 +218,29 @@ final class StoreTasks {
     if (deleteResult) {
       directoryUris.add(JobLayout.getResultDirectory(job.rootUri(), jobId));
     }
+    JobCleaner.LogState logState =
+        job.status().state() == JobState.SUCCEEDED
+            ? JobCleaner.LogState.SUCCEEDED
+            : observedJobs.isResumed(jobId)
+                ? JobCleaner.LogState.RESUMED
+                : JobCleaner.LogState.UNINTERRUPTED;
     metrics.recordDeletedObjects(
         JobCleaner.runSteps(
             List.of(
                 () ->
-                    cleaner.cleanTables(jobId, job.targets(), job.commits(), job.undecidedCommit()),
+                    cleaner.cleanTables(
+                        jobId, job.targets(), job.commits(), job.undecidedCommit(), logState),
                 () -> directoryUris.stream().mapToInt(cleaner::deleteDirectory).sum())));
+  }
+
+  private static List<TableTarget> listTargets(JobSubmission job) {
+    return job.plan().stages().stream()
+        .flatMap(
+            stage ->
+                stage.output() instanceof StageOutput.TableWrite(TableTarget target)
+                    ? Stream.of(target)
+                    : Stream.empty())
+        .toList();
   }
 
   private static List<TableScan> listScans(JobPlan plan) {

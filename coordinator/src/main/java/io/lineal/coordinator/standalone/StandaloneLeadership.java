@@ -22,7 +22,7 @@ public final class StandaloneLeadership implements Leadership {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(20);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A deleted run directory looks like an unmounted one, but never returns. */
+  /** How long a run waits for its directory if that was deleted or moved, and not unmounted. */
   private static final Duration MOUNT_TIMEOUT = Duration.ofSeconds(20);
 
   private final RunDirectory run;

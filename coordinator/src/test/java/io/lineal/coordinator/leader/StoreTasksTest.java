@@ -79,6 +79,20 @@ class StoreTasksTest {
             refusal -> assertThat(refusal.message()).contains("changed nothing", "mount"));
   }
 
+  @Test
+  void jobWaitsForAMountThatItsLeaderHasLost() throws IOException {
+    Files.createDirectory(warehouse);
+
+    assertThat(((Event.PrepareFailed) tasks.prepareCommit(preparation)).code())
+        .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    assertThat(tasks.publishCommit(publication)).isInstanceOf(Event.CommitOutcomeUnknown.class);
+
+    Files.delete(warehouse);
+    Files.move(warehouse.resolveSibling("disk"), warehouse);
+    assertThat(tasks.publishCommit(publication))
+        .isEqualTo(new Event.CommitResolved("job", 2, true));
+  }
+
   private StoreTasks createTasks(Duration blockedTimeout) {
     return new StoreTasks(store, new CoordinatorMetrics(), new CommitTimeouts(blockedTimeout));
   }

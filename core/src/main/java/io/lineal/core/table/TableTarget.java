@@ -169,6 +169,11 @@ public record TableTarget(
         warehouse);
   }
 
+  /** Returns the table's URL in its REST catalog, or else its directory. */
+  public String getAddress() {
+    return Objects.requireNonNullElse(catalogUrl, location);
+  }
+
   public boolean existedAtSubmit() {
     return base != null || baseSnapshotId != null;
   }

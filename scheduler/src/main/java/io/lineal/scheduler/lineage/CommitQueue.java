@@ -5,6 +5,7 @@ import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.state.StageState;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,7 +24,8 @@ final class CommitQueue {
   /** Returns false if another job has the table. {@code job} is then reconciled on its release. */
   boolean tryLockTable(JobRun job, StageState stage) {
     TableTarget target = Objects.requireNonNull(stage.findTarget());
-    String tableKey = Objects.requireNonNullElse(target.catalogUrl(), target.location());
+    // Two spellings of a new table's name must not be published at once.
+    String tableKey = target.getAddress().toLowerCase(Locale.ROOT);
     TableLock lock =
         locksByTable.computeIfAbsent(
             tableKey, _ -> new TableLock(tableKey, job.getId(), new LinkedHashSet<>()));

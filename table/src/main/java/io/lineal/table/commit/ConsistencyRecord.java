@@ -12,6 +12,7 @@ import io.lineal.table.iceberg.IcebergErrors;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
  * @param metadataUris the snapshot's manifest list, and those of its manifests that the job wrote
+ * @param publication null in format version 1, whose records have no copy
  */
 public record ConsistencyRecord(
     int formatVersion,
@@ -33,7 +35,17 @@ public record ConsistencyRecord(
     Map<Integer, Long> stageAttemptIds,
     List<PinnedInput> inputs,
     List<OutputFile> files,
-    List<String> metadataUris) {
+    List<String> metadataUris,
+    @Nullable Publication publication) {
+  /**
+   * Identifies the commit without the job's log.
+   *
+   * @param copyUri see {@link RecordCopies}
+   * @param warehouse in which the name of the table that the commit creates was resolved
+   */
+  public record Publication(
+      String tableUuid, long sequenceNumber, String copyUri, @Nullable String warehouse) {}
+
   /** An Iceberg snapshot, or else the plain files that the job read. */
   public record PinnedInput(
       String table, String location, @Nullable Long snapshotId, List<PinnedFile> files) {}
@@ -46,13 +58,14 @@ public record ConsistencyRecord(
   public static final String JOB_ID_PROPERTY = "lineal.job-id";
   public static final String ROW_COUNT_PROPERTY = "lineal.row-count";
   public static final String URI_PROPERTY = "lineal.record-uri";
+  public static final String COPY_URI_PROPERTY = "lineal.record-copy-uri";
   public static final String DIGEST_PROPERTY = "lineal.record-sha256";
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Pattern FILE_NAME = Pattern.compile("consistency-\\d+\\.json");
 
   static ConsistencyRecord create(
-      CommitRequest request, long snapshotId, List<String> metadataUris) {
+      CommitRequest request, long snapshotId, List<String> metadataUris, Publication publication) {
     List<OutputFile> files =
         request.files().stream()
             .map(
@@ -71,11 +84,17 @@ public record ConsistencyRecord(
         new TreeMap<>(request.stageAttemptIds()),
         request.inputs().stream().map(ConsistencyRecord::convertScan).distinct().toList(),
         files,
-        metadataUris);
+        metadataUris,
+        publication);
   }
 
   static String formatUri(String metadataDirectory, long snapshotId) {
-    return Uris.resolveUri(metadataDirectory, "consistency-" + snapshotId + ".json");
+    return Uris.resolveUri(metadataDirectory, formatFileName(snapshotId));
+  }
+
+  /** A record and its copy have the same name. */
+  public static String formatFileName(long snapshotId) {
+    return "consistency-" + snapshotId + ".json";
   }
 
   public static boolean isRecordUri(String uri) {
@@ -86,10 +105,10 @@ public record ConsistencyRecord(
     JsonNode json = IcebergErrors.translateErrors(uri, () -> Serialization.JSON.readTree(content));
     int formatVersion =
         IcebergErrors.translateErrors(uri, () -> json.required("format_version").asInt());
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
-          "%s has format version %d, but this release reads version %d"
+          "%s has format version %d, but this release reads versions 1 to %d"
               .formatted(uri, formatVersion, FORMAT_VERSION));
     }
     return IcebergErrors.translateErrors(
@@ -112,6 +131,8 @@ public record ConsistencyRecord(
         jobId,
         URI_PROPERTY,
         uri,
+        COPY_URI_PROPERTY,
+        Objects.requireNonNull(publication).copyUri(),
         DIGEST_PROPERTY,
         Digests.computeDigest(content),
         ROW_COUNT_PROPERTY,

@@ -70,7 +70,16 @@ public final class SnapshotWriter {
     Snapshot snapshot = applyUpdate(table, snapshotId);
 
     ConsistencyRecord record =
-        ConsistencyRecord.create(request, snapshotId, listOwnMetadataUris(table, snapshot));
+        ConsistencyRecord.create(
+            request,
+            snapshotId,
+            listOwnMetadataUris(table, snapshot),
+            new ConsistencyRecord.Publication(
+                table.uuid(),
+                snapshot.sequenceNumber(),
+                RecordCopies.formatCopyUri(
+                    target, request.jobId(), snapshotId, !request.files().isEmpty()),
+                base == null ? target.warehouse() : null));
     String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
     byte[] recordContent = record.encodeRecord(recordUri);
     StoreErrors.runRequest(recordUri, () -> putRecord(catalog, recordUri, recordContent));
@@ -97,7 +106,7 @@ public final class SnapshotWriter {
         target.warehouse() == null
             ? null
             : new TableResolver(store, Map.of(), target.warehouse())
-                .findClashingTable(target.name(), catalog.getAddress());
+                .findClashingTable(target.name(), catalog.getAddress(), false);
     if (other != null) {
       throw ConflictChecker.createConflictException(
           target, "the table %s has its name, or that of its namespace".formatted(other));

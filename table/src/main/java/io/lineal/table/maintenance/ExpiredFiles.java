@@ -3,12 +3,13 @@ package io.lineal.table.maintenance;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.Relocation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
@@ -23,16 +24,17 @@ final class ExpiredFiles {
    * must be loaded after the commit, which a REST catalog may have applied to a newer version.
    */
   static int deleteFiles(Store store, TableMetadata table) {
-    Map<String, List<Snapshot>> intents = ExpiryIntents.readIntents(store, table);
+    Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
     Map<Long, Snapshot> expired = new HashMap<>();
     intents.values().stream()
-        .flatMap(List::stream)
+        .flatMap(removal -> removal.snapshots().stream())
         .filter(snapshot -> table.snapshot(snapshot.snapshotId()) == null)
         .forEach(snapshot -> expired.put(snapshot.snapshotId(), snapshot));
     if (expired.isEmpty()) {
       return 0;
     }
     List<List<String>> batches = findExpiredUris(store, table, expired.values());
+    batches.addFirst(findExpiredStatistics(table, intents.values()));
     batches.forEach(store::deleteObjects);
     batches.stream()
         .flatMap(List::stream)
@@ -43,10 +45,26 @@ final class ExpiredFiles {
     intents
         .values()
         .removeIf(
-            snapshots ->
-                !snapshots.stream().map(Snapshot::snapshotId).allMatch(expired::containsKey));
+            removal ->
+                !removal.snapshots().stream()
+                    .map(Snapshot::snapshotId)
+                    .allMatch(expired::containsKey));
     store.deleteObjects(List.copyOf(intents.keySet()));
     return batches.stream().mapToInt(List::size).sum();
+  }
+
+  private static List<String> findExpiredStatistics(
+      TableMetadata table, Collection<ExpiryIntents.Removal> removals) {
+    Set<String> retainedNames =
+        ExpiryIntents.listStatisticsUris(table, table.snapshots()).stream()
+            .map(Uris::getFileName)
+            .collect(Collectors.toSet());
+    return removals.stream()
+        .flatMap(removal -> removal.statisticsUris().stream())
+        .filter(uri -> uri.startsWith(Uris.normalizeUri(table.location()) + "/"))
+        .filter(uri -> !retainedNames.contains(Uris.getFileName(uri)))
+        .distinct()
+        .toList();
   }
 
   /** Returns batches of URIs, each of which is found through later batches only. */
@@ -66,15 +84,23 @@ final class ExpiredFiles {
             .collect(Collectors.toSet());
     // A file that was imported from elsewhere, even from another Lineal table, is not this table's.
     String tablePrefix = Uris.normalizeUri(table.location()) + "/";
-    Set<String> ownUris = new HashSet<>();
-    expiredUris.stream().filter(uri -> uri.startsWith(tablePrefix)).forEach(ownUris::add);
+    Map<String, String> ownUrisByNamedUri = new HashMap<>();
+    expiredUris.stream()
+        .filter(uri -> uri.startsWith(tablePrefix))
+        .forEach(uri -> ownUrisByNamedUri.put(uri, uri));
     List<String> recordUris = new ArrayList<>();
     JobRecords.readRecords(store, table, expiredUris)
         .forEach(
             (recordUri, record) -> {
               List<String> recordedUris =
                   record.listUris().stream().filter(expiredUris::contains).toList();
-              ownUris.addAll(recordedUris);
+              // An earlier release named files by a link, which may now lead to a backup.
+              String listUri = record.metadataUris().getFirst();
+              Relocation relocation =
+                  new Relocation(
+                      listUri.substring(0, listUri.lastIndexOf("/metadata/") + 1), tablePrefix);
+              recordedUris.forEach(
+                  uri -> ownUrisByNamedUri.putIfAbsent(uri, relocation.resolveUri(uri)));
               // A record that names no expired file may belong to a commit in progress.
               if (!recordedUris.isEmpty()
                   && record.listUris().stream()
@@ -84,7 +110,10 @@ final class ExpiredFiles {
               }
             });
     List<List<String>> batches = new ArrayList<>();
-    levels.forEach(uris -> batches.add(uris.stream().filter(ownUris::contains).toList()));
+    levels.forEach(
+        uris ->
+            batches.add(
+                uris.stream().map(ownUrisByNamedUri::get).filter(Objects::nonNull).toList()));
     batches.add(1, recordUris);
     return batches;
   }

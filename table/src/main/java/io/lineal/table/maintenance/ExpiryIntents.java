@@ -10,10 +10,16 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionStatisticsFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +28,16 @@ import org.jspecify.annotations.Nullable;
  * files if it is killed. An intent proves nothing: the table decides which files are unreachable.
  */
 final class ExpiryIntents {
+  /** Snapshots that are about to expire, and the URIs of their statistics files. */
+  record Removal(List<Snapshot> snapshots, List<String> statisticsUris) {}
+
   /** {@code snapshots} are in Iceberg's JSON form. */
   private record Intent(
       int formatVersion,
       @Nullable String tableUuid,
       long lastSequenceNumber,
-      List<String> snapshots) {}
+      List<String> snapshots,
+      List<String> statisticsUris) {}
 
   private static final int FORMAT_VERSION = 1;
 
@@ -43,40 +53,54 @@ final class ExpiryIntents {
             FORMAT_VERSION,
             table.uuid(),
             table.lastSequenceNumber(),
-            snapshots.stream().map(SnapshotParser::toJson).toList());
+            snapshots.stream().map(SnapshotParser::toJson).toList(),
+            listStatisticsUris(table, snapshots));
     byte[] content =
         IcebergErrors.translateErrors(uri, () -> Serialization.JSON.writeValueAsBytes(intent));
     store.putObject(uri, List.of(ByteBuffer.wrap(content)));
   }
 
-  /** Returns the snapshots of each intent, by URI, of which {@code table} is a later version. */
-  static Map<String, List<Snapshot>> readIntents(Store store, TableMetadata table) {
-    Map<String, List<Snapshot>> snapshotsByUri = new TreeMap<>();
+  static List<String> listStatisticsUris(TableMetadata table, List<Snapshot> snapshots) {
+    Set<Long> ids = snapshots.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
+    return Stream.concat(
+            table.statisticsFiles().stream()
+                .filter(file -> ids.contains(file.snapshotId()))
+                .map(StatisticsFile::path),
+            table.partitionStatisticsFiles().stream()
+                .filter(file -> ids.contains(file.snapshotId()))
+                .map(PartitionStatisticsFile::path))
+        .map(Uris::normalizeUri)
+        .toList();
+  }
+
+  /** Returns each intent, by URI, of which {@code table} is a later version. */
+  static Map<String, Removal> readIntents(Store store, TableMetadata table) {
+    Map<String, Removal> removalsByUri = new TreeMap<>();
     for (Store.ObjectInfo object : store.listDirectory(getDirectoryUri(table)).objects()) {
       String uri = object.uri();
       byte[] content = Uris.getFileName(uri).startsWith(NAME_PREFIX) ? store.readObject(uri) : null;
       if (content != null) {
-        List<Snapshot> snapshots =
-            IcebergErrors.translateErrors(uri, () -> decodeSnapshots(content, table));
-        if (!snapshots.isEmpty()) {
-          snapshotsByUri.put(uri, snapshots);
-        }
+        IcebergErrors.translateErrors(uri, () -> decodeRemoval(content, table))
+            .ifPresent(removal -> removalsByUri.put(uri, removal));
       }
     }
-    return snapshotsByUri;
+    return removalsByUri;
   }
 
-  private static List<Snapshot> decodeSnapshots(byte[] content, TableMetadata table)
+  private static Optional<Removal> decodeRemoval(byte[] content, TableMetadata table)
       throws IOException {
     JsonNode json = Serialization.JSON.readTree(content);
     if (json.required("format_version").asInt() != FORMAT_VERSION) {
-      return List.of();
+      return Optional.empty();
     }
     Intent intent = Serialization.JSON.treeToValue(json, Intent.class);
     return Objects.equals(intent.tableUuid(), table.uuid())
             && intent.lastSequenceNumber() <= table.lastSequenceNumber()
-        ? intent.snapshots().stream().map(SnapshotParser::fromJson).toList()
-        : List.of();
+        ? Optional.of(
+            new Removal(
+                intent.snapshots().stream().map(SnapshotParser::fromJson).toList(),
+                Objects.requireNonNullElse(intent.statisticsUris(), List.of())))
+        : Optional.empty();
   }
 
   private static String getDirectoryUri(TableMetadata table) {

@@ -4,11 +4,13 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.Relocation;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
 /** Finds consistency records by the files that they name, which outlive their snapshots. */
@@ -25,16 +27,30 @@ final class JobRecords {
   /** Returns the records, by URI, of the jobs that wrote {@code fileUris}. */
   static Map<String, ConsistencyRecord> readRecords(
       Store store, TableMetadata table, Collection<String> fileUris) {
-    String metadataDirectory = Relocation.create(table).resolveDirectory(table) + "/metadata/";
+    String tablePrefix = Relocation.create(table).resolveDirectory(table) + "/";
     Map<String, ConsistencyRecord> records = new TreeMap<>();
     fileUris.stream()
         .filter(JobRecords::isJobFile)
-        .map(JobRecords::getDirectoryName)
+        .map(JobRecords::getDirectoryUri)
+        .flatMap(
+            uri -> {
+              String metadataDirectory = tablePrefix + "metadata/" + Uris.getFileName(uri);
+              return uri.startsWith(tablePrefix)
+                  ? Stream.of(metadataDirectory)
+                  : Stream.of(metadataDirectory, RecordCopies.getCopyDirectory(uri));
+            })
         .distinct()
-        .gather(
-            Gatherers.mapConcurrent(
-                CONCURRENT_JOB_COUNT, name -> readDirectory(store, metadataDirectory + name)))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_JOB_COUNT, uri -> readDirectory(store, uri)))
         .forEach(records::putAll);
+    // An external directory may be another table's, from which a file was imported.
+    records
+        .entrySet()
+        .removeIf(
+            entry -> {
+              ConsistencyRecord.Publication publication = entry.getValue().publication();
+              return !entry.getKey().startsWith(tablePrefix)
+                  && (publication == null || !publication.tableUuid().equals(table.uuid()));
+            });
     return records;
   }
 

@@ -96,6 +96,11 @@ final class SnapshotVerifier {
     }
     String uri = relocation.resolveUri(location);
     byte[] content = store.readObject(uri);
+    String copyLocation = snapshot.summary().get(ConsistencyRecord.COPY_URI_PROPERTY);
+    if (content == null && copyLocation != null) {
+      // Iceberg's orphan file removal leaves only the copy.
+      content = store.readObject(relocation.resolveUri(copyLocation));
+    }
     if (content == null
         || !Digests.computeDigest(content)
             .equals(snapshot.summary().get(ConsistencyRecord.DIGEST_PROPERTY))) {

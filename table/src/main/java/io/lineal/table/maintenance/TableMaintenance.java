@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
-import io.lineal.storage.Uris;
 import io.lineal.table.TableResolver;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.StagingOperations;
@@ -13,6 +12,7 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.TableLocations;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -148,12 +148,12 @@ public final class TableMaintenance {
   }
 
   private void checkOwnsFiles(TableMetadata table) {
-    if (!catalog.resolveWriteLocation(table).equals(Uris.normalizeUri(table.location()))
+    if (!TableLocations.isSameDirectory(catalog.resolveWriteLocation(table), table.location())
         || !table.propertyAsBoolean(
             TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
       throw IcebergErrors.createUnsupportedException(
           name,
-          "may share its files: it has gc.enabled=false, or is a copy of or link to %s"
+          "may share its files: it has gc.enabled=false, or is a copy of %s"
               .formatted(table.location()));
     }
   }
