@@ -7,6 +7,7 @@ import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
@@ -90,6 +91,38 @@ class JobLifecycleTest {
     cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DETERMINISTIC, false, SUCCEEDED",
+    "RANDOM, true, SUCCEEDED",
+    "RANDOM, false, FAILED"
+  })
+  void anAdoptedCommitSharesNoRandomStageWithAComputedOutput(
+      Determinism determinism, boolean adoptsFirst, JobState expectedState) {
+    PlanBuilder plan = new PlanBuilder(1);
+    plan.addStage(determinism);
+    plan.addStage(DETERMINISTIC, 0).writeTable("first", 0);
+    plan.addStage(DETERMINISTIC, 0).writeTable("second", 0);
+    cluster.submitJob(plan);
+    cluster.completeBatches(_ -> true);
+
+    for (boolean isAdopted : List.of(adoptsFirst, true)) {
+      Command.PrepareCommit prepare = cluster.getCommands(Command.PrepareCommit.class).getLast();
+      TableCommit commit =
+          new TableCommit(prepare.target().name(), 7, 1, "", false, "", 1, isAdopted);
+      cluster.handleEvent(
+          new Event.CommitPrepared(
+              ManualCluster.JOB_ID,
+              prepare.requestId(),
+              new CommitIntent(commit, "", new byte[0])));
+      long requestId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
+      cluster.handleEvent(new Event.CommitResolved(ManualCluster.JOB_ID, requestId, true));
+    }
+
+    assertThat(cluster.getStatus().state()).isEqualTo(expectedState);
+    assertThat(cluster.getStatus().outputs()).hasSize(2);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -46,6 +47,7 @@ public final class JobCleaner {
 
   private record Job(
       String id,
+      List<TableTarget> targets,
       List<TableCommit> commits,
       @Nullable TableCommit undecidedCommit,
       LogState logState) {}
@@ -80,7 +82,7 @@ public final class JobCleaner {
       List<TableCommit> commits,
       @Nullable TableCommit undecidedCommit,
       LogState logState) {
-    Job job = new Job(jobId, commits, undecidedCommit, logState);
+    Job job = new Job(jobId, targets, commits, undecidedCommit, logState);
     // Tables can share a data directory, and a script can write one table several times.
     Collection<List<TableTarget>> groups =
         targets.stream().collect(Collectors.groupingBy(TableTarget::dataLocation)).values();
@@ -144,14 +146,25 @@ public final class JobCleaner {
     // Listed before the tables are loaded, so a file that a restore adds meanwhile is not judged.
     Set<String> candidateUris = new HashSet<>();
     directoryUris.forEach(directoryUri -> candidateUris.addAll(listUris(directoryUri)));
-    String probeUri = JobLayout.getMountProbeUri(targets.getFirst(), job.id());
-    boolean hasProbe = candidateUris.remove(probeUri);
+    List<String> probeUris =
+        targets.stream()
+            .flatMap(
+                target ->
+                    Stream.of(
+                        JobLayout.getMountProbeUri(target, job.id()),
+                        JobLayout.getMetadataProbeUri(target, job.id())))
+            .filter(candidateUris::remove)
+            .toList();
     Set<String> lockUris = new HashSet<>();
     directoryUris.stream()
         .map(CleanupLock::getLockUri)
         .filter(candidateUris::remove)
         .forEach(lockUris::add);
     targets.forEach(target -> removeNamedUris(candidateUris, job, target));
+    List<TableTarget> owners = listSharingTargets(job, targets, candidateUris);
+    owners.stream()
+        .filter(target -> !targets.contains(target))
+        .forEach(target -> removeNamedUris(candidateUris, job, target));
     if (job.logState() != LogState.SUCCEEDED) {
       for (String directoryUri : directoryUris) {
         if (candidateUris.stream().anyMatch(uri -> uri.startsWith(directoryUri + "/"))) {
@@ -159,11 +172,9 @@ public final class JobCleaner {
           lockUris.add(CleanupLock.getLockUri(directoryUri));
         }
       }
-      targets.forEach(target -> removeNamedUris(candidateUris, job, target));
+      owners.forEach(target -> removeNamedUris(candidateUris, job, target));
     }
-    if (hasProbe) {
-      candidateUris.add(probeUri);
-    }
+    candidateUris.addAll(probeUris);
     // A withdrawal outlasts its copy, and a lock the files that it covers.
     Map<Boolean, List<String>> urisByIsLast =
         Stream.concat(candidateUris.stream(), lockUris.stream())
@@ -225,10 +236,35 @@ public final class JobCleaner {
       // The table was dropped, moved, replaced or restored, or is not mounted.
       candidateUris.clear();
     } else if (snapshots != null && isSameTable) {
-      removeReachableUris(candidateUris, JobLayout.getDataDirectory(target, job.id()), snapshots);
+      removeReachableUris(
+          candidateUris, JobLayout.getMetadataDirectory(target, job.id()), snapshots);
     } else {
       sentRecords.forEach(record -> removeRecordedUris(candidateUris, record));
     }
+  }
+
+  /** Links and mounts give one directory several paths, under which it has the same file names. */
+  private List<TableTarget> listSharingTargets(Job job, List<TableTarget> group, Set<String> uris) {
+    List<String> names =
+        uris.stream()
+            .filter(uri -> uri.startsWith(Uris.FILE_PREFIX))
+            .map(Uris::getFileName)
+            .toList();
+    return job.targets().stream()
+        .filter(
+            target ->
+                group.contains(target)
+                    || Stream.of(
+                            JobLayout.getDataDirectory(target, job.id()),
+                            JobLayout.getMetadataDirectory(target, job.id()))
+                        .filter(uri -> uri.startsWith(Uris.FILE_PREFIX))
+                        .flatMap(uri -> Stream.of(uri, RecordCopies.getCopyDirectory(uri)))
+                        .map(Uris::convertToPath)
+                        .anyMatch(
+                            directory ->
+                                names.stream()
+                                    .anyMatch(name -> Files.exists(directory.resolve(name)))))
+        .toList();
   }
 
   /** Finds the unlogged commits of earlier releases, whose records have no copy. */
@@ -271,11 +307,13 @@ public final class JobCleaner {
   }
 
   private static void removeReachableUris(
-      Set<String> candidateUris, String dataDirectory, JobSnapshots snapshots) {
+      Set<String> candidateUris, String metadataDirectory, JobSnapshots snapshots) {
     // A lost race leaves only manifests, which another snapshot can only inherit from the job's.
     List<Snapshot> examined =
         snapshots.hasExpiredSnapshot()
-                || candidateUris.stream().anyMatch(uri -> uri.startsWith(dataDirectory + "/"))
+                || candidateUris.stream()
+                    .anyMatch(
+                        uri -> uri.endsWith(".parquet") || !uri.startsWith(metadataDirectory + "/"))
             ? snapshots.listLaterSnapshots()
             : snapshots.listOwnSnapshots();
     Set<String> names = new HashSet<>(snapshots.collectReachableNames(examined));

@@ -1,13 +1,17 @@
 package io.lineal.table;
 
 import io.lineal.core.table.TableBase;
+import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.TableLocations;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +61,10 @@ final class PinnedTables {
     }
   }
 
+  private record FirstUse(MetadataCatalog catalog, TableMetadata metadata, PinnedTable table) {}
+
   private final Map<String, PinnedTable> tablesByAddress = new HashMap<>();
-  private final Map<String, PinnedTable> tablesByUuid = new HashMap<>();
+  private final List<FirstUse> firstUses = new ArrayList<>();
 
   PinnedTable pinTable(MetadataCatalog catalog) {
     return tablesByAddress.computeIfAbsent(
@@ -68,11 +74,52 @@ final class PinnedTables {
   private PinnedTable loadTable(MetadataCatalog catalog) {
     TableMetadata metadata = catalog.loadMetadata();
     // A copy of a table, or one of its metadata files, has its UUID but does not follow its writes.
-    return metadata == null
-            || metadata.uuid() == null
-            || !(TableDefinition.isCatalogUrl(catalog.getAddress())
-                || TableLocations.isSameDirectory(catalog.getAddress(), metadata.location()))
-        ? new PinnedTable(metadata)
-        : tablesByUuid.computeIfAbsent(metadata.uuid(), _ -> new PinnedTable(metadata));
+    if (metadata == null
+        || metadata.uuid() == null
+        || !(TableDefinition.isCatalogUrl(catalog.getAddress())
+            || TableLocations.isSameDirectory(catalog.getAddress(), metadata.location()))) {
+      return new PinnedTable(metadata);
+    }
+    for (FirstUse use : firstUses) {
+      if (metadata.uuid().equals(use.metadata().uuid())
+          && isAlias(use, catalog.getAddress(), metadata)) {
+        return use.table();
+      }
+    }
+    firstUses.add(new FirstUse(catalog, metadata, new PinnedTable(metadata)));
+    return firstUses.getLast().table();
+  }
+
+  /** A table that was registered from another's metadata file has its UUID, but its own commits. */
+  private static boolean isAlias(FirstUse first, String address, TableMetadata metadata) {
+    List<String> identifiers =
+        Stream.of(first.catalog().getAddress(), address)
+            .filter(TableDefinition::isCatalogUrl)
+            .map(url -> url.substring(url.indexOf("/namespaces/")))
+            .toList();
+    if (identifiers.isEmpty()) {
+      return true;
+    }
+    if (!identifiers.getFirst().equalsIgnoreCase(identifiers.getLast())) {
+      return false;
+    }
+    if (hasVersion(first.metadata(), metadata)) {
+      return hasVersion(metadata, first.metadata());
+    }
+    // The table may have had a commit between the two loads.
+    TableMetadata current = first.catalog().loadMetadata();
+    return current != null && hasVersion(current, metadata);
+  }
+
+  /** Returns whether {@code version} is the current version of {@code table} or an earlier one. */
+  private static boolean hasVersion(TableMetadata table, TableMetadata version) {
+    String name = Uris.getFileName(String.valueOf(version.metadataFileLocation()));
+    return (name.equals(Uris.getFileName(String.valueOf(table.metadataFileLocation())))
+            && table.lastUpdatedMillis() == version.lastUpdatedMillis())
+        || table.previousFiles().stream()
+            .anyMatch(
+                entry ->
+                    name.equals(Uris.getFileName(entry.file()))
+                        && entry.timestampMillis() == version.lastUpdatedMillis());
   }
 }

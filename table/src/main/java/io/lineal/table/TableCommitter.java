@@ -115,6 +115,11 @@ public final class TableCommitter {
     if (target.catalogUrl() == null && target.existedAtSubmit()) {
       checkDirectoryExists(target.location() + "/metadata");
     }
+    // Once the job has files, an earlier leader has written this probe, maybe on another disk.
+    if (needsMetadataProbe(target)
+        && (!isResumed || store.listObjects(JobLayout.getDataDirectory(target, jobId)).isEmpty())) {
+      store.putObject(JobLayout.getMetadataProbeUri(target, jobId), List.of());
+    }
     String probeUri = JobLayout.getMountProbeUri(target, jobId);
     if (probeUri.startsWith(Uris.FILE_PREFIX) && store.findObject(probeUri) == null) {
       // Without the mount, workers would see an earlier leader's probe. They empty what they see.
@@ -147,6 +152,9 @@ public final class TableCommitter {
     // Otherwise reading the current manifests shows that the table is mounted.
     if (!request.files().isEmpty() || base == null || base.currentSnapshot() == null) {
       checkDirectoryExists(JobLayout.getDataDirectory(target, request.jobId()));
+    }
+    if (base == null && needsMetadataProbe(target) && !hasOtherEntries(request)) {
+      checkDirectoryExists(JobLayout.getMetadataDirectory(target, request.jobId()));
     }
     if (base == null && request.files().isEmpty()) {
       checkProbeConfirmed(request);
@@ -401,6 +409,22 @@ public final class TableCommitter {
 
   private static Stream<String> streamDirectoryUris(ConsistencyRecord record) {
     return record.listUris().stream().map(TableCommitter::getParentUri).distinct();
+  }
+
+  /** Nothing else shows the mount of a new table whose data files are elsewhere. */
+  private static boolean needsMetadataProbe(TableTarget target) {
+    return !target.existedAtSubmit()
+        && target.location().startsWith(Uris.FILE_PREFIX)
+        && RecordCopies.hasExternalData(target);
+  }
+
+  /** The job of an earlier release has no metadata probe, but a mount point would be empty. */
+  private boolean hasOtherEntries(CommitRequest request) {
+    return request.isResumed()
+        && !store
+            .listDirectory(getParentUri(request.target().location()))
+            .directoryUris()
+            .isEmpty();
   }
 
   /** A new table without data files has no other proof that the workers see this file system. */

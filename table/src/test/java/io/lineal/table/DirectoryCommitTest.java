@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.CommitIntent;
@@ -18,13 +19,16 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.table.JobCleaner.LogState;
 import io.lineal.table.files.Globs;
 import io.lineal.table.iceberg.CommitBlockedException;
+import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -319,10 +323,92 @@ class DirectoryCommitTest extends RestoredStateContract {
     assertThat(Uris.convertToPath(unusedFile.uri())).doesNotExist();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanupKeepsTablesThatShareADataDirectoryUnderTwoPaths(boolean isLogged) throws IOException {
+    Path dataDirectory = Files.createDirectory(directory.resolveSibling("bulk"));
+    Path link = Files.createSymbolicLink(directory.resolveSibling("link"), dataDirectory);
+    List<TableTarget> targets =
+        List.of(
+            planWriteWithDataDirectory("t", dataDirectory.toString()),
+            planWriteWithDataDirectory("u", link.toString()));
+    DataFile unusedFile = warehouse.stageFile(targets.getFirst(), "a", 9);
+    for (TableTarget target : targets) {
+      warehouse.commitFiles(target, "a", warehouse.stageFile(target, "a", 1));
+    }
+
+    new JobCleaner(warehouse.store)
+        .cleanTables("a", targets, isLogged ? warehouse.getCommits("a") : List.of());
+
+    for (String name : List.of("t", "u")) {
+      assertThat(
+              new TableMaintenance(warehouse.store, name, Map.of(), warehouse.location)
+                  .verifySnapshot(null)
+                  .problems())
+          .isEmpty();
+    }
+    assertThat(Uris.convertToPath(unusedFile.uri())).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newTableWithADataDirectoryIsNotWrittenBelowAnEmptyMountPoint(boolean isResumed)
+      throws IOException {
+    TableTarget target = planWriteWithDataDirectory(directory.resolveSibling("bulk").toString());
+    CommitRequest request =
+        new CommitRequest(
+            "a",
+            target,
+            List.of(warehouse.stageFile(target, "a", 1)),
+            List.of(),
+            Map.of(),
+            List.of(),
+            isResumed);
+    Files.move(directory, directory.resolveSibling("disk"));
+    Files.createDirectory(directory);
+    if (isResumed) {
+      warehouse.committer.writeMountProbe("a", target, true);
+    }
+
+    assertFailure(
+        ErrorCode.TABLE_NOT_FOUND, "mount", () -> warehouse.committer.prepareCommit(request));
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void repeatedPublicationSyncsTheVersionThatItFinds() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    CommitIntent intent = warehouse.prepareCommit(target, "a");
+    Store unsyncedStore =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  Object result = method.invoke(warehouse.store, arguments);
+                  if (method.getName().equals("putIfAbsent") && arguments[0].equals(intent.key())) {
+                    throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Injected sync error");
+                  }
+                  return result;
+                });
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertFailure(
+          ErrorCode.STORE_UNAVAILABLE,
+          "sync",
+          () -> new TableCommitter(unsyncedStore).publishCommit(intent));
+    }
+  }
+
   private TableTarget planWriteWithDataDirectory(String dataDirectory) {
-    String definition = Globs.escapeText(warehouse.location) + "/t?data_directory=" + dataDirectory;
-    return new WarehouseCatalog(warehouse.store, Map.of("t", definition), null, Settings.DEFAULT)
-        .planWrite("t", APPEND, TestWarehouse.SCHEMA, null, false);
+    return planWriteWithDataDirectory("t", dataDirectory);
+  }
+
+  private TableTarget planWriteWithDataDirectory(String name, String dataDirectory) {
+    String definition =
+        Globs.escapeText(warehouse.location) + "/" + name + "?data_directory=" + dataDirectory;
+    return new WarehouseCatalog(warehouse.store, Map.of(name, definition), null, Settings.DEFAULT)
+        .planWrite(name, APPEND, TestWarehouse.SCHEMA, null, false);
   }
 
   @ParameterizedTest

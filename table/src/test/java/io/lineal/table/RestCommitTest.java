@@ -28,6 +28,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
@@ -35,6 +36,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -325,6 +327,45 @@ class RestCommitTest extends RestoredStateContract {
     expireHistory();
 
     assertThat(warehouse.store.findObject(expired.recordUri())).isNull();
+  }
+
+  @Test
+  void registeredTableIsNotItsOriginal() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableMetadata original =
+        MetadataCatalog.openForTarget(warehouse.store, warehouse.planWrite(APPEND)).loadMetadata();
+    postRequest(
+        "namespaces/analytics/register",
+        "{\"name\": \"backup\", \"metadata-location\": \"%s\"}"
+            .formatted(original.metadataFileLocation()));
+    warehouse.commitRow(APPEND, "b", 2);
+    WarehouseCatalog catalog = warehouse.createCatalog();
+
+    assertThat(catalog.findTable("t", null).estimateRowCount()).isEqualTo(2);
+    assertThat(catalog.findTable("backup", null).estimateRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void metadataFileOfARejectedCreationKeepsNoFile() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", file);
+    // A persistent catalog writes this file before it decides.
+    TableMetadata.Builder rejected = TableMetadata.buildFromEmpty(2);
+    UpdateTableRequestParser.fromJson(new String(intent.content(), StandardCharsets.UTF_8))
+        .updates()
+        .forEach(update -> update.applyTo(rejected));
+    TableMetadataParser.write(
+        rejected.build(),
+        new StoreFileIO(warehouse.store)
+            .newOutputFile(target.location() + "/metadata/00000-a.metadata.json"));
+    warehouse.commitRow(CREATE, "b", 2);
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+
+    new JobCleaner(warehouse.store)
+        .cleanTables("a", List.of(target), List.of(), null, JobCleaner.LogState.UNINTERRUPTED);
+
+    assertThat(warehouse.store.findObject(file.uri())).isNull();
   }
 
   private void renameTable() throws Exception {

@@ -94,6 +94,9 @@ class TestWarehouse {
 
   /** Stages a file with one row, whose first column is {@code id}. */
   DataFile stageFile(TableTarget target, String jobId, long id, String... partitionValues) {
+    if (RecordCopies.hasExternalData(target)) {
+      committer.writeMountProbe(jobId, target);
+    }
     String uri =
         JobLayout.getDataDirectory(target, jobId)
             + "/"

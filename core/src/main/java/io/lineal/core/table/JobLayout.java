@@ -33,6 +33,11 @@ public final class JobLayout {
     return getDataDirectory(target, jobId) + "/_mount-probe";
   }
 
+  /** Returns the probe of a new table whose data files are elsewhere. Cleanup deletes it. */
+  public static String getMetadataProbeUri(TableTarget target, String jobId) {
+    return getMetadataDirectory(target, jobId) + "/_mount-probe";
+  }
+
   /** Returns the directory of the job's manifests, manifest lists and consistency records. */
   public static String getMetadataDirectory(TableTarget target, String jobId) {
     return target.location() + "/metadata/" + JOB_DIRECTORY_PREFIX + checkJobId(jobId);

@@ -20,6 +20,7 @@ import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.StageState;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -98,10 +99,37 @@ public final class Commits {
           new Command.WriteMountProbes(job.state.getSubmission(), job.getCommitRequestId()));
     } else if (staged && verifyConsistency(job)) {
       if (nextTable == null) {
-        lifecycle.completeJob(job);
+        completeJob(job);
       } else if (queue.tryLockTable(job, nextTable)) {
         prepareCommit(job, nextTable);
       }
+    }
+  }
+
+  /** An adopted commit comes from other attempts than the outputs that this log has computed. */
+  private void completeJob(JobRun job) {
+    BitSet adoptedLineage = new BitSet();
+    BitSet computedLineage = new BitSet();
+    for (StageState stage : job.state.getStages()) {
+      if (!stage.isShuffle()) {
+        TableCommit commit = stage.findCommit();
+        (commit != null && commit.adopted() ? adoptedLineage : computedLineage)
+            .or(job.state.getGraph().getAncestors(stage.getId()));
+      }
+    }
+    List<Integer> mixedStageIds =
+        adoptedLineage.stream()
+            .filter(id -> computedLineage.get(id) && !job.state.getStage(id).isDeterministic())
+            .boxed()
+            .toList();
+    if (mixedStageIds.isEmpty()) {
+      lifecycle.completeJob(job);
+    } else {
+      lifecycle.failJob(
+          job,
+          ErrorCode.CONSUMER_ALREADY_COMMITTED,
+          "The job log was restored or copied after the job had published a table, so its outputs may derive from different attempts of the nondeterministic stages %s. Check its tables before you run it again."
+              .formatted(mixedStageIds));
     }
   }
 

@@ -103,7 +103,8 @@ public final class RecordCopies {
         : Stream.of(metadataDirectory);
   }
 
-  private static boolean hasExternalData(TableTarget target) {
+  /** Returns whether the data files are outside the table's directory. */
+  public static boolean hasExternalData(TableTarget target) {
     return !Uris.resolveUri(target.dataLocation(), "").startsWith(target.location() + "/");
   }
 }

@@ -99,6 +99,10 @@ public final class DirectoryCatalog implements MetadataCatalog {
     if (outcome == CommitOutcome.PENDING) {
       evidence = Evidence.NONE;
       outcome = createVersion(proposal);
+    } else if (outcome == CommitOutcome.APPLIED
+        && Arrays.equals(store.readObject(proposal.key()), proposal.content())) {
+      // The call that created the file may have failed to sync it.
+      ConditionalWrites.claimKey(store, proposal.key(), proposal.content());
     }
     if (outcome == CommitOutcome.UNDECIDED
         && proposal.key().equals(findCurrentUri())
