@@ -13,8 +13,8 @@ the base version, with the same UUID and snapshots. With missing files the inten
 A missing table or job directory blocks the mount probe, preparation and publication, which are repeated for 20 s.
 
 **Cost.** A commit makes one more read and two more listings of the job's files, and in a directory two more reads of its key,
-one of its base and two listings of the versions. A mount that is absent for over 20 s during a commit fails the job; a
-standby that never had it would otherwise hold the job for the whole progress timeout.
+one of its base and two listings of the versions. A standby that never had the mount fails the job after 20 s;
+a leader that [has lost it](bug-lost-mount-ended-job.md) waits.
 
 **Tests.** `DirectoryCommitTest` (`nothingIsWrittenBelowAnEmptyMountPoint`, `intentIsNotPublishedOnARestoredTable`),
 `RestoredStateContract.intentIsNotPublishedWithoutItsFiles`, `StoreTasksTest`.

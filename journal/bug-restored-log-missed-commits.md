@@ -19,15 +19,7 @@ Searching once at takeover misses a commit that the original of a copied log mak
 or the table cannot and the job has prepared a commit, the job ends with `OUTCOME_UNKNOWN` after 20 s (60 s if access is denied).
 A new REST table keeps unused files if a dropped table with expired snapshots has left metadata at its location. No format changes.
 
-**Not covered.** A catalog that stores no metadata files below the table's location, and a new table with its own
-`data_directory` whose directory was moved before the restore.
-
 **Tests.** `RestCommitTest.restoredLogKeepsATableThatItsJobCreatedBeforeARename`, `JobLifecycleTest.aStoppedJobOfARestoredLog*`,
 `RestoredStateContract` (`expiredSecondCommitIsMadeOnlyOnce`, `searchFindsOnlyACommitThatTheLogLacks`, `expiryDuringTheSearch*`).
 
-## Still open
-
-A restored log whose job created a table finds no evidence if that table was moved and its data is in a `data_directory`, or if it was renamed in a
-REST catalog that keeps its metadata files elsewhere. Cleanup then takes the job for one that never committed.
-`DirectoryCommitTest.restoredLogKeepsTheDataDirectoryOfANewTableThatWasMoved` shows the first case as an expected failure.
-Not tried yet: a permanent marker in the job's data directory, written before a commit that creates its table.
+The cases that this left are in [a later fix](bug-sent-commit-left-no-evidence.md).

@@ -8,4 +8,4 @@ cannot tell a deleted directory from an unmounted one, and reported both as tran
 For a standalone run, that error becomes permanent after 20 s, the time that a commit waits for a missing table. The run exits with
 code 4 and names the directory. A shorter timeout for all log errors was rejected, because runs would no longer survive an S3 outage.
 
-Cost: a standalone run does not survive an unmount of more than 20 s. Test: `MountedStoreTest.outageIsPermanentAfterTheTimeout`.
+Cost: a standalone run does not survive a move of its warehouse for more than 20 s. [An unmount](bug-lost-mount-ended-job.md) stays transient. Test: `MountedStoreTest.outageIsPermanentAfterTheTimeout`.

@@ -6,6 +6,7 @@ Scripts: `tables-2-letter-case-creates-second-table`, `specs-5-rest-table-name-c
 - **Cause.** The REST URL had the name as typed, and directories were matched one level at a time, among existing ones only.
 - **Fix.** After a 404, `RestNames` lists the namespaces and tables. Directories are matched by the whole path, including those that the job will create. The commit of a new table resolves its name again.
 - **Rejected.** Creating every table in lower case would move the directories that existing programs read.
-- **Remaining.** Two spellings are two keys, so two first commits that both prepare before either publishes still make two tables. Excluding that needs a shared key for the folded name, which a REST catalog lacks.
+- **Concurrent creations.** A publication writes [the copy of its record](bug-sent-commit-left-no-evidence.md), and then looks for a table or a copy under another spelling, so one of two sees the other. It withdraws and tries again. One leader also queues both spellings together.
+- **Open.** In a REST catalog, two processes whose requests overlap still make two tables (`RestCommitTest.delayedCreationDoesNotApplyAfterOneInAnotherLetterCase`). No requirement covers another name. The copies do not help: the catalog chooses the location, and a dropped table's copy looks like one in flight.
 - **Cost.** One more catalog request per table, and a listing if it is missing. A token that cannot list gets exact names.
-- **Test.** `TableLocationTest`, `CommitContract.nameInAnotherLetterCaseIsTheSameTable`.
+- **Test.** `TableLocationTest`, `CommitContract` and `DirectoryCommitTest` (`*LetterCase*`).

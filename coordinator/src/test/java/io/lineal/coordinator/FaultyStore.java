@@ -18,6 +18,7 @@ final class FaultyStore {
 
   private final Store delegate;
   private final AtomicInteger writesUntilCrash = new AtomicInteger(Integer.MAX_VALUE);
+  private final AtomicInteger blockedWriteCount = new AtomicInteger();
   private final CountDownLatch blocked = new CountDownLatch(1);
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
   private volatile Predicate<String> blockedUris = _ -> false;
@@ -39,6 +40,7 @@ final class FaultyStore {
               boolean write = WRITE_METHODS.contains(method.getName());
               boolean interrupted = false;
               if (write && blockedUris.test(arguments[0].toString())) {
+                blockedWriteCount.incrementAndGet();
                 blocked.countDown();
                 released.join();
                 interrupted = Thread.interrupted();
@@ -99,6 +101,10 @@ final class FaultyStore {
 
   void awaitBlockedWrite() throws InterruptedException {
     blocked.await();
+  }
+
+  int getBlockedWriteCount() {
+    return blockedWriteCount.get();
   }
 
   void releaseWrites() {

@@ -103,8 +103,8 @@ class JobLifecycleTest {
       Determinism determinism, boolean adoptsFirst, JobState expectedState) {
     PlanBuilder plan = new PlanBuilder(1);
     plan.addStage(determinism);
-    plan.addStage(DETERMINISTIC, 0).writeTable("first", 0);
-    plan.addStage(DETERMINISTIC, 0).writeTable("second", 0);
+    plan.addStage(DETERMINISTIC, 1).writeTable("first", 0);
+    plan.addStage(DETERMINISTIC, 1).writeTable("second", 0);
     cluster.submitJob(plan);
     cluster.completeBatches(_ -> true);
 

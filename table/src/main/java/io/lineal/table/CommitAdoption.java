@@ -128,6 +128,7 @@ final class CommitAdoption {
     }
     boolean hasSentCommit =
         RecordCopies.readSentRecords(store, request.jobId(), target).stream()
+            .filter(record -> RecordCopies.mayHaveMoved(store, target, record))
             .map(ConsistencyRecord::publication)
             .filter(Objects::nonNull)
             .anyMatch(

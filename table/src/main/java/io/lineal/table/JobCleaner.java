@@ -213,7 +213,14 @@ public final class JobCleaner {
     // Once its sequence number is taken, a sent commit is in the table or never will be.
     for (ConsistencyRecord record : sentRecords) {
       ConsistencyRecord.Publication sent = Objects.requireNonNull(record.publication());
-      if (snapshots == null || !snapshots.hasReached(sent.tableUuid(), sent.sequenceNumber())) {
+      boolean hasLostCreation =
+          table != null
+              && !target.existedAtSubmit()
+              && !sent.tableUuid().equals(table.uuid())
+              && !RecordCopies.mayHaveMoved(store, target, record);
+      if (!hasLostCreation
+          && (snapshots == null
+              || !snapshots.hasReached(sent.tableUuid(), sent.sequenceNumber()))) {
         removeRecordedUris(candidateUris, record);
       }
     }

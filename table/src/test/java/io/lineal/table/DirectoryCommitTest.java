@@ -376,6 +376,21 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  void restoredJobCreatesATableWhoseBackupHasOnlyItsFiles() throws IOException {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile lostFile = warehouse.stageFile(target, "a", 1);
+    warehouse.commitFiles(target, "a", lostFile);
+    Files.delete(getVersionPath(1));
+
+    CommitIntent intent = prepareResumedCommit(target, "a");
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(intent.commit()));
+
+    assertThat(warehouse.readIds()).containsExactly(2L);
+    assertThat(warehouse.store.findObject(lostFile.uri())).isNull();
+  }
+
+  @Test
   void repeatedPublicationSyncsTheVersionThatItFinds() {
     TableTarget target = warehouse.planWrite(CREATE);
     CommitIntent intent = warehouse.prepareCommit(target, "a");

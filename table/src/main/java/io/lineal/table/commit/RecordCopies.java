@@ -79,6 +79,17 @@ public final class RecordCopies {
     return records;
   }
 
+  /**
+   * Returns whether the table of a sent commit may have another name now. A table directory takes
+   * the record along, so one that still has it shows what became of the commit.
+   */
+  public static boolean mayHaveMoved(Store store, TableTarget target, ConsistencyRecord record) {
+    String metadataDirectory = JobLayout.getMetadataDirectory(target, record.jobId());
+    return target.catalogUrl() != null
+        || store.findObject(ConsistencyRecord.formatUri(metadataDirectory, record.snapshotId()))
+            == null;
+  }
+
   /** Returns whether any job may have sent a commit to the table directory at {@code location}. */
   public static boolean hasSentCommit(Store store, String location) {
     return store.listDirectory(location + "/metadata").directoryUris().stream()
