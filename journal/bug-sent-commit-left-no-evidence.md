@@ -23,5 +23,5 @@ A resumed job ends with `OUTCOME_UNKNOWN` if it cannot rule out its own commit: 
 or after a takeover during a REST creation that lost its race.
 
 **Remaining.** Unused files stay if the record is gone with its table, or if a resumed job fails and its table is gone, because a restore in progress looks the same.
-Records of earlier releases have no copy. A restored log that holds the intent to create a REST table sends it again if the table was renamed and the name is free.
+Cleanup goes on if it cannot write its lock, because it must free a full quota. Records of earlier releases have no copy. A restored log that holds the intent to create a REST table sends it again if the table was renamed and the name is free.
 A job of a restored log creates its table again if that was moved with all its files.

@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 
@@ -10,6 +9,8 @@ import io.lineal.storage.Store;
  * and then looks for the lock, so at least one of the two sees the other.
  */
 final class CleanupLock {
+  private static final System.Logger LOGGER = System.getLogger(CleanupLock.class.getName());
+
   private CleanupLock() {}
 
   static String getLockUri(String jobDirectory) {
@@ -20,10 +21,8 @@ final class CleanupLock {
     try {
       store.putIfAbsent(getLockUri(jobDirectory), new byte[0]);
     } catch (LinealException e) {
-      // Only cleanup can free a full store, which also refuses the copy of a record.
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-        throw e;
-      }
+      // A full quota looks like an outage, and only cleanup can free it.
+      LOGGER.log(System.Logger.Level.WARNING, "Cleaning without a lock: " + e.getMessage());
     }
   }
 
