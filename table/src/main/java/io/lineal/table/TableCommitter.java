@@ -267,25 +267,33 @@ public final class TableCommitter {
 
   private boolean sendUnlessBlocked(
       CommitIntent intent, ConsistencyRecord record, boolean isLocked, boolean isNewCopy) {
-    String otherTable = findClashingTable(intent, record, true);
-    if ((otherTable == null && !isLocked)
-        || findOutcome(intent, Evidence.NONE) != CommitOutcome.PENDING) {
-      return sendCommit(intent, null);
+    LinealException obstacle = null;
+    try {
+      String otherTable = findClashingTable(intent, record, true);
+      if ((otherTable != null || isLocked)
+          && findOutcome(intent, Evidence.NONE) == CommitOutcome.PENDING) {
+        boolean isUnsent = isNewCopy || rejectionsByCommit.containsKey(intent.commit());
+        if (isUnsent && findClashingTable(intent, record, false) != null) {
+          // The next preparation names the other table.
+          return false;
+        }
+        String cause =
+            isLocked
+                ? "the job has ended in another copy of its log, whose cleanup is deleting its files"
+                : "another job is creating the table %s, which has its name or that of its namespace"
+                    .formatted(otherTable);
+        obstacle =
+            new LinealException(
+                ErrorCode.COMMIT_CONFLICT,
+                "Cannot commit to table %s: %s".formatted(intent.commit().tableName(), cause));
+      }
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      obstacle = e;
     }
-    if (isLocked) {
-      return sendCommit(
-          intent,
-          "the job has ended in another copy of its log, whose cleanup is deleting its files");
-    }
-    boolean isUnsent = isNewCopy || rejectionsByCommit.containsKey(intent.commit());
-    if (isUnsent && findClashingTable(intent, record, false) != null) {
-      // The next preparation names the other table.
-      return false;
-    }
-    return sendCommit(
-        intent,
-        "another job is creating the table %s, which has its name or that of its namespace"
-            .formatted(otherTable));
+    return sendCommit(intent, obstacle);
   }
 
   /** Of two jobs that have each written the copy of their record, at least one finds the other. */
@@ -320,14 +328,12 @@ public final class TableCommitter {
     }
   }
 
-  private boolean sendCommit(CommitIntent intent, @Nullable String obstacle) {
+  /** An {@code obstacle} blocks this copy of the request, and is judged with the earlier ones. */
+  private boolean sendCommit(CommitIntent intent, @Nullable LinealException obstacle) {
     Boolean wasRejected = rejectionsByCommit.remove(intent.commit());
     try {
       if (obstacle != null) {
-        throw new CommitBlockedException(
-            ErrorCode.COMMIT_CONFLICT,
-            "Cannot commit to table %s: %s".formatted(intent.commit().tableName(), obstacle),
-            Evidence.UNSENT);
+        throw new CommitBlockedException(obstacle, Evidence.UNSENT);
       }
       return openCatalog(intent).applyProposal(getProposal(intent));
     } catch (CommitRefusedException e) {

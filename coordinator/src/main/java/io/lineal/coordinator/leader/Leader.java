@@ -19,6 +19,7 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
