@@ -6,7 +6,7 @@ Known bugs K46, K47 and K50, found by a model that read the tests.
 | --- | --- |
 | Any failure beside a NULL | [Fixed](bug-unneeded-value-fails-query.md); the rule names only an argument of `split_part`, `right`, `regexp_extract` and `concat` of arrays |
 | Any failed cast in a `try_` function | Fixed, and the rule is deleted |
-| Any NULL of four `try_` functions where Spark fails | Only a malformed string literal beside a column, in three of them, and overflows in `try_make_timestamp` |
+| Any NULL of four `try_` functions where Spark fails | Only a malformed constant string beside a column, in three of them, and overflows in `try_make_timestamp` |
 | Any `percentile_approx` result with 16 digits | Each value must equal Spark's as a double |
 | 15% of the clause queries, which Spark cannot resolve | Must equal Spark's rows for the same query in layers (`ClauseQuery`). This found [one wrong result](bug-window-argument-misses-group-key.md) |
 | No rule covered an overflow of Spark's partial `sum` (seed range 81000) | No rule either: the rows must equal the exact sums of the terms that Spark lists |

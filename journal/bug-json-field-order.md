@@ -25,3 +25,6 @@ A model that tested the check of set operations showed that one further column w
 A model that tested scripts then showed that `* EXCEPT`, `USING` or a table with another key disabled it too (`scripts-3-json-union-variants-swap-values`),
 because the operands had to contain two tables' whole schemas. It now looks for any two names that the operands and two tables have in opposite orders.
 Two operands that both list their columns are never refused for these. Test: `FileInputTest.unionRefusesJsonKeysInAnotherOrderBesideAddedOrOmittedColumns`.
+
+The same model showed that comparisons, casts and an `INSERT` with one renamed field matched such structs by position (`scripts-10-json-structs-compare-by-key-order`).
+They are refused too, unless the script builds the struct. Test: `FileInputTest.comparisonsAndCastsRefuseJsonKeysInAnotherOrder`.

@@ -8,6 +8,7 @@ import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.CallSite;
@@ -45,7 +46,9 @@ public final class RegexFunctions {
                 ? Utf8.countCharacters(text.bytes, text.start, matcher.getStart(0)) + 1
                 : 0);
     family
-        .define("regexp_extract(STRING, STRING, INT?) -> STRING", FAILS_ON_PATTERN)
+        .define(
+            "regexp_extract(STRING, STRING, INT?) -> STRING",
+            FAILS_ON_PATTERN.with(Trait.PROPAGATES_NULL))
         .implementNode(RegexFunctions::createExtraction);
     family
         .define("regexp_extract_all(STRING, STRING, INT?) -> ARRAY<STRING>", FALLIBLE)

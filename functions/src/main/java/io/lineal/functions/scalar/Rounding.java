@@ -11,6 +11,7 @@ import io.lineal.core.type.PowersOfTen;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.catalog.Literals;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernel;
@@ -43,7 +44,7 @@ final class Rounding {
 
   private static void defineRound(FunctionFamily family, String name, RoundingMode mode) {
     family
-        .define(name + "(DECIMAL, INT?) -> DECIMAL", FALLIBLE)
+        .define(name + "(DECIMAL, INT?) -> DECIMAL", FALLIBLE.with(Trait.EVALUATES_ALL_ARGUMENTS))
         .deriveResult(Rounding::getRoundedType)
         .implementPerCall(
             site ->
@@ -51,7 +52,7 @@ final class Rounding {
                     ? DecimalArithmetic.createRescale(site)
                     : createDecimalKernel(mode));
     family
-        .define(name + "(NUMERIC, INT?) -> NUMERIC", FALLIBLE)
+        .define(name + "(NUMERIC, INT?) -> NUMERIC", FALLIBLE.with(Trait.EVALUATES_ALL_ARGUMENTS))
         .implementPerCall(
             site ->
                 site.resultType().isIntegral()
@@ -86,7 +87,7 @@ final class Rounding {
                 arguments -> tryRoundToLongs(arguments, mode),
                 Kernels.computeLong(row -> roundToLong(row.getDouble(0), mode))));
     family
-        .define(name + "(DECIMAL, INT) -> DECIMAL", FALLIBLE)
+        .define(name + "(DECIMAL, INT) -> DECIMAL", FALLIBLE.with(Trait.EVALUATES_ALL_ARGUMENTS))
         .resolveWith(Rounding::bindScaled)
         .implementKernel(createDecimalKernel(mode));
   }

@@ -98,6 +98,10 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
   }
 
   Expression createCall(SqlNode node, String function, List<Expression> arguments) {
+    if (arguments.stream().anyMatch(argument -> !argument.type().children().isEmpty())) {
+      new JsonFieldOrder(context.namespace().getPinnedTables(), node)
+          .checkCall(function, arguments);
+    }
     return SqlErrors.callAt(
         node,
         () ->
@@ -162,6 +166,10 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
   Expression analyzeCast(Syntax.Cast cast, SqlNode node) {
     Expression operand = analyzeExpression(cast.operand());
     checkCast(operand.type(), cast.type(), node);
+    if (!cast.type().children().isEmpty()) {
+      new JsonFieldOrder(context.namespace().getPinnedTables(), node)
+          .checkConversion(operand, cast.type());
+    }
     return cast.nullOnError() && !operand.type().equals(cast.type())
         ? context
             .factory()

@@ -1,9 +1,12 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
@@ -12,17 +15,41 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 
 /**
- * Refuses a set operation that would match a JSON table's fields by position with another table's
- * fields of the same names in another order. The order of JSON keys has no meaning, and the script
- * does not show it.
+ * Refuses a set operation, comparison or cast that would match a JSON table's fields by position
+ * with fields of the same names in another order. The order of JSON keys has no meaning, and the
+ * script does not show it.
  */
 record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
+  private static final Set<String> COMPARING_FUNCTIONS =
+      Set.of(
+          "=",
+          "==",
+          "<>",
+          "!=",
+          "<",
+          "<=",
+          ">",
+          ">=",
+          "<=>",
+          "equal_null",
+          "in",
+          "between",
+          "nullif",
+          "array_contains",
+          "array_position",
+          "array_remove",
+          "array_except",
+          "array_intersect",
+          "array_union",
+          "arrays_overlap");
+
   /** Returns whether the text of {@code query} shows the order of its columns. */
   static boolean listsColumns(SqlNode query) {
     return query instanceof SqlSelect select
@@ -43,6 +70,51 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
     }
   }
 
+  /** Refuses a call that would compare an input's struct with fields in another order. */
+  void checkCall(String function, List<Expression> arguments) {
+    if (!COMPARING_FUNCTIONS.contains(function.toLowerCase(Locale.ROOT))) {
+      return;
+    }
+    for (Expression other : arguments.stream().skip(1).toList()) {
+      checkConversion(arguments.getFirst(), other.type());
+      checkConversion(other, arguments.getFirst().type());
+    }
+  }
+
+  /**
+   * Refuses to match an input's struct with {@code target} if it has the names in another order.
+   */
+  void checkConversion(Expression value, DataType target) {
+    // The script shows the order of a struct that it builds.
+    if (!Expressions.isCall(value, "struct")
+        && !Expressions.isCall(value, "named_struct")
+        && swapsFields(tables, value.type(), target)) {
+      throw createError(value.type(), target);
+    }
+  }
+
+  /**
+   * Returns whether {@code source} has a JSON table's struct whose names {@code target} reorders.
+   */
+  static boolean swapsFields(List<Catalog.Table> tables, DataType source, DataType target) {
+    if (source.kind() == TypeKind.ARRAY) {
+      return swapsFields(tables, source.getElementType(), target);
+    }
+    if (target.kind() == TypeKind.ARRAY) {
+      return swapsFields(tables, source, target.getElementType());
+    }
+    List<String> names = toLowerCase(Lists.map(source.children(), Field::name));
+    return (!haveSameOrder(names, toLowerCase(Lists.map(target.children(), Field::name)))
+            && tables.stream()
+                .filter(table -> streamOrders(table.getSchema()).skip(1).anyMatch(names::equals))
+                .anyMatch(JsonFieldOrder::isInferredFromJson))
+        || IntStream.range(0, Math.min(names.size(), target.children().size()))
+            .anyMatch(
+                i ->
+                    swapsFields(
+                        tables, source.children().get(i).type(), target.children().get(i).type()));
+  }
+
   private void checkTypes(DataType left, DataType right) {
     checkNames(Lists.map(left.children(), Field::name), Lists.map(right.children(), Field::name));
     for (int i = 0; i < Math.min(left.children().size(), right.children().size()); i++) {
@@ -54,11 +126,15 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
     List<String> left = toLowerCase(leftNames);
     List<String> right = toLowerCase(rightNames);
     if (!haveSameOrder(left, right) && (hasJsonOrder(left, right) || hasJsonOrder(right, left))) {
-      throw SqlErrors.createInvalid(
-          operation,
-          "The fields %s would be matched by position with %s, because a JSON table has its keys in another order; list the fields in one order, or declare the option schema"
-              .formatted(leftNames, rightNames));
+      throw createError(leftNames, rightNames);
     }
+  }
+
+  private RuntimeException createError(Object left, Object right) {
+    return SqlErrors.createInvalid(
+        operation,
+        "The fields %s would be matched by position with %s, because a JSON table has its keys in another order; list the fields in one order, or declare the option schema"
+            .formatted(left, right));
   }
 
   /**
@@ -76,10 +152,12 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
                         order ->
                             orders.stream()
                                 .anyMatch(other -> hasSwappedPair(names, order, others, other))))
-        .map(table -> table.planScan(List.of(), Expressions.FALSE))
-        .anyMatch(
-            scan ->
-                scan.format() == FileFormat.JSON_LINES && !scan.options().containsKey("schema"));
+        .anyMatch(JsonFieldOrder::isInferredFromJson);
+  }
+
+  private static boolean isInferredFromJson(Catalog.Table table) {
+    TableScan scan = table.planScan(List.of(), Expressions.FALSE);
+    return scan.format() == FileFormat.JSON_LINES && !scan.options().containsKey("schema");
   }
 
   /**

@@ -69,6 +69,7 @@ final class StoreAssignment {
             && context.namespace().getPinnedTables().stream()
                 .flatMap(table -> table.getSchema().stream())
                 .anyMatch(column -> containsStruct(column.type(), given)))
+        || JsonFieldOrder.swapsFields(context.namespace().getPinnedTables(), source, target)
         || IntStream.range(0, Math.min(given.size(), expected.size()))
             .anyMatch(
                 i ->

@@ -153,6 +153,30 @@ class FileInputTest {
     assertThat(warehouse.readRows("TABLE legacy UNION SELECT clicks, cost FROM legacy")).hasSize(2);
   }
 
+  @Test
+  void comparisonsAndCastsRefuseJsonKeysInAnotherOrder() throws IOException {
+    writeFile("north/a.json", "{\"p\":{\"lat\":1,\"lon\":100}}\n");
+    writeFile("south/a.json", "{\"p\":{\"lon\":100,\"lat\":1}}\n");
+    writeFile("west/a.json", "{\"p\":{\"lon\":100,\"lat\":1,\"alt\":5}}\n");
+
+    for (String query :
+        List.of(
+            "SELECT n.p = s.p FROM north n, south s",
+            "SELECT n.p != s.p FROM north n, south s",
+            "SELECT 1 FROM north JOIN south USING (p)",
+            "SELECT 1 FROM north WHERE p IN (SELECT p FROM south)",
+            "SELECT array_contains(array(n.p), s.p) FROM north n, south s",
+            "SELECT p = named_struct('lat', 1L, 'lon', 100L) FROM south",
+            "SELECT CAST(p AS STRUCT<lat: INT, lon: INT>).lat FROM south",
+            "CREATE TABLE places (p STRUCT<lat: INT, lon: INT, acc: INT>); INSERT INTO places TABLE west")) {
+      assertThatThrownBy(() -> warehouse.runJob(query), query).hasMessageContaining("by position");
+    }
+    assertThat(
+            warehouse.readRows(
+                "SELECT (n.p.lat, n.p.lon) = (s.p.lon, s.p.lat), CAST(n.p AS STRUCT<lat: INT, lon: INT>).lat, n.p = n.p FROM north n, south s"))
+        .containsExactly("false|1|true");
+  }
+
   private static void writeFile(String relativePath, String text) throws IOException {
     Path path = warehouseDirectory.resolve(relativePath);
     Files.createDirectories(path.getParent());
