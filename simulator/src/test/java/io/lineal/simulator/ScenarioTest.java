@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixed quick subset of the schedules with commit faults or with competing jobs. */
 class ScenarioTest {
@@ -33,6 +34,13 @@ class ScenarioTest {
     assertThat(COUNTERS)
         .allMatch(
             counter -> counter == Counter.NO_PROGRESS || summary.getScheduleCount(counter) > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_044_570, 60_048_464, 60_091_982, 60_095_168})
+  void anIdleWorkerThatWasSlowNeitherStarvesAJobNorRevokesItsBatches(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
   }
 
   @ParameterizedTest

@@ -118,14 +118,14 @@ public final class Dispatcher {
       return false;
     }
     List<Execution> executions = run.claims.getExecutions(queued.getBatch().tasks());
+    // With a wider filter than the assignment's, the tasks would return to the same queue forever.
     Worker idleWorker =
         workers.findLeastLoadedWorker(
-            createWorkerFilter(
-                run,
-                queued.getBatch().tasks().start(),
-                worker ->
-                    executions.stream()
-                        .noneMatch(execution -> execution.getWorker().equals(worker))));
+            createWorkerFilter(run, queued.getBatch().tasks().start(), _ -> true)
+                .and(
+                    worker ->
+                        executions.stream()
+                            .noneMatch(execution -> execution.getWorker().equals(worker))));
     if (idleWorker == null || !idleWorker.hasFreeSlot()) {
       return false;
     }
@@ -247,6 +247,10 @@ public final class Dispatcher {
    */
   Predicate<Worker> createWorkerFilter(StageRun run, int taskIndex, Predicate<Worker> candidates) {
     Predicate<Worker> permitted = candidates.and(isolation.createWorkerFilter(run, taskIndex));
+    if (run.job.getSlotWaitMillis() > detector.getRule().reactionMillis()) {
+      // Other jobs hold the faster workers.
+      return permitted;
+    }
     Predicate<Worker> fast =
         permitted.and(worker -> !workers.isSlow(worker) || finishesInTime(run, worker));
     return workers.findLeastLoadedWorker(fast) == null ? permitted : fast;

@@ -81,7 +81,9 @@ public final class SlotWaits {
       return !run.claims.getClaims().isEmpty();
     }
     int taskIndex = run.getNextTaskIndex();
-    Worker usable = workers.findLeastLoadedWorker(isolation.createWorkerFilter(run, taskIndex));
+    Worker usable =
+        workers.findLeastLoadedWorker(
+            isolation.createWorkerFilter(run, taskIndex).and(worker -> !workers.isSlow(worker)));
     return (usable == null || !usable.hasFreeSlot())
         && workers.findLeastLoadedWorker(run.createWorkerFilter(taskIndex)) != null;
   }

@@ -128,10 +128,9 @@ final class TableObserver {
           files.remove(uri);
           // The record of a live file outlives its snapshot.
           String recordPrefix =
-              uri.substring(0, uri.lastIndexOf('/')).replace("/data/", "/metadata/")
-                  + "/consistency-";
+              uri.substring(0, uri.lastIndexOf('/')).replace("/data/", "/metadata/") + "/";
           if (table.snapshots().iterator().next().sequenceNumber() > 1) {
-            files.removeIf(file -> file.startsWith(recordPrefix));
+            files.removeIf(file -> file.startsWith(recordPrefix) && file.contains("/consistency-"));
           }
         }
       }
