@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DrawBinder {
   private final DrawSequence sequence;
+  private final Predicate<LogicalNode> usesKey;
   private final RowKeys keys;
   private final RepeatedSeeds repeatedSeeds = new RepeatedSeeds();
   private final Map<SharedPlan, KeyedPlan> keyedPlans = new HashMap<>();
@@ -64,11 +65,13 @@ final class DrawBinder {
 
   DrawBinder(
       DrawSequence sequence,
+      Predicate<LogicalNode> usesKey,
       RowKeys keys,
       List<SharedPlan> sharedPlans,
       IdentityHashMap<LogicalNode, KeyedPlan> commonKeys) {
     this.commonKeys = commonKeys;
     this.sequence = sequence;
+    this.usesKey = usesKey;
     this.keys = keys;
     for (SharedPlan shared : sharedPlans) {
       SharedPlan.Write write = shared.getWrite();
@@ -100,7 +103,7 @@ final class DrawBinder {
     if (commonKeys.containsKey(plan)) {
       return plan;
     }
-    return sequence.isBindableIn(plan) ? addKey(plan).plan() : plan.mapInputs(this::rewritePlan);
+    return usesKey.test(plan) ? addKey(plan).plan() : plan.mapInputs(this::rewritePlan);
   }
 
   /** Later sequences reuse the key of a plan in which no draw or write can change it. */

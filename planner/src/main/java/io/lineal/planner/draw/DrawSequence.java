@@ -17,6 +17,9 @@ import java.util.Objects;
 
 /** The calls of one function with one seed, which Spark serves from equal generators. */
 record DrawSequence(String function, long seed) {
+  /** Contains no call. */
+  static final DrawSequence EMPTY = new DrawSequence("", 0);
+
   /** As in Spark, a NULL seed is 0. */
   static DrawSequence create(Call call) {
     String seed = ((Literal) call.arguments().getFirst()).value();

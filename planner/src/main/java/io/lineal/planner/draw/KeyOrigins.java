@@ -1,5 +1,6 @@
 package io.lineal.planner.draw;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -19,8 +20,9 @@ record KeyOrigins(Set<Origin> origins) {
    * @param formula a hash of the computation, which does not depend on the rest of the script
    * @param sources the tables, ranges and other relations whose keys the computation reads
    * @param shapeIds the plans in the computation whose keys depend on more than {@code formula}
+   * @param saltCount the highest salt that separates two inputs in the computation, or 0
    */
-  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds) {}
+  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds, int saltCount) {}
 
   /** Changing this hash changes all draws. */
   static long hashValues(String label, long... values) {
@@ -32,10 +34,11 @@ record KeyOrigins(Set<Origin> origins) {
   }
 
   static KeyOrigins createSource(long sourceId) {
-    return new KeyOrigins(Set.of(new Origin(sourceId, Set.of(sourceId), Set.of())));
+    return new KeyOrigins(Set.of(new Origin(sourceId, Set.of(sourceId), Set.of(), 0)));
   }
 
-  long getFormula() {
+  /** No key may depend on this, because a write adds an origin to its table. */
+  private long getFormula() {
     return origins.size() == 1
         ? origins.iterator().next().formula()
         : hashValues("union", origins.stream().mapToLong(Origin::formula).sum());
@@ -44,7 +47,37 @@ record KeyOrigins(Set<Origin> origins) {
   /** Returns the origin of keys that {@code operation} computes from these. */
   KeyOrigins deriveOrigin(String operation, Set<Integer> shapeIds) {
     return createOrigin(
-        hashValues(operation, getFormula()), getSources(), Sets.union(getShapeIds(), shapeIds));
+        hashValues(operation, getFormula()),
+        getSources(),
+        Sets.union(getShapeIds(), shapeIds),
+        getSaltCount());
+  }
+
+  /** Returns the origins of keys that are hashed anew, and so are unrelated to these. */
+  KeyOrigins deriveSelection() {
+    return new KeyOrigins(
+        origins.stream()
+            .map(
+                origin ->
+                    new Origin(
+                        hashValues("selection", origin.formula()),
+                        Set.copyOf(Lists.map(origin.sources(), id -> hashValues("selection", id))),
+                        origin.shapeIds(),
+                        origin.saltCount()))
+            .collect(Collectors.toUnmodifiableSet()));
+  }
+
+  /** Returns the origin of these keys, salted to differ from those of {@code other}. */
+  KeyOrigins deriveSeparation(KeyOrigins other, int shapeId) {
+    return createOrigin(
+        hashValues("after", other.getFormula(), getFormula()),
+        getSources(),
+        Sets.union(getShapeIds(), Set.of(shapeId)),
+        getSaltCount() + other.getSaltCount() + 1);
+  }
+
+  int getSaltCount() {
+    return origins.stream().mapToInt(Origin::saltCount).max().orElseThrow();
   }
 
   /** The result is the same in any order of the joins, like the XOR of the keys. */
@@ -52,7 +85,8 @@ record KeyOrigins(Set<Origin> origins) {
     return createOrigin(
         getFormula() + other.getFormula(),
         Sets.union(getSources(), other.getSources()),
-        Sets.union(getShapeIds(), other.getShapeIds()));
+        Sets.union(getShapeIds(), other.getShapeIds()),
+        Math.max(getSaltCount(), other.getSaltCount()));
   }
 
   KeyOrigins uniteWith(KeyOrigins other) {
@@ -65,7 +99,7 @@ record KeyOrigins(Set<Origin> origins) {
     long formula = hashValues(operation, source.getFormula());
     return otherSources.isEmpty()
         ? this
-        : uniteWith(createOrigin(formula, otherSources, source.getShapeIds()));
+        : uniteWith(createOrigin(formula, otherSources, source.getShapeIds(), 0));
   }
 
   boolean sharesSourceWith(KeyOrigins other) {
@@ -91,7 +125,7 @@ record KeyOrigins(Set<Origin> origins) {
     return Set.copyOf(Lists.flatMap(origins, Origin::shapeIds));
   }
 
-  private static KeyOrigins createOrigin(long formula, Set<Long> sources, Set<Integer> shapeIds) {
-    return new KeyOrigins(Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds))));
+  private static KeyOrigins createOrigin(long formula, Set<Long> sources, Set<Integer> shapeIds, int saltCount) {
+    return new KeyOrigins(Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds), saltCount)));
   }
 }

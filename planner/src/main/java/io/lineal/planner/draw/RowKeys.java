@@ -206,16 +206,17 @@ final class RowKeys {
     }
     KeyedPlan left = computeKey(leftRows, leftRows.key());
     KeyedPlan right = separateInput(rightRows, left, () -> shapes.getShapeId(join));
-    Expression zero = Expressions.createBigint(0);
+    // With 0, an unmatched row would keep the key by which the other input may have rejected it.
+    Expression absent = Expressions.createBigint(KeyOrigins.hashValues("absent"));
     Expression key =
         factory.createCall(
             "^",
             join.kind() == JoinKind.FULL
-                ? factory.createCall("coalesce", left.key(), zero)
+                ? factory.createCall("coalesce", left.key(), absent)
                 : left.key(),
             join.kind() == JoinKind.INNER
                 ? right.key()
-                : factory.createCall("coalesce", right.key(), zero));
+                : factory.createCall("coalesce", right.key(), absent));
     return computeKey(left.withPlan(join.withInputs(List.of(left.plan(), right.plan()))), key)
         .withOrigins(left.origins().joinWith(right.origins()))
         .addEarlierCalls(right.earlierCalls())
@@ -233,14 +234,15 @@ final class RowKeys {
             .withOrigins(target.origins().addUnusedInput(source.origins(), "merge " + tableName));
     return join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && !isTargetLeft)
         ? computeKey(result, factory.createCall("coalesce", target.keyColumn(), source.key()))
+            .withOrigins(result.origins().uniteWith(source.origins()))
             .markSampleMatchIf(source.matchesSample())
         : result;
   }
 
   /** Returns {@code rows} with keys that are independent of their present ones. */
   KeyedPlan separateKey(KeyedPlan rows) {
-    long sourceId = KeyOrigins.hashValues("selection", rows.origins().getFormula());
-    return rows.withKey(saltKey(rows.key(), sourceId), KeyOrigins.createSource(sourceId));
+    return rows.withKey(
+        saltKey(rows.key(), KeyOrigins.hashValues("selection")), rows.origins().deriveSelection());
   }
 
   /** Computes the key column of {@code input}, salted if it could repeat the keys of another. */
@@ -248,9 +250,8 @@ final class RowKeys {
     if (!input.origins().sharesSourceWith(other.origins())) {
       return computeKey(input, input.key());
     }
-    long salt = other.origins().getFormula();
-    return computeKey(input, saltKey(input.key(), salt))
-        .withOrigins(input.origins().deriveOrigin("after " + salt, Set.of(shapeId.get())));
+    KeyOrigins origins = input.origins().deriveSeparation(other.origins(), shapeId.get());
+    return computeKey(input, saltKey(input.key(), origins.getSaltCount())).withOrigins(origins);
   }
 
   private KeyedPlan createSource(LogicalNode plan, ColumnReference index, long sourceId) {

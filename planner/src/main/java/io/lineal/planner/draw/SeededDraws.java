@@ -1,5 +1,7 @@
 package io.lineal.planner.draw;
 
+import io.lineal.core.plan.StageOutput;
+import java.util.function.Predicate;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
@@ -15,7 +17,7 @@ import java.util.Set;
 
 /**
  * Turns each seeded call into a function of its seed and of a key column that identifies the row.
- * It runs before the optimizer, so no rewrite or distribution can change a draw. See
+ * It runs before the optimizer, so no rewrite or distribution can change a draw. The same keys break the ties of {@link RepeatedOrderings}. See
  * journal/bug-seeded-draws-depend-on-plan.md.
  */
 public final class SeededDraws {
@@ -28,8 +30,19 @@ public final class SeededDraws {
     List<QueryOutput> result = outputs;
     PlanShapes shapes = new PlanShapes();
     IdentityHashMap<LogicalNode, KeyedPlan> commonKeys = new IdentityHashMap<>();
+    // A draw adds a column, so with one even a single statement reads an ordering in two ways.
+    if (!calls.isEmpty() || countStatements(outputs) > 1) {
+      Set<LogicalNode> nodes = RepeatedOrderings.findNodes(listAllNodes(outputs));
+      if (!nodes.isEmpty()) {
+        RowKeys keys = new RowKeys(registry, factory, shapes);
+        result = addKeys(result, DrawSequence.EMPTY, nodes::contains, keys, commonKeys);
+      }
+    }
     for (DrawSequence sequence : Lists.removeDuplicates(Lists.map(calls, DrawSequence::create))) {
-      result = bindSequence(result, sequence, new RowKeys(registry, factory, shapes), commonKeys);
+      Lists.filter(listAllNodes(result), sequence::isBindableIn)
+          .forEach(node -> RepeatedSeeds.checkGuards(node, sequence));
+      RowKeys keys = new RowKeys(registry, factory, shapes);
+      result = addKeys(result, sequence, sequence::isBindableIn, keys, commonKeys);
     }
     List<Call> unboundCalls = calls.isEmpty() ? calls : findUnboundCalls(result);
     if (!unboundCalls.isEmpty()) {
@@ -40,16 +53,22 @@ public final class SeededDraws {
     return result;
   }
 
-  private static List<QueryOutput> bindSequence(
+  private static long countStatements(List<QueryOutput> outputs) {
+    return outputs.stream().filter(output -> output.destination() instanceof StageOutput.Result).count()
+        + Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan)).stream()
+            .filter(shared -> shared.getWrite() != null)
+            .count();
+  }
+
+  private static List<QueryOutput> addKeys(
       List<QueryOutput> outputs,
       DrawSequence sequence,
+      Predicate<LogicalNode> usesKey,
       RowKeys keys,
       IdentityHashMap<LogicalNode, KeyedPlan> commonKeys) {
-    List<LogicalNode> drawingNodes = Lists.filter(listAllNodes(outputs), sequence::isBindableIn);
-    drawingNodes.forEach(node -> RepeatedSeeds.checkGuards(node, sequence));
-    Set<SharedPlan> keyedPlans = Set.copyOf(Plans.listSharedPlans(drawingNodes));
+    Set<SharedPlan> keyedPlans = Set.copyOf(Plans.listSharedPlans(Lists.filter(listAllNodes(outputs), usesKey)));
     List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
-    DrawBinder binder = new DrawBinder(sequence, keys, sharedPlans, commonKeys);
+    DrawBinder binder = new DrawBinder(sequence, usesKey, keys, sharedPlans, commonKeys);
     sharedPlans
         .reversed()
         .forEach(shared -> binder.rewriteSharedPlan(shared, keyedPlans.contains(shared)));

@@ -314,6 +314,51 @@ class SeededSplitTest {
     assertThat(readDrawsBesideHalves(script)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT t.id, rand(7) d FROM t LEFT JOIN t previous ON previous.id = t.id - 1",
+        "SELECT id, rand(7) d FROM t TABLESAMPLE (80 PERCENT) REPEATABLE (7)",
+        "SELECT id, rand(7) d FROM (SELECT id FROM t WHERE id < 200 UNION ALL SELECT id FROM t WHERE id >= 200)"
+      })
+  void writeKeepsTheDrawsOfAView(String view) {
+    for (String change :
+        List.of(
+            "UPDATE t SET r = 0 WHERE id = 5",
+            "DELETE FROM t WHERE id < 0",
+            "INSERT INTO t SELECT * FROM t WHERE id < 0")) {
+      String script =
+          "CREATE TEMP VIEW drawn AS %s; CREATE OR REPLACE TABLE part AS SELECT id FROM drawn WHERE d < 0.5; %s; DELETE FROM t WHERE id IN (SELECT id FROM drawn WHERE d < 0.5); SELECT id FROM t UNION ALL TABLE part";
+
+      assertThat(readDrawsBesideHalves(script.formatted(view, change)))
+          .as(change)
+          .hasSize(ROW_COUNT)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t LEFT JOIN h", "h RIGHT JOIN t", "t FULL JOIN h", "h FULL JOIN t"})
+  void unmatchedRowsOfAnOuterJoinDrawIndependentlyOfTheSample(String join) {
+    assertThat(
+            readDrawsBesideHalves(
+                "WITH h AS (SELECT id FROM t ORDER BY rand(7) LIMIT 300) SELECT rand(7) FROM %s ON t.id = h.id WHERE h.id IS NULL"
+                    .formatted(join)))
+        .anyMatch(draw -> draw < 0.1)
+        .anyMatch(draw -> draw > 0.9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT DISTINCT id FROM t", "SELECT id FROM t JOIN range(600) USING (id)"})
+  void refusesAMergeWhoseInsertedRowsHaveOtherKeysThanTheDeletedOnes(String source) {
+    String script =
+        "CREATE OR REPLACE TABLE part AS SELECT id FROM t WHERE false; MERGE INTO part USING (%s) s ON part.id = s.id WHEN NOT MATCHED AND rand(7) < 0.5 THEN INSERT *; DELETE FROM t WHERE rand(7) < 0.5; TABLE part";
+
+    assertThatThrownBy(() -> readDrawsBesideHalves(script.formatted(source)))
+        .isInstanceOf(LinealException.class)
+        .hasMessageContaining("is repeated at");
+  }
+
   @Test
   void equallyNamedFilesOfAListDrawIndependently() throws IOException {
     List<String> paths = new ArrayList<>();

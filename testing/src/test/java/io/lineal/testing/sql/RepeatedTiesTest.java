@@ -1,0 +1,37 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements of one script that repeat an ordering with ties select the same rows. */
+class RepeatedTiesTest {
+  /** Each script puts 50 rows of {@code t} into {@code part}, and leaves the others in {@code t}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id NOT IN (SELECT id FROM (SELECT id, day d FROM t) ORDER BY d LIMIT 9999 OFFSET 50)",
+        "CREATE TEMP VIEW oldest AS SELECT * FROM t QUALIFY row_number() OVER (PARTITION BY customer ORDER BY day) <= 10; CREATE TABLE part AS TABLE oldest; UPDATE t SET amount = 0 WHERE customer = 1; DELETE FROM t WHERE id IN (SELECT id FROM oldest)",
+        "CREATE TABLE part AS SELECT * FROM t QUALIFY ntile(12) OVER (ORDER BY day) = 1; INSERT OVERWRITE t SELECT * FROM t WHERE id IN (SELECT id FROM t QUALIFY ntile(12) OVER (ORDER BY day) > 1)",
+        "CREATE TABLE part AS SELECT *, rand(7) d FROM (SELECT * FROM t ORDER BY day LIMIT 50); DELETE FROM t WHERE (amount, id, day, customer) IN (SELECT * FROM t ORDER BY day LIMIT 50)"
+      })
+  void archiveAndRemovalSelectTheSameTiedRows(String script, @TempDir Path directory) throws IOException {
+    try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
+      warehouse.runJob(
+          "CREATE TABLE t AS SELECT xxhash64(id) amount, md5(string(id)) id, id % 3 day, id % 5 customer FROM range(600)");
+
+      warehouse.runJob(script);
+
+      assertThat(
+              warehouse.readRows(
+                  "SELECT count(*), count(DISTINCT id), sum(n) FROM (SELECT id, 0 n FROM t UNION ALL SELECT id, 1 FROM part)"))
+          .containsExactly("600|600|50");
+    }
+  }
+}
