@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import com.google.common.collect.Sets;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
@@ -9,9 +10,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +32,20 @@ final class TableDependencies {
     ALL
   }
 
+  /** How many rows a statement can add to its table. */
+  enum Addition {
+    NONE,
+    ONE_ROW,
+    ANY
+  }
+
   /** {@code writtenKey} is null for a query. */
   private record Access(
-      int commitGroup, Set<String> readKeys, @Nullable String writtenKey, Removal removal) {}
+      int commitGroup,
+      Set<String> readKeys,
+      @Nullable String writtenKey,
+      Removal removal,
+      Addition addition) {}
 
   private final Catalog catalog;
   private final List<Access> accesses = new ArrayList<>();
@@ -40,11 +55,16 @@ final class TableDependencies {
   }
 
   void addQuery(int commitGroup, Set<String> readKeys) {
-    accesses.add(new Access(commitGroup, readKeys, null, Removal.NONE));
+    accesses.add(new Access(commitGroup, readKeys, null, Removal.NONE, Addition.NONE));
   }
 
-  void addWrite(int commitGroup, Set<String> readKeys, String writtenKey, Removal removal) {
-    accesses.add(new Access(commitGroup, readKeys, writtenKey, removal));
+  void addWrite(
+      int commitGroup,
+      Set<String> readKeys,
+      String writtenKey,
+      Removal removal,
+      Addition addition) {
+    accesses.add(new Access(commitGroup, readKeys, writtenKey, removal, addition));
   }
 
   /** Returns whether the script depends on what the table holds before its commit in the group. */
@@ -66,28 +86,74 @@ final class TableDependencies {
 
   /**
    * Returns the group's tables in the order of their last statements, except that a table that
-   * receives rows precedes the one from which the script removes them.
+   * receives rows precedes the one from which the script removes them, and a loaded table precedes
+   * its watermark.
    */
   List<String> orderCommits(int commitGroup) {
-    SequencedMap<String, Set<String>> movedKeysByTable = findMoves(commitGroup);
-    List<String> order = new ArrayList<>();
-    while (!movedKeysByTable.isEmpty()) {
-      Set<String> blockedKeys = new HashSet<>();
-      movedKeysByTable.values().forEach(blockedKeys::addAll);
-      String next =
-          movedKeysByTable.keySet().stream()
-              .filter(key -> !blockedKeys.contains(key))
-              .findFirst()
-              .orElseThrow(() -> createCycleError(movedKeysByTable.keySet()));
-      movedKeysByTable.remove(next);
-      order.add(next);
+    List<Access> group = Lists.filter(accesses, access -> access.commitGroup() == commitGroup);
+    SequencedMap<String, Set<String>> laterKeysByTable = findMoves(group);
+    laterKeysByTable.forEach(
+        (key, laterKeys) -> {
+          for (String other : laterKeysByTable.keySet()) {
+            if (isWatermark(group, other, key)) {
+              laterKeys.add(other);
+              Objects.requireNonNull(laterKeysByTable.get(other)).remove(key);
+            }
+          }
+        });
+    SequencedSet<String> order = new LinkedHashSet<>();
+    laterKeysByTable.keySet().forEach(key -> addInOrder(key, laterKeysByTable, List.of(), order));
+    return List.copyOf(order);
+  }
+
+  /** Tables move only forward: one that waited would fall behind a log that records its load. */
+  private static void addInOrder(
+      String key,
+      SequencedMap<String, Set<String>> laterKeysByTable,
+      List<String> waitingKeys,
+      SequencedSet<String> order) {
+    if (waitingKeys.contains(key)) {
+      throw createCycleError(waitingKeys.subList(waitingKeys.indexOf(key), waitingKeys.size()));
     }
-    return order;
+    if (order.contains(key)) {
+      return;
+    }
+    laterKeysByTable.forEach(
+        (other, laterKeys) -> {
+          if (laterKeys.contains(key)) {
+            addInOrder(other, laterKeysByTable, Lists.append(waitingKeys, key), order);
+          }
+        });
+    order.add(key);
+  }
+
+  /**
+   * Returns whether {@code markKey} gets only single rows, one of them after a statement has read
+   * it to load {@code loadedKey} from a third table. Published first, it would make a repeated job
+   * skip that load.
+   */
+  private boolean isWatermark(List<Access> group, String markKey, String loadedKey) {
+    Set<String> markKeys = findKeys(markKey);
+    Set<String> ownKeys = Sets.union(markKeys, findKeys(loadedKey));
+    boolean isLoaded = false;
+    boolean isAdvanced = false;
+    for (Access access : group) {
+      if (markKey.equals(access.writtenKey())) {
+        if (access.addition() == Addition.ANY) {
+          return false;
+        }
+        isAdvanced = isLoaded;
+      } else if (loadedKey.equals(access.writtenKey()) && access.addition() != Addition.NONE) {
+        isLoaded |=
+            !Collections.disjoint(access.readKeys(), markKeys)
+                && !ownKeys.containsAll(access.readKeys());
+      }
+    }
+    return isAdvanced;
   }
 
   /** Returns, for each written table, the other tables whose removed rows it may hold. */
-  private SequencedMap<String, Set<String>> findMoves(int commitGroup) {
-    List<Access> group = Lists.filter(accesses, access -> access.commitGroup() == commitGroup);
+  private SequencedMap<String, Set<String>> findMoves(List<Access> group) {
     // The tables from whose stored rows the content of a table derives.
     Map<String, Set<String>> sourcesByName = new HashMap<>();
     for (Access access : group) {
@@ -128,7 +194,7 @@ final class TableDependencies {
     return new HashSet<>(Lists.append(catalog.findAliases(key), key));
   }
 
-  private static LinealException createCycleError(Set<String> keys) {
+  private static LinealException createCycleError(List<String> keys) {
     return new LinealException(
         ErrorCode.SQL_UNSUPPORTED,
         "The script moves rows in a cycle among the tables %s, so a failure between their commits could lose rows in any order; split it into several jobs"

@@ -11,7 +11,9 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.analyzer.TableDependencies.Addition;
 import io.lineal.planner.analyzer.TableDependencies.Removal;
+import io.lineal.planner.draw.UniqueRows;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
@@ -119,7 +121,8 @@ final class WriteAnalyzer {
         Namespace.getKey(name),
         target.mode() == WriteMode.APPEND
             ? Removal.NONE
-            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL);
+            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL,
+        UniqueRows.hasAtMostOneRow(query.plan()) ? Addition.ONE_ROW : Addition.ANY);
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
@@ -177,11 +180,18 @@ final class WriteAnalyzer {
             hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
     boolean deletesAllRows =
         statement.condition() == null && statement.clauses().stream().allMatch(RowChange::deletes);
+    long insertCount =
+        statement.clauses().stream()
+            .filter(clause -> clause.match() == RowChange.Match.SOURCE_ONLY)
+            .count();
     dependencies.addWrite(
         commitGroup,
         context.namespace().takeReadKeys(),
         key,
-        deletesAllRows ? Removal.ALL : Removal.SOME);
+        deletesAllRows
+            ? Removal.ALL
+            : insertCount == statement.clauses().size() ? Removal.NONE : Removal.SOME,
+        insertCount == 0 ? Addition.NONE : Addition.ANY);
     writes.remove(earlier);
     writes.add(
         new PendingWrite(

@@ -1,6 +1,5 @@
 package io.lineal.planner.draw;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -8,6 +7,7 @@ import io.lineal.planner.logical.Lists;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Describes how the row keys of a relation are computed. Equal origins give a row the same key, and
@@ -125,7 +125,9 @@ record KeyOrigins(Set<Origin> origins) {
     return Set.copyOf(Lists.flatMap(origins, Origin::shapeIds));
   }
 
-  private static KeyOrigins createOrigin(long formula, Set<Long> sources, Set<Integer> shapeIds, int saltCount) {
-    return new KeyOrigins(Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds), saltCount)));
+  private static KeyOrigins createOrigin(
+      long formula, Set<Long> sources, Set<Integer> shapeIds, int saltCount) {
+    return new KeyOrigins(
+        Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds), saltCount)));
   }
 }

@@ -71,7 +71,9 @@ final class RepeatedOrderings {
             Stream.of(node), Plans.listSharedPlans(List.of(node)).stream().map(SharedPlan::getPlan))
         .flatMap(plan -> Plans.listNodes(plan).stream())
         .filter(leaf -> leaf.getInputs().isEmpty() && !(leaf instanceof LogicalNode.SharedRead))
-        .map(leaf -> leaf instanceof LogicalNode.Scan scan ? scan.name().toLowerCase(Locale.ROOT) : "")
+        .map(
+            leaf ->
+                leaf instanceof LogicalNode.Scan scan ? scan.name().toLowerCase(Locale.ROOT) : "")
         .collect(Collectors.toSet());
   }
 }

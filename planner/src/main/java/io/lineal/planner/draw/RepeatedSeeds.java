@@ -32,13 +32,15 @@ final class RepeatedSeeds {
 
   /** Registers a call over the rows of {@code input}, and compares their keys with other calls'. */
   void addCall(Call call, KeyedPlan input) {
+    SourcePosition position = Objects.requireNonNull(call.volatilePosition());
     if (input.matchesSample()) {
       throw DrawSequence.createError(
           call,
-          "is repeated above a join, subquery or MERGE whose other input draws from the same table with this seed, so it is ambiguous whether the calls are equal or independent"
-              + ADVICE);
+          callsByOrigins.values().stream().anyMatch(positions -> positions.contains(position))
+              ? "is evaluated again because the script has written rows that it selected to a table that its view reads, so it is ambiguous whether the draws are equal or independent. Let the later statement read a second view, without the call or with another seed"
+              : "is repeated above a join, subquery or MERGE whose other input draws from the same table with this seed, so it is ambiguous whether the calls are equal or independent"
+                  + ADVICE);
     }
-    SourcePosition position = Objects.requireNonNull(call.volatilePosition());
     callsByOrigins.forEach(
         (origins, positions) -> {
           for (SourcePosition other :

@@ -1,8 +1,7 @@
 package io.lineal.planner.draw;
 
-import io.lineal.core.plan.StageOutput;
-import java.util.function.Predicate;
 import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
@@ -14,11 +13,12 @@ import io.lineal.planner.logical.SharedPlan;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Turns each seeded call into a function of its seed and of a key column that identifies the row.
- * It runs before the optimizer, so no rewrite or distribution can change a draw. The same keys break the ties of {@link RepeatedOrderings}. See
- * journal/bug-seeded-draws-depend-on-plan.md.
+ * It runs before the optimizer, so no rewrite or distribution can change a draw. The same keys
+ * break the ties of {@link RepeatedOrderings}. See journal/bug-seeded-draws-depend-on-plan.md.
  */
 public final class SeededDraws {
   private SeededDraws() {}
@@ -54,7 +54,9 @@ public final class SeededDraws {
   }
 
   private static long countStatements(List<QueryOutput> outputs) {
-    return outputs.stream().filter(output -> output.destination() instanceof StageOutput.Result).count()
+    return outputs.stream()
+            .filter(output -> output.destination() instanceof StageOutput.Result)
+            .count()
         + Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan)).stream()
             .filter(shared -> shared.getWrite() != null)
             .count();
@@ -66,7 +68,8 @@ public final class SeededDraws {
       Predicate<LogicalNode> usesKey,
       RowKeys keys,
       IdentityHashMap<LogicalNode, KeyedPlan> commonKeys) {
-    Set<SharedPlan> keyedPlans = Set.copyOf(Plans.listSharedPlans(Lists.filter(listAllNodes(outputs), usesKey)));
+    Set<SharedPlan> keyedPlans =
+        Set.copyOf(Plans.listSharedPlans(Lists.filter(listAllNodes(outputs), usesKey)));
     List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
     DrawBinder binder = new DrawBinder(sequence, usesKey, keys, sharedPlans, commonKeys);
     sharedPlans

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Finds the joins in which one input identifies each row, as with a scalar subquery. */
-final class UniqueRows {
+public final class UniqueRows {
   private UniqueRows() {}
 
   /** Returns whether each row of {@code join} comes from a different row of its left input. */
@@ -41,6 +41,10 @@ final class UniqueRows {
   static boolean appendsSingleRow(Join join) {
     return join.getExpressions().isEmpty()
         && (isIdentifiedByLeft(join) || isIdentifiedByRight(join));
+  }
+
+  public static boolean hasAtMostOneRow(LogicalNode plan) {
+    return isUnique(plan, List.of());
   }
 
   /** Returns whether no two rows of {@code plan} are equal in all of {@code values}. */

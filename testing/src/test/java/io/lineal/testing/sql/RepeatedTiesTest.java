@@ -11,7 +11,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements of one script that repeat an ordering with ties select the same rows. */
 class RepeatedTiesTest {
-  /** Each script puts 50 rows of {@code t} into {@code part}, and leaves the others in {@code t}. */
+  /**
+   * Each script puts 50 rows of {@code t} into {@code part}, and leaves the others in {@code t}.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -21,7 +23,8 @@ class RepeatedTiesTest {
         "CREATE TABLE part AS SELECT * FROM t QUALIFY ntile(12) OVER (ORDER BY day) = 1; INSERT OVERWRITE t SELECT * FROM t WHERE id IN (SELECT id FROM t QUALIFY ntile(12) OVER (ORDER BY day) > 1)",
         "CREATE TABLE part AS SELECT *, rand(7) d FROM (SELECT * FROM t ORDER BY day LIMIT 50); DELETE FROM t WHERE (amount, id, day, customer) IN (SELECT * FROM t ORDER BY day LIMIT 50)"
       })
-  void archiveAndRemovalSelectTheSameTiedRows(String script, @TempDir Path directory) throws IOException {
+  void archiveAndRemovalSelectTheSameTiedRows(String script, @TempDir Path directory)
+      throws IOException {
     try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
       warehouse.runJob(
           "CREATE TABLE t AS SELECT xxhash64(id) amount, md5(string(id)) id, id % 3 day, id % 5 customer FROM range(600)");

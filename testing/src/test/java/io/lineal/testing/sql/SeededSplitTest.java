@@ -349,7 +349,8 @@ class SeededSplitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT DISTINCT id FROM t", "SELECT id FROM t JOIN range(600) USING (id)"})
+  @ValueSource(
+      strings = {"SELECT DISTINCT id FROM t", "SELECT id FROM t JOIN range(600) USING (id)"})
   void refusesAMergeWhoseInsertedRowsHaveOtherKeysThanTheDeletedOnes(String source) {
     String script =
         "CREATE OR REPLACE TABLE part AS SELECT id FROM t WHERE false; MERGE INTO part USING (%s) s ON part.id = s.id WHEN NOT MATCHED AND rand(7) < 0.5 THEN INSERT *; DELETE FROM t WHERE rand(7) < 0.5; TABLE part";
@@ -357,6 +358,17 @@ class SeededSplitTest {
     assertThatThrownBy(() -> readDrawsBesideHalves(script.formatted(source)))
         .isInstanceOf(LinealException.class)
         .hasMessageContaining("is repeated at");
+  }
+
+  @Test
+  void refusalOfAViewThatReadsItsOwnSampleNamesARemedyThatWorks() {
+    String script =
+        "CREATE TEMP VIEW pending AS SELECT id, rand(7) d FROM t ANTI JOIN part USING (id); INSERT INTO part SELECT id FROM pending WHERE d < 0.5; ";
+
+    assertThatThrownBy(() -> readDrawsBesideHalves(script + "SELECT d FROM pending"))
+        .hasMessageContaining("with another seed");
+    assertThat(readDrawsBesideHalves(script + "SELECT rand(8) FROM t ANTI JOIN part USING (id)"))
+        .hasSizeBetween(200, 400);
   }
 
   @Test

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plans a script, lets another writer commit, and then commits the script's targets without rows.
@@ -222,6 +221,11 @@ class SerializableWriteTest {
           DELETE FROM b WHERE id = 1; INSERT INTO a TABLE b ==> b a
           INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s ==> s a b
           INSERT INTO s TABLE a; INSERT OVERWRITE a TABLE s; DELETE FROM s ==> a s
+          INSERT INTO a TABLE b; DELETE FROM b WHERE id = 1; INSERT INTO s SELECT 1; DELETE FROM a WHERE id = 2 ==> a b s
+          INSERT INTO s TABLE b; MERGE INTO b USING c ON b.id = c.id WHEN NOT MATCHED THEN INSERT *; INSERT INTO s TABLE b ==> b s
+          INSERT INTO s SELECT count(*) FROM b; MERGE INTO b USING (SELECT * FROM c WHERE id > (SELECT max(id) FROM s)) n ON b.id = n.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *; INSERT INTO s SELECT max(id) FROM b ==> b s
+          INSERT INTO a SELECT * FROM c WHERE id > (SELECT max(id) FROM s); INSERT INTO s SELECT max(id) FROM c; UPDATE a SET id = 0 ==> a s
+          INSERT INTO s SELECT sum(id) FROM b; DELETE FROM b WHERE id <= (SELECT max(id) FROM s) AND id IN (TABLE c); INSERT INTO s SELECT sum(id) FROM b ==> s b
           INSERT INTO a TABLE b; DELETE FROM b; COMMIT; INSERT INTO b TABLE a; INSERT OVERWRITE a SELECT 1 ==> a b b a
           """)
   void destinationOfMovedRowsIsPublishedBeforeTheirSource(String sql, String expectedOrder) {
@@ -233,9 +237,6 @@ class SerializableWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A subquery in the filter of an INSERT counts as a source of rows",
-      withExceptions = LinealException.class)
   void tableIsPublishedBeforeItsWatermark() {
     table = "b";
 

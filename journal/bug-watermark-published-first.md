@@ -1,0 +1,9 @@
+# A load log was published before the table that it records
+
+Scripts: `scripts-5-load-log-published-before-its-table` and `scripts-6-insert-only-merge-counts-as-removal`. Found by a model that tested scripts. Both came from [the order of commits](bug-delete-published-before-archive.md).
+
+- **Symptom.** The load's commit failed after the log's had succeeded, so the repeated job skipped the rows.
+- **Causes.** A table that had to follow its archive waited behind every unrelated table. A `MERGE` that only inserts counted as a removal. With an upsert, `count(*)` in the log counted as moved rows.
+- **Fix.** Tables only move forward, by a depth-first order. An inserting `MERGE` removes nothing. A watermark follows its table, and holds no moved rows.
+- **Rejected.** Treating every single row as harmless publishes a `DELETE` before the sum of the deleted rows. So a watermark must be read by a statement that adds rows from a third table.
+- **Test.** `SerializableWriteTest.destinationOfMovedRowsIsPublishedBeforeTheirSource` and `tableIsPublishedBeforeItsWatermark`.
