@@ -1,6 +1,6 @@
 # A restored job succeeded with two attempts of a random stage
 
-Scripts: `core-2-adopted-commit-mixes-draws-with-other-output`, `ops-1-restored-job-mixes-two-attempts`. Found by models that tested the core and the operator's tools.
+Scripts: `core-2-adopted-commit-mixes-draws-with-other-output`, `ops-1-restored-job-mixes-two-attempts`, `ops-6-restored-job-result-contradicts-its-table`. Found by models that tested the core and the operator's tools.
 
 - **Symptom.** A job adopted one table, and computed an earlier table or its query from a new draw.
 - **Cause.** Only a new commit after an adopted one was refused.

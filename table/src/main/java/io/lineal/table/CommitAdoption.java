@@ -128,6 +128,11 @@ final class CommitAdoption {
     }
     boolean hasSentCommit =
         RecordCopies.readSentRecords(store, request.jobId(), target).stream()
+            // Another table of the job can have the same location.
+            .filter(
+                record ->
+                    request.earlierCommits().stream()
+                        .noneMatch(commit -> commit.snapshotId() == record.snapshotId()))
             .filter(record -> RecordCopies.mayHaveMoved(store, target, record))
             .map(ConsistencyRecord::publication)
             .filter(Objects::nonNull)

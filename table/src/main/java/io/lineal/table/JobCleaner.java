@@ -250,13 +250,11 @@ public final class JobCleaner {
     }
   }
 
-  /** Links and mounts give one directory several paths, under which it has the same file names. */
+  /**
+   * Returns the targets in whose directories one of {@code uris} is. REST tables can share a
+   * location, and links and mounts give a directory several paths with the same file names.
+   */
   private List<TableTarget> listSharingTargets(Job job, List<TableTarget> group, Set<String> uris) {
-    List<String> names =
-        uris.stream()
-            .filter(uri -> uri.startsWith(Uris.FILE_PREFIX))
-            .map(Uris::getFileName)
-            .toList();
     return job.targets().stream()
         .filter(
             target ->
@@ -264,14 +262,18 @@ public final class JobCleaner {
                     || Stream.of(
                             JobLayout.getDataDirectory(target, job.id()),
                             JobLayout.getMetadataDirectory(target, job.id()))
-                        .filter(uri -> uri.startsWith(Uris.FILE_PREFIX))
                         .flatMap(uri -> Stream.of(uri, RecordCopies.getCopyDirectory(uri)))
-                        .map(Uris::convertToPath)
                         .anyMatch(
-                            directory ->
-                                names.stream()
-                                    .anyMatch(name -> Files.exists(directory.resolve(name)))))
+                            directoryUri ->
+                                uris.stream().anyMatch(uri -> hasFile(directoryUri, uri))))
         .toList();
+  }
+
+  private static boolean hasFile(String directoryUri, String uri) {
+    return uri.startsWith(directoryUri + "/")
+        || (uri.startsWith(Uris.FILE_PREFIX)
+            && directoryUri.startsWith(Uris.FILE_PREFIX)
+            && Files.exists(Uris.convertToPath(directoryUri).resolve(Uris.getFileName(uri))));
   }
 
   /** Finds the unlogged commits of earlier releases, whose records have no copy. */

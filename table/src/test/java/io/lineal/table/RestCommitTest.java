@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
@@ -15,6 +16,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.RecordCopies;
@@ -34,6 +36,8 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
@@ -366,6 +370,35 @@ class RestCommitTest extends RestoredStateContract {
         .cleanTables("a", List.of(target), List.of(), null, JobCleaner.LogState.UNINTERRUPTED);
 
     assertThat(warehouse.store.findObject(file.uri())).isNull();
+  }
+
+  @Test
+  void cleanupKeepsTwoTablesThatShareALocationInAnObjectStore() throws Exception {
+    stopServers();
+    server = new RestCatalogServer("s3://bucket");
+    proxy = new FaultyProxy(server.getUrl());
+    warehouse = new TestWarehouse(new MemoryStore(), proxy.getUrl() + "?namespace=analytics");
+    warehouse.commitRow(CREATE, "a", 1);
+    renameTable();
+    WarehouseCatalog catalog =
+        new WarehouseCatalog(
+            warehouse.store,
+            Map.of("t", proxy.getUrl() + "?table=analytics.t&data_directory=s3://bulk/t"),
+            warehouse.location,
+            Settings.DEFAULT);
+    List<TableTarget> targets =
+        Stream.of("old", "t")
+            .map(name -> catalog.planWrite(name, APPEND, TestWarehouse.SCHEMA, null, false))
+            .toList();
+    targets.forEach(
+        target -> warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2)));
+
+    assertThat(
+            new JobCleaner(warehouse.store)
+                .cleanTables(
+                    "b", targets, warehouse.getCommits("b"), null, JobCleaner.LogState.SUCCEEDED))
+        .isZero();
+    assertThat(targets.getFirst().location()).isEqualTo(targets.getLast().location());
   }
 
   private void renameTable() throws Exception {
