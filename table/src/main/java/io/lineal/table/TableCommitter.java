@@ -137,6 +137,25 @@ public final class TableCommitter {
    * @throws CommitBlockedException if the table or the job's directory is missing
    */
   public CommitIntent prepareCommit(CommitRequest request) {
+    try {
+      return prepareIntent(request);
+    } catch (LinealException e) {
+      // A mount that vanishes between two requests makes any file look deleted or replaceable.
+      boolean isFileMissing = e.getCode() == ErrorCode.INPUT_CHANGED;
+      if (isFileMissing) {
+        checkDirectoryExists(request.target().location() + "/metadata");
+      }
+      if ((isFileMissing
+              || e.getCode() == ErrorCode.COMMIT_CONFLICT
+              || e.getCode() == ErrorCode.STORE_UNSUPPORTED)
+          && !request.files().isEmpty()) {
+        checkDirectoryExists(JobLayout.getDataDirectory(request.target(), request.jobId()));
+      }
+      throw e;
+    }
+  }
+
+  private CommitIntent prepareIntent(CommitRequest request) {
     TableTarget target = request.target();
     MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
     TableMetadata base = catalog.loadMetadata();

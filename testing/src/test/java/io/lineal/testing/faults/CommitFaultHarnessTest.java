@@ -10,7 +10,6 @@ import io.lineal.testing.faults.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,7 +30,8 @@ class CommitFaultHarnessTest {
               threads.submit(
                   () ->
                       runHarness(
-                          "log", "--commit-faults=RESTORE_OLD_LOG,RUN_COPIED_LOG,UNMOUNT_STATE")),
+                          "log",
+                          "--commit-faults=RESTORE_OLD_LOG,RUN_COPIED_LOG,UNMOUNT_STATE,UNMOUNT_WAREHOUSE")),
               threads.submit(
                   () ->
                       runHarness(
@@ -45,7 +45,7 @@ class CommitFaultHarnessTest {
     assertThat(histories)
         .flatMap(history -> history.getEvents(HistoryEvent.CommitFault.class))
         .extracting(HistoryEvent.CommitFault::kind)
-        .containsAll(EnumSet.complementOf(EnumSet.of(CommitFaultKind.UNMOUNT_WAREHOUSE)));
+        .contains(CommitFaultKind.values());
     assertThat(histories.getLast().getEvents(HistoryEvent.Outcome.class))
         .anyMatch(outcome -> outcome.errorCode() == ErrorCode.OUTCOME_UNKNOWN);
   }
