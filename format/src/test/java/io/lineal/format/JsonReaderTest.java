@@ -178,4 +178,25 @@ class JsonReaderTest {
     assertFailure(
         () -> readRows(planScan(options, duplicate)), ErrorCode.CORRUPT_INPUT, "key '1' of 'm'");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INT, 1, 01",
+    "DOUBLE, 0.0, -0.0",
+    "'DECIMAL(30, 1)', 1.51, 1.52",
+    "TIMESTAMP, 2024-01-01T01:00:00+01:00, 2024-01-01T00:00:00Z"
+  })
+  void failsOnMapKeysThatConvertToOneValue(String type, String first, String second) {
+    Map<String, String> options = Map.of("schema", "m MAP<%s, INT>".formatted(type));
+
+    assertThat(
+            readRows(
+                planText(
+                    "{\"m\":{\"%s\":1}}\n{\"m\":{\"%s\":2}}\n".formatted(first, second), options)))
+        .hasSize(2);
+    assertFailure(
+        () -> readRows(planText("{\"m\":{\"%s\":1,\"%s\":2}}\n".formatted(first, second), options)),
+        ErrorCode.CORRUPT_INPUT,
+        "key '%s' of 'm' is a duplicate".formatted(second));
+  }
 }

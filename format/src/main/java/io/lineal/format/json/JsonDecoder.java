@@ -3,7 +3,9 @@ package io.lineal.format.json;
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.StructColumnBuilder;
+import io.lineal.core.column.ValueOrder;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
@@ -12,9 +14,9 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.ValueFormats;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Appends JSON values of one column or nested field to a builder. */
@@ -136,22 +138,25 @@ final class JsonDecoder {
   private void readMap(JsonScanner scanner, ArrayColumnBuilder map) {
     StructColumnBuilder entries = (StructColumnBuilder) map.getElementBuilder();
     ValueParser keyParser = keyAndValue.getFirst().parser;
-    Set<String> keys = new HashSet<>();
+    ColumnBuilder keys = entries.getFieldBuilder(0);
+    // Different texts can convert to one key, such as "1" and "01".
+    Set<Integer> keyRows =
+        new TreeSet<>(
+            (left, right) -> {
+              FlatColumn column = keys.build();
+              return ValueOrder.compareValues(type.getKeyType(), column, left, column, right);
+            });
     for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
       int start = scanner.getPosition();
       scanner.readKey();
-      String key = scanner.decodeText();
-      if (!keys.add(key)
-          || keyParser == null
+      if (keyParser == null
           || !keyParser.appendValue(
-              scanner.getText(),
-              scanner.getTextStart(),
-              scanner.getTextEnd(),
-              entries.getFieldBuilder(0))) {
+              scanner.getText(), scanner.getTextStart(), scanner.getTextEnd(), keys)
+          || !keyRows.add(keys.getRowCount() - 1)) {
         throw scanner.createError(
             start,
             "the key '%s' of '%s' is a duplicate or not a valid %s"
-                .formatted(key, path, type.getKeyType()));
+                .formatted(scanner.decodeText(), path, type.getKeyType()));
       }
       keyAndValue.getLast().readValue(scanner, entries.getFieldBuilder(1));
       entries.finishRow();
