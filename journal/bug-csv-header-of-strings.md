@@ -19,4 +19,5 @@ could have dropped a row.
 The first has the form of `name,age` / `bob,31`, and the second is also a file without a header, whose count is right. The script
 names no column, so any rule that changes these results misreads or refuses the ordinary files. A script that does name a column of
 the true reading fails. The only complete fix is to require `header` of every script that names no column. The test is
-`firstRowThatResemblesTheOtherKindIsCounted`.
+`firstRowThatResemblesTheOtherKindIsCounted`. A second model checked this argument and found no gap for one file. Treating `unknown`
+as a missing value would cover one word of the first case, and not the second case.
