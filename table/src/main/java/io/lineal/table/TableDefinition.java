@@ -4,11 +4,13 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
 import io.lineal.table.files.Globs;
-import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +29,7 @@ public record TableDefinition(String path, Map<String, String> options) {
       Pattern.compile("\\?(?:[A-Za-z_]+|format\\.[^/=]+)=");
   private static final Pattern DATA_DIRECTORY =
       Pattern.compile("(?i)((?:^\\?|&)data_directory=)([^&]*)");
+  private static final Pattern PERCENT_ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
   private static final Pattern CATALOG_URL = Pattern.compile("(?i)https?://.*");
 
   public static TableDefinition parseDefinition(String text) {
@@ -160,7 +163,21 @@ public record TableDefinition(String path, Map<String, String> options) {
 
   /** Decodes %XX. Unlike in a form, + and a % without two hexadecimal digits are literal. */
   public static String decodePercentEscapes(String value) {
-    return URLDecoder.decode(
-        value.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+    return PERCENT_ESCAPES
+        .matcher(value)
+        .replaceAll(
+            escapes -> {
+              byte[] bytes = HexFormat.of().withPrefix("%").parseHex(escapes.group());
+              try {
+                return Matcher.quoteReplacement(
+                    StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+              } catch (CharacterCodingException e) {
+                throw new LinealException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The escapes %s in the table option or partition directory '%s' are not valid UTF-8; write a literal %% as %%25, or disregard directory names with the table option partitions=ignore"
+                        .formatted(escapes.group(), value),
+                    e);
+              }
+            });
   }
 }

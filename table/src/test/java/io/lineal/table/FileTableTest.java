@@ -53,6 +53,17 @@ class FileTableTest {
   }
 
   @Test
+  void refusesPartitionValueWhoseEscapesAreNotUtf8() {
+    writeFile("site=a%E9/x.parquet", 1);
+    writeFile("site=b%C3%A9%EF%BF%BD$1%/x.parquet", 2);
+
+    assertFailure(ErrorCode.INVALID_ARGUMENT, "'a%E9'", () -> openTable("s3://bucket/t"));
+    assertThat(openTable("s3://bucket/t?partitions=ignore").getSchema()).isEqualTo(SCHEMA);
+    assertThat(TableRows.readRows(store, openTable("s3://bucket/t/site=b*"), null))
+        .containsExactly(List.of(2L, "eu", "b\u00E9\uFFFD$1%"));
+  }
+
+  @Test
   void storedPartitionColumnKeepsItsType() {
     writeFile("REGION=007/x.parquet", 1);
 

@@ -7,11 +7,15 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.ValueOrder;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
-import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +40,8 @@ public final class PartitionSplitter {
       return hash;
     }
   }
+
+  private static final int MAX_REPORTED_BYTES = 40;
 
   private final List<Field> schema;
   private final List<Integer> partitionColumns;
@@ -75,11 +81,32 @@ public final class PartitionSplitter {
   private List<Expression.Literal> getValues(RowKey key) {
     List<Expression.Literal> values = new ArrayList<>();
     for (int i = 0; i < partitionColumns.size(); i++) {
-      DataType type = schema.get(partitionColumns.get(i)).type();
-      values.add(
-          JavaValues.createLiteral(type, JavaValues.getValue(type, key.columns()[i], key.row())));
+      Field field = schema.get(partitionColumns.get(i));
+      Object value = JavaValues.getValue(field.type(), key.columns()[i], key.row());
+      if (value instanceof String text) {
+        checkUtf8(field, text, (BytesColumn) key.columns()[i], key.row());
+      }
+      values.add(JavaValues.createLiteral(field.type(), value));
     }
     return values;
+  }
+
+  /** Readers take the value from the manifest, which can hold only the decoded {@code text}. */
+  private static void checkUtf8(Field field, String text, BytesColumn column, int row) {
+    byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+    int start = column.offsets()[row];
+    int end = column.offsets()[row + 1];
+    if (!Arrays.equals(encoded, 0, encoded.length, column.bytes(), start, end)) {
+      throw new LinealException(
+          ErrorCode.INVALID_CAST,
+          "Partition column %s has a STRING that is not valid UTF-8 and starts with X'%s'; convert it with decode or make_valid_utf8, or partition by a BINARY column"
+              .formatted(
+                  field.name(),
+                  HexFormat.of()
+                      .withUpperCase()
+                      .formatHex(
+                          column.bytes(), start, Math.min(end, start + MAX_REPORTED_BYTES))));
+    }
   }
 
   private static boolean hasSameValues(FlatColumn[] columns, int left, int right) {

@@ -471,7 +471,7 @@ final class WriteAnalyzer {
               target.clearedPartitions(),
               values -> Expressions.createPredicate("not", matchPartition(keys, values)));
       List<Expression> conditions =
-          Expressions.matchNullSafely(
+          matchPartitionValues(
               keys, Lists.select(replacing.getColumns(), target.partitionColumns()));
       kept =
           content.withPlan(
@@ -484,14 +484,27 @@ final class WriteAnalyzer {
     return SetOperations.createUnion(List.of(kept, written), context);
   }
 
-  private static Expression matchPartition(
+  private Expression matchPartition(
       List<ColumnReference> keys, List<Expression.@Nullable Literal> values) {
     List<Integer> indexes =
         IntStream.range(0, values.size()).filter(i -> values.get(i) != null).boxed().toList();
     return Expressions.combineConjuncts(
-        Expressions.matchNullSafely(
+        matchPartitionValues(
             Lists.select(keys, indexes),
             Lists.map(indexes, i -> Objects.requireNonNull(values.get(i)))));
+  }
+
+  private List<Expression> matchPartitionValues(
+      List<? extends Expression> left, List<? extends Expression> right) {
+    return Expressions.matchNullSafely(
+        Lists.map(left, this::createPartitionKey), Lists.map(right, this::createPartitionKey));
+  }
+
+  /** -0.0 equals 0.0 in SQL, but is another partition in Iceberg. Their text is lossless. */
+  private Expression createPartitionKey(Expression value) {
+    return value.type().isFloatingPoint()
+        ? context.factory().createCast(value, DataType.STRING)
+        : value;
   }
 
   private static WriteMode mergeModes(WriteMode first, WriteMode second, SqlNode node) {
