@@ -21,3 +21,8 @@ names no column, so any rule that changes these results misreads or refuses the 
 the true reading fails. The only complete fix is to require `header` of every script that names no column. The test is
 `firstRowThatResemblesTheOtherKindIsCounted`. A second model checked this argument and found no gap for one file. Treating `unknown`
 as a missing value would cover one word of the first case, and not the second case.
+
+**Several files.** That check found unused evidence: a numeric header starts every file, and was counted once per file. If all sampled
+files have one first row and not one second row, a script must now set `header` or name a column such as `_c0`. Files of data that
+all start with `0,0` pay for it with that refusal. A declared schema is not covered. The test is
+`numericRowThatStartsEveryFileNeedsAColumnNameOrTheOption`.

@@ -90,13 +90,16 @@ public record FileSample(
   }
 
   /**
-   * Returns whether the files, and not their path or the column's index, give a column its name.
+   * Returns whether a column's name shows how the first row was read: it comes from the header, or
+   * from the column's index if the files have none.
    */
-  public boolean isHeaderName(int column) {
-    return column < schema.size() && CsvSampler.isHeaderName(schema.get(column).name(), column);
+  public boolean confirmsFirstRow(int column) {
+    return column < schema.size()
+        && CsvSampler.isHeaderName(schema.get(column).name(), column)
+            == new ReadOptions(options).getFlag("header", true);
   }
 
-  /** Throws if the names in {@code schema} come from a CSV row that can also be data. */
+  /** Throws if the first CSV row can be both a header and data. */
   public void checkHeader() {
     String error = options.get(ReadOptions.HEADER_ERROR);
     if (error != null) {

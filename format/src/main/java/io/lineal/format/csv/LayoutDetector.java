@@ -58,6 +58,11 @@ final class LayoutDetector {
     return preview.getColumnCount() > 1 ? preview.getDialect().trims() : null;
   }
 
+  /** Returns the cells of the file's first two rows. */
+  List<List<String>> listFirstRows() {
+    return preview.getRows().stream().limit(2).map(preview::decodeCells).toList();
+  }
+
   /** Returns for the first rows of data whether they end with an empty field beyond the columns. */
   List<Boolean> listTrailingFields(boolean hasHeader, int columnCount) {
     return preview.getRows().stream()

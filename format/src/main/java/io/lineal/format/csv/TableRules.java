@@ -28,7 +28,11 @@ record TableRules(ReadOptions options, int columnCount) {
    * @param trailingFields for the first rows of data, whether they end with an extra, empty field
    */
   private record FileStart(
-      String uri, CsvLayout layout, @Nullable Boolean trims, List<Boolean> trailingFields) {}
+      String uri,
+      CsvLayout layout,
+      @Nullable Boolean trims,
+      List<Boolean> trailingFields,
+      List<List<String>> firstRows) {}
 
   static TableRules detectRules(Store store, List<InputFile> files, ReadOptions userOptions) {
     Map<String, String> values = new TreeMap<>(userOptions.values());
@@ -62,6 +66,13 @@ record TableRules(ReadOptions options, int columnCount) {
       return new TableRules(new ReadOptions(values), declaredCount);
     }
     FileStart first = starts.getFirst();
+    List<String> commonRow = findCommonFirstRow(starts);
+    if (declared == null && "".equals(options.findDetectedHeader()) && commonRow != null) {
+      values.put(
+          ReadOptions.HEADER_ERROR,
+          "The row %s starts %s and every other sampled file, so it can be a header or data. Set the option header=true or header=false"
+              .formatted(commonRow, first.uri()));
+    }
     if (declared != null && first.layout().hasHeader()) {
       List<List<String>> headers = starts.stream().map(start -> start.layout().names()).toList();
       values.put(
@@ -95,7 +106,20 @@ record TableRules(ReadOptions options, int columnCount) {
           file.getUri(),
           layout,
           detector.detectTrim(),
-          detector.listTrailingFields(layout.hasHeader(), layout.names().size()));
+          detector.listTrailingFields(layout.hasHeader(), layout.names().size()),
+          detector.listFirstRows());
     }
+  }
+
+  /** Returns the first row of all files; null if they have different ones, or can be copies. */
+  private static @Nullable List<String> findCommonFirstRow(List<FileStart> starts) {
+    List<List<List<String>>> distinctStarts =
+        starts.stream()
+            .map(FileStart::firstRows)
+            .filter(rows -> !rows.isEmpty())
+            .distinct()
+            .toList();
+    List<List<String>> firstRows = distinctStarts.stream().map(List::getFirst).distinct().toList();
+    return distinctStarts.size() > 1 && firstRows.size() == 1 ? firstRows.getFirst() : null;
   }
 }

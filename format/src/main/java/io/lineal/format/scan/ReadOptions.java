@@ -39,8 +39,8 @@ public record ReadOptions(Map<String, String> values) {
   public static final String DETECTED_HEADER = "sample.header";
 
   /**
-   * Set by the sampler if the first row can also be data. It holds the error for a script that uses
-   * none of that row's names.
+   * Set by the sampler if the first row can be both a header and data. It holds the error for a
+   * script that uses none of the names that the chosen reading gives the columns.
    */
   public static final String HEADER_ERROR = "sample.header_error";
 

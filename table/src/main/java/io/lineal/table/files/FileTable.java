@@ -105,7 +105,7 @@ public final class FileTable implements Catalog.Table {
 
   @Override
   public void confirmColumnName(int column) {
-    isHeaderConfirmed |= sample.isHeaderName(column);
+    isHeaderConfirmed |= sample.confirmsFirstRow(column);
   }
 
   @Override

@@ -70,6 +70,29 @@ class FileInputTest {
   }
 
   @Test
+  void numericRowThatStartsEveryFileNeedsAColumnNameOrTheOption() throws IOException {
+    writeFile("spectra/day=1/a.csv", "400,410\n1,2\n");
+    writeFile("spectra/day=2/a.csv", "400,410\n3,4\n");
+    writeFile("copies/a.csv", "400,410\n1,2\n");
+    writeFile("copies/b.csv", "400,410\n1,2\n");
+    writeFile("series/a.csv", "0,0\n1,2\n");
+    writeFile("series/b.csv", "0,0\n3,4\n");
+    writeFile("series/c.csv", "5,5\n3,4\n");
+
+    for (String script : List.of("SELECT count(*) FROM spectra", "SELECT day FROM spectra")) {
+      assertThatThrownBy(() -> warehouse.readRows(script))
+          .hasMessageContainingAll("[400, 410]", "can be a header or data");
+    }
+    assertThat(warehouse.readRows("SELECT count(_c0) FROM spectra")).containsExactly("4");
+    assertThat(warehouse.readRows("SELECT count(*) FROM copies")).containsExactly("4");
+    assertThat(warehouse.readRows("SELECT count(*) FROM series")).containsExactly("6");
+    warehouse.runJob(
+        "CREATE TABLE counted AS SELECT count(*) AS n FROM s",
+        Map.of("s", warehouse.getUri() + "/spectra?header=true"));
+    assertThat(warehouse.readRows("SELECT n FROM counted")).containsExactly("2");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Each file has the bytes of an ordinary one, and the script names no column",
       withExceptions = AssertionError.class)
