@@ -186,8 +186,20 @@ class JobLogTest {
 
   @Test
   void standbyReplacesALeaderThatAloneCannotWriteTheWarehouse() throws IOException {
-    // An empty warehouse could be a mount point, and is not probed.
     Files.createDirectories(cluster.directory.resolve("warehouse/other"));
+
+    assertJobSucceedsAfterWarehouseWritesFail();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An empty warehouse could be a mount point, and is not probed",
+      withExceptions = AssertionError.class)
+  void standbyReplacesALeaderThatAloneCannotWriteAnEmptyWarehouse() {
+    assertJobSucceedsAfterWarehouseWritesFail();
+  }
+
+  private void assertJobSucceedsAfterWarehouseWritesFail() {
     Coordinator standby = cluster.startCoordinator(cluster.createStore());
     cluster.startWorker(cluster.createStore(), leader, standby);
     leaderStore.failWritesTo("/warehouse/");

@@ -64,6 +64,7 @@ class DiskSpaceTest {
   @ParameterizedTest
   @CsvSource({
     "1000, 0, Kein Speicherplatz, DISK_FULL",
+    "1000, 500, Disk quota exceeded, DISK_WRITE_FAILED",
     "1000, 500, Too many open files, DISK_WRITE_FAILED",
     "0, 0, Too many levels of symbolic links, DISK_WRITE_FAILED",
     "1000, 500, Input/output error, DISK_WRITE_FAILED"

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether a failure is attributed to the job or to a worker. */
 class FailureAgreementTest {
@@ -77,15 +78,45 @@ class FailureAgreementTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DISK_FULL", "DISK_WRITE_FAILED"})
+  void disksThatStayUnwritableFailAJobAtTheProgressTimeout(ErrorCode code) {
+    ManualCluster cluster = new ManualCluster(2);
+    cluster.submitJob(
+        createSingleTask()
+            .setSetting("checkpoint", "never")
+            .setSetting("progress.timeout_seconds", "100"));
+
+    for (int second = 0; second < 120; second++) {
+      List.copyOf(cluster.assignments).forEach(batch -> cluster.reportFailure(batch, code));
+      cluster.advanceTime(1000);
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+    assertThat(cluster.getStatus().errorMessage()).contains(code.name());
+  }
+
   @Test
   void aJobThatKillsWorkersCostsAnotherJobNoRollback() {
+    assertNoRollbackBesideFatalJob(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job without a jar is isolated only after its first batches have killed workers",
+      withExceptions = AssertionError.class)
+  void aJobWithoutAJarThatKillsWorkersCostsAnotherJobNoRollback() {
+    assertNoRollbackBesideFatalJob(false);
+  }
+
+  private static void assertNoRollbackBesideFatalJob(boolean hasJar) {
     for (int seed = 0; seed < 60; seed++) {
       Simulation simulation = new Simulation(seed, 3, 2, RemovedProtection.NONE, true);
       SimulatedClient client =
           simulation.submitJob(PlanBuilder.createAttributionJob(96).buildPlan());
       simulation.getLoop().runFor(50L * seed);
 
-      PlanBuilder plan = new PlanBuilder(48).addJar();
+      PlanBuilder plan = hasJar ? new PlanBuilder(48).addJar() : new PlanBuilder(48);
       plan.addStage(DETERMINISTIC).writeTable("fatal", 0);
       simulation.submitJob(plan.buildPlan()).setFatalBatches(_ -> true);
 

@@ -174,7 +174,7 @@ final class SimulatedBatch {
     if (remainingMillis > 0) {
       long stepMillis = Math.min(remainingMillis, STALL_MILLIS);
       computedMillis += stepMillis;
-      client.addComputedMillis(stepMillis);
+      client.recordComputation(id, computedMillis, stepMillis);
       scheduleStep(stepMillis, this::computeRows);
       return;
     }

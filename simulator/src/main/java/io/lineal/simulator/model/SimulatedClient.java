@@ -1,7 +1,6 @@
 package io.lineal.simulator.model;
 
 import io.lineal.client.JobStatus;
-import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.plan.Settings;
@@ -16,6 +15,7 @@ import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.plan.SimulatedPlan;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +38,7 @@ public final class SimulatedClient {
 
   private final Map<Integer, Long> publishedSnapshotIds = new TreeMap<>();
   private final Set<String> deniedWorkerIds = new HashSet<>();
+  private final Map<List<Integer>, Long> maxComputedMillisByTask = new HashMap<>();
   private final int workerCount;
   private @Nullable String jobId;
   private @Nullable JobStatus finalStatus;
@@ -45,7 +46,7 @@ public final class SimulatedClient {
   private @Nullable JobStatus statusAtBackup;
   private long undecidedSnapshotId;
   private long taskMillis;
-  private long computedMillis;
+  private long repeatedMillis;
   private long startedBatchCount;
   private boolean cancelRequested;
   private int injectedFailureCount;
@@ -226,7 +227,7 @@ public final class SimulatedClient {
               status.rollbackCount() >= plan.plan().settings().getValue(Settings.ROLLBACK_LIMIT);
           case TASK_RETRY_LIMIT_EXCEEDED, OUT_OF_MEMORY -> injectedFailureCount >= 4;
           case ACCESS_DENIED -> deniedWorkerIds.size() >= getMinQuorum();
-          case NO_PROGRESS -> hasRepeatedWork(status);
+          case NO_PROGRESS -> hasRepeatedWork();
           default -> commitFailureCodes.contains(code);
         };
     Violation.checkThat(
@@ -274,17 +275,23 @@ public final class SimulatedClient {
     }
   }
 
-  void addComputedMillis(long millis) {
-    computedMillis += millis;
+  /** Records the step with which {@code batch} has computed for {@code batchMillis} in total. */
+  void recordComputation(BatchId batch, long batchMillis, long stepMillis) {
+    int taskIndex = batch.tasks().start() + (int) ((batchMillis - 1) / taskMillis);
+    long computedMillis = (batchMillis - 1) % taskMillis + 1;
+    List<Integer> task = List.of(batch.stage().stageId(), taskIndex);
+    if (computedMillis <= maxComputedMillisByTask.getOrDefault(task, 0L)) {
+      repeatedMillis += stepMillis;
+    } else {
+      maxComputedMillisByTask.put(task, computedMillis);
+    }
   }
 
   /**
    * Waiting is no cause of NO_PROGRESS. Losses also take time to detect, hence half the timeout.
    */
-  private boolean hasRepeatedWork(JobStatus status) {
-    long completedCount = status.stages().stream().mapToLong(StageStatus::completedTaskCount).sum();
-    return computedMillis - completedCount * taskMillis
-        >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
+  private boolean hasRepeatedWork() {
+    return repeatedMillis >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
   }
 
   /** Returns the number of the job's batches that have started since the last call. */

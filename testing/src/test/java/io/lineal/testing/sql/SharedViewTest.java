@@ -64,8 +64,8 @@ class SharedViewTest {
   void castBelowAnUnrepeatableAggregateSkipsRowsThatNoReaderNeeds() {
     String view = "SELECT id, kind, first(int(value)) n FROM r GROUP BY 1, 2";
 
-    assertThat(runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast()))
-        .hasSizeGreaterThanOrEqualTo(20);
+    assertThat(runQuery(view, READERS.getFirst())).hasSize(20);
+    assertThat(runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast())).hasSize(21);
   }
 
   @Test
