@@ -20,6 +20,17 @@ class ScenarioTest {
   static final Set<RemovedProtection> PROTECTIONS =
       EnumSet.range(RemovedProtection.COMMIT_EVIDENCE, RemovedProtection.MOUNT_CHECK);
 
+  /**
+   * An isolated job holds the only worker; an owner runs another job's long batch; and twice, a
+   * worker starts batches in another order than they were assigned.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {60_053_816, 60_139_664, 60_149_831, 60_152_366})
+  void jobAdvancesBesideOtherJobs(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
   @Test
   void allSchedulesPassAndExerciseEveryFault() {
     ScheduleSummary summary =

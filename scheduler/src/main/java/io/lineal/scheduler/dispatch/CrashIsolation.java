@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CrashIsolation {
   private static final long MIN_LONG_BATCH_MILLIS = 5000;
+  private static final long MAX_TURN_MILLIS = 5000;
 
   private final Timers timers;
   private final WorkerPool workers;
@@ -49,7 +50,7 @@ public final class CrashIsolation {
   public Predicate<Worker> createWorkerFilter(StageRun run, int taskIndex) {
     Predicate<Worker> permitted =
         needsIsolation(run, taskIndex)
-            ? worker -> run.job.equals(reservations.get(worker)) && isReady(worker, run.job)
+            ? worker -> run.job.equals(reservations.get(worker)) && isReady(worker, run.job) && !mustYield(run.job, worker)
             : trials
                 .createWorkerFilter(run)
                 .and(worker -> run.job.equals(reservations.getOrDefault(worker, run.job)));
@@ -67,6 +68,13 @@ public final class CrashIsolation {
         && worker.getExecutions().values().stream()
             .anyMatch(execution -> execution.getBatch().stage().jobId().equals(run.job.getId()))
         && workers.findLeastLoadedWorker(other -> !reservations.containsKey(other)) == null;
+  }
+
+  /** With no other worker left, a job that has waited much longer takes its turn on this one. */
+  private boolean mustYield(JobRun job, Worker worker) {
+    return workers.findLeastLoadedWorker(other -> !other.equals(worker) && !reservations.containsKey(other)) == null
+        && jobs.getJobs().stream()
+            .anyMatch(other -> !reservations.containsValue(other) && other.getSlotWaitMillis() > job.getSlotWaitMillis() + MAX_TURN_MILLIS);
   }
 
   private boolean needsIsolation(StageRun run, int taskIndex) {
@@ -139,6 +147,7 @@ public final class CrashIsolation {
     }
     return workers.getWorkers().stream()
         .filter(worker -> worker.isEligible() && !reservations.containsKey(worker))
+        .filter(worker -> !mustYield(job, worker))
         .filter(run.createWorkerFilter(run.getNextTaskIndex()))
         .min(
             Comparator.<Worker, Boolean>comparing(worker -> hasLongBatch(worker, job))

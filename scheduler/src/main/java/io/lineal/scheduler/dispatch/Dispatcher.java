@@ -159,13 +159,18 @@ public final class Dispatcher {
       }
       if (run.claims.pending.getCount() > 0) {
         if (tryAssignOwnTasks(run, first && mayQueue(run))
-            || (!candidates.isEmpty() && tryAssignOwnedTasksElsewhere(run))) {
+            || (competesForSlots(job) && tryAssignOwnedTasksElsewhere(run))) {
           return true;
         }
         first = false;
       }
     }
     return job.blockedStages.stream().anyMatch(this::tryAssignPrefetchedTasks);
+  }
+
+  /** A job that runs nothing, although it has owners, waits for other jobs' batches on them. */
+  private boolean competesForSlots(JobRun job) {
+    return !candidates.isEmpty() || (jobs.getCount() > 1 && job.getExecutionCount() == 0);
   }
 
   /** An owner that has its slices does not wait for the repair of their segments. */

@@ -254,6 +254,7 @@ public final class Leader {
     switch (message) {
       case WorkerMessage.Register _ -> {}
       case WorkerMessage.Heartbeat heartbeat -> {
+        workers.correctQueue(worker, heartbeat.batches(), detector.getRule().reactionMillis());
         heartbeat.batches().forEach(progress -> handleProgress(worker, progress));
         if (heartbeat.freeDiskBytes() < heartbeat.segmentBytes() / DISK_RESERVE_DIVISOR) {
           replicas.markDiskFull(worker);

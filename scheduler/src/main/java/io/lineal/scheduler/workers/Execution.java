@@ -109,6 +109,13 @@ public final class Execution {
     startTimeMillis = nowMillis;
   }
 
+  /** Makes it queued again, and returns the time at which it was believed to have started. */
+  long takeStartTimeMillis() {
+    long timeMillis = startTimeMillis;
+    startTimeMillis = Long.MAX_VALUE;
+    return timeMillis;
+  }
+
   void setReport(WorkerMessage.BatchSucceeded report, long nowMillis) {
     this.report = report;
     reportTimeMillis = nowMillis;

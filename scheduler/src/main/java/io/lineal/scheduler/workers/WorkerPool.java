@@ -1,5 +1,8 @@
 package io.lineal.scheduler.workers;
 
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.message.BatchProgress;
+import java.util.stream.Collectors;
 import io.lineal.client.ClusterStatus;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.policy.BreakEvenRule;
@@ -101,6 +104,35 @@ public final class WorkerPool {
   public void closeQueue(Worker worker) {
     worker.queueClosed = true;
     updateRank(worker);
+  }
+
+  /**
+   * Each job's messages wait for its own log records, so a worker can receive and start batches in
+   * another order than they were assigned. A heartbeat shows which ones have the slots.
+   *
+   * @param minAgeMillis the age at which a heartbeat must have listed a batch that has started
+   */
+  public void correctQueue(Worker worker, List<BatchProgress> running, long minAgeMillis) {
+    if (worker.queue.isEmpty()) {
+      return;
+    }
+    Set<ExecutionId> runningIds =
+        running.stream().map(BatchProgress::executionId).collect(Collectors.toSet());
+    Predicate<Execution> isRunning =
+        execution -> runningIds.contains(execution.getBatch().executionId());
+    for (Execution started : worker.queue.stream().filter(isRunning).toList()) {
+      worker.getExecutions().values().stream()
+          .filter(isRunning.negate())
+          .filter(other -> !other.isImmediate() && other.findReport() == null)
+          .filter(other -> other.getStepCount() == 0 && other.getAgeMillis(clock.getAsLong()) > minAgeMillis)
+          .findFirst()
+          .ifPresent(
+              waiting -> {
+                worker.queue.remove(started);
+                started.markStarted(waiting.takeStartTimeMillis());
+                worker.queue.addFirst(waiting);
+              });
+    }
   }
 
   /** Frees the slot of an execution that has succeeded and now waits for its checkpoint. */
