@@ -1,5 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -32,6 +34,9 @@ public final class CrashIsolation {
   private final UserCodeTrials trials;
   private final Map<Worker, JobRun> reservations = new HashMap<>();
 
+  /** The reserved workers that get no further isolated batch, so that their reservation ends. */
+  private final Set<Worker> yieldingWorkers = new HashSet<>();
+
   public CrashIsolation(
       Timers timers,
       WorkerPool workers,
@@ -50,7 +55,7 @@ public final class CrashIsolation {
   public Predicate<Worker> createWorkerFilter(StageRun run, int taskIndex) {
     Predicate<Worker> permitted =
         needsIsolation(run, taskIndex)
-            ? worker -> run.job.equals(reservations.get(worker)) && isReady(worker, run.job) && !mustYield(run.job, worker)
+            ? worker -> run.job.equals(reservations.get(worker)) && isReady(worker, run.job) && !yieldingWorkers.contains(worker)
             : trials
                 .createWorkerFilter(run)
                 .and(worker -> run.job.equals(reservations.getOrDefault(worker, run.job)));
@@ -99,7 +104,8 @@ public final class CrashIsolation {
   public void updateReservations() {
     Map<Worker, JobRun> previous = Map.copyOf(reservations);
     reservations.entrySet().removeIf(entry -> !isInUse(entry.getKey(), entry.getValue()));
-    for (JobRun job : jobs.getJobs()) {
+    Map<Worker, JobRun> inUse = Map.copyOf(reservations);
+    for (JobRun job : jobs.getJobs().stream().sorted(Comparator.comparingLong(JobRun::getSlotWaitMillis).reversed()).toList()) {
       Worker worker = reservations.containsValue(job) ? null : findWorkerToReserve(job, previous);
       if (worker != null) {
         reservations.put(worker, job);
@@ -115,6 +121,13 @@ public final class CrashIsolation {
         }
       }
     }
+    yieldingWorkers.clear();
+    inUse.forEach(
+        (worker, job) -> {
+          if (mustYield(job, worker)) {
+            yieldingWorkers.add(worker);
+          }
+        });
   }
 
   /**
