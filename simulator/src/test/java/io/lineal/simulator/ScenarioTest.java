@@ -21,11 +21,12 @@ class ScenarioTest {
       EnumSet.range(RemovedProtection.COMMIT_EVIDENCE, RemovedProtection.MOUNT_CHECK);
 
   /**
-   * An isolated job holds the only worker; an owner runs another job's long batch; and twice, a
-   * worker starts batches in another order than they were assigned.
+   * An isolated job holds the only worker; an owner runs another job's long batch; twice, a worker
+   * starts batches in another order than they were assigned; a reserved worker stays idle; and a
+   * job of short batches seems to wait.
    */
   @ParameterizedTest
-  @ValueSource(longs = {60_053_816, 60_139_664, 60_149_831, 60_152_366})
+  @ValueSource(longs = {60_053_816, 60_139_664, 60_149_831, 60_152_366, 61_017_719, 61_015_334})
   void jobAdvancesBesideOtherJobs(long seed) {
     assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
         .isEmpty();

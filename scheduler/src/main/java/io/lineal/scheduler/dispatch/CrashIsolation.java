@@ -1,7 +1,5 @@
 package io.lineal.scheduler.dispatch;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -13,7 +11,9 @@ import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,10 @@ public final class CrashIsolation {
   public Predicate<Worker> createWorkerFilter(StageRun run, int taskIndex) {
     Predicate<Worker> permitted =
         needsIsolation(run, taskIndex)
-            ? worker -> run.job.equals(reservations.get(worker)) && isReady(worker, run.job) && !yieldingWorkers.contains(worker)
+            ? worker ->
+                run.job.equals(reservations.get(worker))
+                    && isReady(worker, run.job)
+                    && !yieldingWorkers.contains(worker)
             : trials
                 .createWorkerFilter(run)
                 .and(worker -> run.job.equals(reservations.getOrDefault(worker, run.job)));
@@ -77,9 +80,14 @@ public final class CrashIsolation {
 
   /** With no other worker left, a job that has waited much longer takes its turn on this one. */
   private boolean mustYield(JobRun job, Worker worker) {
-    return workers.findLeastLoadedWorker(other -> !other.equals(worker) && !reservations.containsKey(other)) == null
+    return workers.findLeastLoadedWorker(
+                other -> !other.equals(worker) && !reservations.containsKey(other))
+            == null
         && jobs.getJobs().stream()
-            .anyMatch(other -> !reservations.containsValue(other) && other.getSlotWaitMillis() > job.getSlotWaitMillis() + MAX_TURN_MILLIS);
+            .anyMatch(
+                other ->
+                    !reservations.containsValue(other)
+                        && other.getSlotWaitMillis() > job.getSlotWaitMillis() + MAX_TURN_MILLIS);
   }
 
   private boolean needsIsolation(StageRun run, int taskIndex) {
@@ -105,7 +113,10 @@ public final class CrashIsolation {
     Map<Worker, JobRun> previous = Map.copyOf(reservations);
     reservations.entrySet().removeIf(entry -> !isInUse(entry.getKey(), entry.getValue()));
     Map<Worker, JobRun> inUse = Map.copyOf(reservations);
-    for (JobRun job : jobs.getJobs().stream().sorted(Comparator.comparingLong(JobRun::getSlotWaitMillis).reversed()).toList()) {
+    for (JobRun job :
+        jobs.getJobs().stream()
+            .sorted(Comparator.comparingLong(JobRun::getSlotWaitMillis).reversed())
+            .toList()) {
       Worker worker = reservations.containsValue(job) ? null : findWorkerToReserve(job, previous);
       if (worker != null) {
         reservations.put(worker, job);

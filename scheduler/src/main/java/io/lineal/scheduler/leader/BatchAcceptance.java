@@ -95,6 +95,8 @@ final class BatchAcceptance {
 
   private void acceptOrCopyBatch(
       StageRun run, Execution execution, WorkerMessage.BatchSucceeded report) {
+    // A short batch can start and end between two reviews of the slots.
+    run.job.endSlotWait();
     copySpeeds.addScannedBytes(report.metrics().scanBytes());
     boolean besideTrial = trials.requiresCopy(run, execution.getWorker());
     if (besideTrial || CheckpointScopes.isRequiredBeforeAcceptance(run)) {

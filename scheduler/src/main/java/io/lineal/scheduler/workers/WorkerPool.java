@@ -1,10 +1,9 @@
 package io.lineal.scheduler.workers;
 
-import io.lineal.core.task.ExecutionId;
-import io.lineal.core.message.BatchProgress;
-import java.util.stream.Collectors;
 import io.lineal.client.ClusterStatus;
+import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.policy.Decay;
 import java.util.Collection;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The workers, indexed by load so that every operation takes at most logarithmic time. */
@@ -124,7 +124,9 @@ public final class WorkerPool {
       worker.getExecutions().values().stream()
           .filter(isRunning.negate())
           .filter(other -> !other.isImmediate() && other.findReport() == null)
-          .filter(other -> other.getStepCount() == 0 && other.getAgeMillis(clock.getAsLong()) > minAgeMillis)
+          .filter(
+              other ->
+                  other.getStepCount() == 0 && other.getAgeMillis(clock.getAsLong()) > minAgeMillis)
           .findFirst()
           .ifPresent(
               waiting -> {
