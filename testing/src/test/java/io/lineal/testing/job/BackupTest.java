@@ -59,7 +59,7 @@ class BackupTest {
             .results()
             .map(match -> match.group(1))
             .toList();
-    backupCommands = blocks.getFirst().lines().toList();
+    backupCommands = blocks.getFirst().replace("\\\n", "").lines().toList();
     restoreScript = blocks.get(1);
   }
 
@@ -98,8 +98,54 @@ class BackupTest {
     assertThat(write.errorOutput()).contains(warehouse.resolve("ended").toString());
   }
 
+  @Test
+  void transientTraversalErrorOmitsNoVersion() throws IOException {
+    Path version = createVersionFile();
+
+    runBackupWithFailingFind(2).getCheckedOutput();
+
+    Files.move(warehouse, directory.resolve("moved-warehouse"));
+    Files.move(state, directory.resolve("moved-state"));
+    runShell(restoreScript).getCheckedOutput();
+    assertThat(version).hasContent("{}");
+  }
+
+  @Test
+  void persistentTraversalErrorFailsBackupAndRestore() throws IOException {
+    createVersionFile();
+
+    assertThat(runBackupWithFailingFind(1000).exitCode()).isEqualTo(2);
+
+    Files.move(warehouse, directory.resolve("moved-warehouse"));
+    Files.move(state, directory.resolve("moved-state"));
+    assertThat(runShell(restoreScript).exitCode()).isNotZero();
+    assertThat(warehouse).doesNotExist();
+  }
+
+  @Test
+  void warehouseWithoutVersionFailsBackup() throws IOException {
+    Files.delete(createVersionFile());
+
+    assertThat(runBackupWithFailingFind(0).exitCode()).isEqualTo(2);
+  }
+
+  private Path createVersionFile() throws IOException {
+    Files.createDirectories(state.resolve("log"));
+    Path metadataDirectory = Files.createDirectories(warehouse.resolve("t/metadata"));
+    return Files.writeString(metadataDirectory.resolve("v1.metadata.json"), "{}");
+  }
+
+  /** The first {@code failureCount} calls of find exit with 1, as after a vanished directory. */
+  private LinealCommand.Result runBackupWithFailingFind(int failureCount) {
+    return runShell(
+        """
+        find() { echo >>"$BACKUP/calls"; (($(wc -l <"$BACKUP/calls") > %d)) && command find "$@"; }
+        %s
+        """
+            .formatted(failureCount, String.join("\n", backupCommands)));
+  }
+
   private void backUpDuringJobs() throws Exception {
-    assertThat(backupCommands).hasSize(4);
     try (ProcessCluster cluster = startCluster()) {
       JobService service = cluster.createClient();
       for (String table : TABLES) {
@@ -111,15 +157,14 @@ class BackupTest {
       String adoptedJobId = startBlockedAppend(service, "adopted");
       String resumedJobId = startBlockedAppend(service, "resumed");
 
-      int logExitCode;
-      do {
-        logExitCode = runBackupCommand(0);
-      } while (logExitCode != 0);
-      runBackupCommand(1);
-      finishAppend(service, "adopted", adoptedJobId);
-      runBackupCommand(2);
-      finishAppend(service, "resumed", resumedJobId);
-      runBackupCommand(3);
+      for (String backupCommand : backupCommands) {
+        if (backupCommand.contains("runs.tar")) {
+          finishAppend(service, "adopted", adoptedJobId);
+        } else if (backupCommand.contains("files.tar")) {
+          finishAppend(service, "resumed", resumedJobId);
+        }
+        runShell(backupCommand).getCheckedOutput();
+      }
     }
   }
 
@@ -175,15 +220,8 @@ class BackupTest {
     assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
   }
 
-  /** Returns the exit code, which is 1 if files changed during the command. */
-  private int runBackupCommand(int index) {
-    LinealCommand.Result result = runShell(backupCommands.get(index));
-    assertThat(result.exitCode()).as(result.errorOutput()).isBetween(0, 1);
-    return result.exitCode();
-  }
-
   private LinealCommand.Result runShell(String script) {
-    return command.startProgram("bash", List.of("-ec", script)).waitForExit();
+    return command.startProgram("bash", List.of("-c", script)).waitForExit();
   }
 
   private LinealCommand.Result runOnWarehouse(Path location, String... arguments) {
