@@ -54,6 +54,39 @@ class TableMaintenanceTest {
     maintenance = warehouse.openMaintenance();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".*-m0.avro", ".*/snap-.*"})
+  void changeOfAnyByteOfAManifestIsDetected(String uriPattern) throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path file = findFile(uriPattern);
+    byte[] content = Files.readAllBytes(file);
+
+    for (int offset = 0; offset < content.length; offset += offset < 4 ? 1 : 7) {
+      byte[] damaged = content.clone();
+      damaged[offset] ^= (byte) (1 << (offset % 8));
+      Files.write(file, damaged);
+      TestWarehouse.assertFailure(ErrorCode.CORRUPT_INPUT, "", warehouse::readIds);
+    }
+  }
+
+  @Test
+  void verifyFindsAChangedFieldId() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path file = findFile(".*/v1.metadata.json");
+    Files.writeString(file, Files.readString(file).replaceFirst("\"id\" ?: ?2", "\"id\":3"));
+
+    assertThat(warehouse.openMaintenance().verifySnapshot(null).problems())
+        .singleElement()
+        .asString()
+        .contains("{1=id, 3=region}", "{1=id, 2=region}");
+  }
+
+  private Path findFile(String pattern) throws Exception {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().matches(pattern)).findAny().orElseThrow();
+    }
+  }
+
   @Test
   void historyShowsEachCommitsRecord() {
     warehouse.commitRow(CREATE, "a", 1);

@@ -5,7 +5,11 @@ import io.lineal.core.error.LinealException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
@@ -14,21 +18,58 @@ import org.apache.avro.io.DecoderFactory;
 
 /** Checks the blocks of an Avro file. Avro's own reader takes a truncated block for the end. */
 final class AvroContainer {
+  private record Layout(long recordCount, List<Integer> markerOffsets) {}
+
+  /** Starts a sync marker that ends with the CRC32C of all bytes outside the markers. */
+  private static final byte[] CHECKSUM_PREFIX = "lineal-crc-1".getBytes(StandardCharsets.US_ASCII);
+
   /** Avro's libraries end a block at 16,000 or 64,000 bytes, and a smaller one only at the end. */
   private static final int MIN_FULL_BLOCK_BYTES = 16_000;
 
   private AvroContainer() {}
 
   static boolean hasMagic(byte[] content) {
-    int length = DataFileConstants.MAGIC.length;
-    return content.length >= length
-        && Arrays.equals(content, 0, length, DataFileConstants.MAGIC, 0, length);
+    return hasBytesAt(content, 0, DataFileConstants.MAGIC);
   }
 
-  /** Returns the number of records, or throws CORRUPT_INPUT if a block is incomplete. */
+  /** Returns the number of records, or throws CORRUPT_INPUT if the file is damaged. */
   static long countRecords(String location, byte[] content) {
+    Layout layout = parseLayout(location, content);
+    int offset = layout.markerOffsets().getFirst();
+    if (hasBytesAt(content, offset, CHECKSUM_PREFIX)
+        && !hasBytesAt(content, offset, computeMarker(content, layout))) {
+      throw createDamageException(location, "does not match its CRC32C");
+    }
+    return layout.recordCount();
+  }
+
+  /**
+   * Replaces the random sync marker with one that holds the file's checksum. Avro allows any
+   * marker, whereas not every engine reads the codecs with a checksum, which also omit the header.
+   */
+  static void embedChecksum(String location, byte[] content) {
+    Layout layout = parseLayout(location, content);
+    byte[] marker = computeMarker(content, layout);
+    layout.markerOffsets().forEach(offset -> ByteBuffer.wrap(content).put(offset, marker));
+  }
+
+  private static byte[] computeMarker(byte[] content, Layout layout) {
+    CRC32C checksum = new CRC32C();
+    int start = 0;
+    for (int offset : layout.markerOffsets()) {
+      checksum.update(content, start, offset - start);
+      start = offset + DataFileConstants.SYNC_SIZE;
+    }
+    return ByteBuffer.allocate(DataFileConstants.SYNC_SIZE)
+        .put(CHECKSUM_PREFIX)
+        .putInt((int) checksum.getValue())
+        .array();
+  }
+
+  private static Layout parseLayout(String location, byte[] content) {
     try {
-      BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(content, null);
+      ByteArrayInputStream input = new ByteArrayInputStream(content);
+      BinaryDecoder decoder = DecoderFactory.get().directBinaryDecoder(input, null);
       decoder.skipFixed(DataFileConstants.MAGIC.length);
       for (long count = decoder.skipMap(); count > 0; count = decoder.skipMap()) {
         for (long i = 0; i < count; i++) {
@@ -36,18 +77,34 @@ final class AvroContainer {
           decoder.skipBytes();
         }
       }
+      List<Integer> markerOffsets = new ArrayList<>(List.of(content.length - input.available()));
       byte[] marker = readSyncMarker(decoder);
       long recordCount = 0;
-      while (!decoder.isEnd()) {
+      while (input.available() > 0) {
         recordCount += decoder.readLong();
         decoder.skipBytes();
+        markerOffsets.add(content.length - input.available());
         if (!Arrays.equals(readSyncMarker(decoder), marker)) {
           throw new IOException("A block has the wrong sync marker");
         }
       }
-      return recordCount;
+      return new Layout(recordCount, markerOffsets);
     } catch (IOException | RuntimeException e) {
       throw createDamageException(location, "has an incomplete Avro block (" + e + ")");
+    }
+  }
+
+  private static boolean hasBytesAt(byte[] content, int offset, byte[] expected) {
+    int end = offset + expected.length;
+    return end <= content.length
+        && Arrays.equals(content, offset, end, expected, 0, expected.length);
+  }
+
+  /** Returns the table schema in the header of a manifest. */
+  static String readTableSchema(byte[] content) throws IOException {
+    try (DataFileStream<Object> stream =
+        new DataFileStream<>(new ByteArrayInputStream(content), new GenericDatumReader<>())) {
+      return stream.getMetaString("schema");
     }
   }
 

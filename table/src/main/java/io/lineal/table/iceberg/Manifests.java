@@ -26,6 +26,7 @@ import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
@@ -160,6 +161,13 @@ public final class Manifests {
           }
           return results;
         });
+  }
+
+  /** Returns the table's schema at the time when {@code manifest} was written. */
+  public Schema readWriteSchema(ManifestFile manifest) {
+    return IcebergErrors.translateErrors(
+        manifest.path(),
+        () -> SchemaParser.fromJson(AvroContainer.readTableSchema(io.readFile(manifest.path()))));
   }
 
   public List<DeleteFile> readDeleteFiles(List<ManifestFile> manifests) {

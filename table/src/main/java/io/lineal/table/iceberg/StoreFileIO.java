@@ -148,7 +148,11 @@ public final class StoreFileIO implements FileIO {
     @Override
     public void close() {
       if (!stored) {
-        List<ByteBuffer> buffers = List.of(ByteBuffer.wrap(content.toByteArray()));
+        byte[] bytes = content.toByteArray();
+        if (AvroContainer.hasMagic(bytes)) {
+          AvroContainer.embedChecksum(location, bytes);
+        }
+        List<ByteBuffer> buffers = List.of(ByteBuffer.wrap(bytes));
         StoreErrors.runRequest(location, () -> store.putObject(location, buffers));
         stored = true;
       }

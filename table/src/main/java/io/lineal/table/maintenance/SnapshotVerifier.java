@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,10 @@ final class SnapshotVerifier {
 
     SnapshotInfo info = SnapshotInfo.create(snapshot, table.currentSnapshot());
     List<String> problems = new ArrayList<>(checkRecord(info, liveUris));
+    dataManifests.stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, this::checkFieldIds))
+        .distinct()
+        .forEach(problem -> problem.ifPresent(problems::add));
     if (liveUris.size() < files.size()) {
       problems.add("The manifests list a data file more than once");
     }
@@ -111,6 +117,28 @@ final class SnapshotVerifier {
         .filter(fileUri -> !liveUris.contains(fileUri))
         .map(fileUri -> fileUri + " was committed but is not in the manifests")
         .toList();
+  }
+
+  /** A schema never changes, and a job's manifest has a copy of the schema of its snapshot. */
+  private Optional<String> checkFieldIds(ManifestFile manifest) {
+    Snapshot snapshot =
+        JobRecords.isJobFile(manifest.path()) && manifest.hasAddedFiles()
+            ? table.snapshot(manifest.snapshotId())
+            : null;
+    Schema schema =
+        snapshot == null || snapshot.schemaId() == null
+            ? null
+            : table.schemasById().get(snapshot.schemaId());
+    if (schema == null) {
+      return Optional.empty();
+    }
+    Map<Integer, String> actual = new TreeMap<>(schema.idToName());
+    Map<Integer, String> expected = new TreeMap<>(manifests.readWriteSchema(manifest).idToName());
+    return actual.equals(expected)
+        ? Optional.empty()
+        : Optional.of(
+            "Schema %d in the table's metadata has the field ids %s, but was committed with %s"
+                .formatted(schema.schemaId(), actual, expected));
   }
 
   /** A file of deletion vectors holds several, each with its own entry. */
