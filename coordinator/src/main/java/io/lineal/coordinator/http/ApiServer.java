@@ -1,9 +1,6 @@
 package io.lineal.coordinator.http;
 
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.lineal.client.ApiError;
 import io.lineal.coordinator.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
@@ -12,6 +9,7 @@ import io.lineal.protocol.Addresses;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -25,16 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiServer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
-  private static final int BACKLOG = 1024;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
 
-  static {
-    // The JDK's server takes these only from system properties. Nagle's algorithm costs 40 ms.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxReqTime", "60");
-    System.setProperty("jdk.httpserver.maxConnections", "4096");
-  }
-
-  private final HttpServer server;
+  private final HttpListener server;
   private final RequestGuard guard;
   private final String url;
   private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
@@ -46,7 +37,7 @@ public final class ApiServer implements AutoCloseable {
     InetSocketAddress address = Addresses.resolveAddress(config.address());
     config.clientSecurity().checkBindAddress(address);
     SSLContext tls = config.clientSecurity().tls();
-    server = bindServer(address, tls);
+    server = new HttpListener(address, tls, PROBE_TIMEOUT);
     url =
         (tls == null ? "http://" : "https://")
             + Addresses.formatAddress(
@@ -63,31 +54,13 @@ public final class ApiServer implements AutoCloseable {
 
   public void startServing(ApiBackend backend) {
     List<Route> routes = new ApiRoutes(backend, guard).createRoutes();
-    server.createContext("/", exchange -> serveRequest(exchange, routes, backend));
-    server.setExecutor(executor);
-    server.start();
+    server.startServing(exchange -> serveRequest(exchange, routes, backend), executor);
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
     executor.shutdown();
-  }
-
-  private static HttpServer bindServer(InetSocketAddress address, @Nullable SSLContext tls) {
-    try {
-      if (tls == null) {
-        return HttpServer.create(address, BACKLOG);
-      }
-      HttpsServer server = HttpsServer.create(address, BACKLOG);
-      server.setHttpsConfigurator(new HttpsConfigurator(tls));
-      return server;
-    } catch (IOException e) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Cannot listen on %s: %s".formatted(Addresses.formatAddress(address), e.getMessage()),
-          e);
-    }
   }
 
   /** An exception that leaves this method aborts the connection, so no partial body looks whole. */
