@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -24,6 +25,10 @@ import org.apache.iceberg.TableMetadata;
  * be a copy or a restored backup. Only snapshots after the job's submit are read.
  */
 final class JobSnapshots {
+  private static final Pattern JOB_FILE =
+      Pattern.compile(
+          "/" + JobLayout.JOB_DIRECTORY_PREFIX + JobLayout.GENERATED_JOB_ID + "/[^/]+$");
+
   private final Store store;
   private final String jobId;
   private final TableTarget target;
@@ -141,9 +146,13 @@ final class JobSnapshots {
             snapshots, manifest -> manifest.sequenceNumber() > baseSequenceNumber);
   }
 
-  /** Names are unique within a job and, unlike URIs, have one spelling. */
+  /**
+   * Names are unique within a job and, unlike URIs, have one spelling. Earlier releases gave the
+   * files of different jobs the same names, so those in another job's directory are omitted.
+   */
   Set<String> collectReachableNames(List<Snapshot> snapshots) {
     return collectReachableUris(snapshots).stream()
+        .filter(uri -> uri.contains(jobId) || !JOB_FILE.matcher(uri).find())
         .map(Uris::getFileName)
         .collect(Collectors.toSet());
   }

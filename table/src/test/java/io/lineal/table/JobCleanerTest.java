@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
@@ -55,6 +56,23 @@ class JobCleanerTest {
         ErrorCode.STORE_UNAVAILABLE,
         "Injected",
         () -> cleaner.cleanTables("j", targets, List.of()));
+  }
+
+  @Test
+  void fileOfAnotherJobWithTheSameNameProtectsNoStagedFile() {
+    TestWarehouse warehouse = new TestWarehouse(store, "s3://c");
+    TableTarget target = warehouse.planWrite(APPEND);
+    String committedJobId = "20270101-000000000-aaaaaaaaaa";
+    String killedJobId = "20270101-000000000-bbbbbbbbbb";
+    DataFile file = warehouse.stageFile(target, committedJobId, 1);
+    warehouse.commitFiles(target, committedJobId, file);
+    String stagedUri = file.uri().replace(committedJobId, killedJobId);
+    store.putIfAbsent(stagedUri, new byte[1]);
+
+    new JobCleaner(store).cleanTables(killedJobId, List.of(target), List.of());
+
+    assertThat(store.findObject(stagedUri)).isNull();
+    assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
   private TableTarget stageTable(String bucket) {
