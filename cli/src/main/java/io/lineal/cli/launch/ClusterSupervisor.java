@@ -44,13 +44,15 @@ public final class ClusterSupervisor {
   }
 
   /** Runs the cluster until SIGTERM. */
+  @SuppressWarnings("try") // startLock is released before the block ends.
   public void runCluster() throws IOException {
     LocalCluster cluster = new LocalCluster(config.directory());
-    try (FileChannel lock =
-        FileChannel.open(
-            config.directory().resolve("lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
+    try (FileChannel startLock = cluster.lockStart();
+        FileChannel lock =
+            FileChannel.open(
+                config.directory().resolve("lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)) {
       if (lock.tryLock() == null) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + config.directory());
@@ -68,6 +70,7 @@ public final class ClusterSupervisor {
         }
         saveState(cluster);
       }
+      startLock.close();
       stopRequest.join();
       processes.stream()
           .map(SupervisedProcess::killProcess)

@@ -1,5 +1,9 @@
 package io.lineal.cli.launch;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.lineal.cli.option.TextFiles;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.LinealClient;
@@ -8,6 +12,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.file.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -33,12 +38,29 @@ public record LocalCluster(Path directory) {
 
   /** Starts a supervisor with {@code arguments} and waits until all its workers have registered. */
   public void startCluster(List<String> arguments, @Nullable SSLContext tls) throws IOException {
+    try (FileChannel startLock = lockStart()) {
+      startSupervisor(arguments, tls, startLock);
+    }
+  }
+
+  /**
+   * Makes {@link #stopCluster} wait until the returned channel is closed, because a stop finds no
+   * process before the state is saved. The command and its supervisor share the lock.
+   */
+  FileChannel lockStart() throws IOException {
+    FileChannel channel = FileChannel.open(getStartLockFile(), CREATE, READ, WRITE);
+    channel.lock(0, Long.MAX_VALUE, true);
+    return channel;
+  }
+
+  private void startSupervisor(
+      List<String> arguments, @Nullable SSLContext tls, FileChannel startLock) throws IOException {
     ClusterState previous = findState();
     if (previous != null && previous.supervisor().findProcess().isPresent()) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + directory);
     }
-    stopCluster();
+    stopProcesses();
     Path logFile = getLogFile("supervisor");
     Files.deleteIfExists(logFile);
     ProcessBuilder command =
@@ -48,6 +70,10 @@ public record LocalCluster(Path directory) {
     command.command().addFirst("setsid");
     Process supervisor = command.start();
     try {
+      Polling.waitUntil(
+          "the supervisor in " + directory + " to start",
+          () -> !supervisor.isAlive() || findState() != null);
+      startLock.close();
       Polling.waitUntil(
           "the cluster in " + directory + " to start",
           () -> {
@@ -98,6 +124,15 @@ public record LocalCluster(Path directory) {
 
   /** Stops all processes. Unfinished jobs continue at the next start. */
   public void stopCluster() throws IOException {
+    if (Files.exists(getStartLockFile())) {
+      try (FileChannel channel = FileChannel.open(getStartLockFile(), WRITE)) {
+        channel.lock();
+      }
+    }
+    stopProcesses();
+  }
+
+  private void stopProcesses() throws IOException {
     ClusterState state = findState();
     if (state == null) {
       return;
@@ -204,5 +239,9 @@ public record LocalCluster(Path directory) {
 
   private Path getStateFile() {
     return directory.resolve("cluster.json");
+  }
+
+  private Path getStartLockFile() {
+    return directory.resolve("start.lock");
   }
 }

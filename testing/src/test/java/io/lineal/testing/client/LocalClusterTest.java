@@ -66,6 +66,31 @@ class LocalClusterTest {
   }
 
   @Test
+  void stopEndsAClusterThatIsStillStarting() throws Exception {
+    stopSupervisor();
+    Path starting = directory.resolve("starting");
+    List<String> arguments =
+        List.of("cluster", "start", "--directory=" + starting, "--no-warm-up", "--workers=1");
+    Process start =
+        lineal
+            .startProgram(LinealCommand.HOME.resolve("bin/lineal").toString(), arguments)
+            .process();
+    while (start.isAlive() && !Files.exists(starting.resolve("logs/supervisor.log"))) {
+      Thread.sleep(5);
+    }
+    LocalCluster cluster = new LocalCluster(starting);
+    try {
+      cluster.stopCluster();
+      start.waitFor();
+
+      assertThat(lineal.runCommand("cluster", "status", "--directory=" + starting).errorOutput())
+          .contains("No cluster runs");
+    } finally {
+      cluster.stopCluster();
+    }
+  }
+
+  @Test
   void stopEndsAMovedClusterWhosePathWasReused() throws Exception {
     runQuery();
     Path moved = Files.move(clusterDirectory, directory.resolve("moved"));
