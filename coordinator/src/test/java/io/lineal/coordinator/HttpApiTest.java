@@ -258,6 +258,16 @@ class HttpApiTest {
   }
 
   @Test
+  void refusesASubmissionKeyWithAnUnpairedSurrogate() throws Exception {
+    String body = "{\"sql\": \"SELECT 1\", \"submission_key\": \"a\\ud800\"}";
+
+    HttpResponse<String> response = sendRequest(leader, "POST", "/api/v1/jobs", body);
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("unpaired surrogate");
+  }
+
+  @Test
   void refusesAnOversizedRequest() throws Exception {
     assertThat(
             sendRequest(leader, "POST", "/api/v1/jobs", " ".repeat(JobRequest.MAX_BYTES + 1))

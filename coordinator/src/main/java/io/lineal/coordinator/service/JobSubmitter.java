@@ -18,6 +18,7 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.task.Cancellation;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.JobSubmission;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,12 @@ final class JobSubmitter {
           ErrorCode.INVALID_ARGUMENT,
           "The submission key has %d characters; expected 1 to %d"
               .formatted(key.length(), MAX_KEY_LENGTH));
+    }
+    // A key is stored under the digest of its UTF-8 form, in which such a character becomes "?".
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(key)) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The submission key has an unpaired surrogate; expected valid Unicode");
     }
     JobRecord job = submitOnce(key, request);
     if (!JobAttachment.decodeText(job.attachment())
