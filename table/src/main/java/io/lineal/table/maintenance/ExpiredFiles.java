@@ -96,9 +96,10 @@ final class ExpiredFiles {
                   record.listUris().stream().filter(expiredUris::contains).toList();
               // An earlier release named files by a link, which may now lead to a backup.
               String listUri = record.metadataUris().getFirst();
+              String writtenPrefix = listUri.substring(0, listUri.lastIndexOf("/metadata/") + 1);
+              boolean isAtWrittenLocation = recordUri.startsWith(writtenPrefix + "metadata/");
               Relocation relocation =
-                  new Relocation(
-                      listUri.substring(0, listUri.lastIndexOf("/metadata/") + 1), tablePrefix);
+                  new Relocation(writtenPrefix, isAtWrittenLocation ? writtenPrefix : tablePrefix);
               recordedUris.forEach(
                   uri -> ownUrisByNamedUri.putIfAbsent(uri, relocation.resolveUri(uri)));
               // A record that names no expired file may belong to a commit in progress.

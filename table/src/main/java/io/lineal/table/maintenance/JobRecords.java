@@ -8,9 +8,9 @@ import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.Relocation;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
 /** Finds consistency records by the files that they name, which outlive their snapshots. */
@@ -32,15 +32,10 @@ final class JobRecords {
     fileUris.stream()
         .filter(JobRecords::isJobFile)
         .map(JobRecords::getDirectoryUri)
-        .flatMap(
-            uri -> {
-              String metadataDirectory = tablePrefix + "metadata/" + Uris.getFileName(uri);
-              return uri.startsWith(tablePrefix)
-                  ? Stream.of(metadataDirectory)
-                  : Stream.of(metadataDirectory, RecordCopies.getCopyDirectory(uri));
-            })
         .distinct()
-        .gather(Gatherers.mapConcurrent(CONCURRENT_JOB_COUNT, uri -> readDirectory(store, uri)))
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_JOB_COUNT, uri -> readJobRecords(store, tablePrefix, uri)))
         .forEach(records::putAll);
     // An external directory may be another table's, from which a file was imported.
     records
@@ -51,6 +46,22 @@ final class JobRecords {
               return !entry.getKey().startsWith(tablePrefix)
                   && (publication == null || !publication.tableUuid().equals(table.uuid()));
             });
+    return records;
+  }
+
+  private static Map<String, ConsistencyRecord> readJobRecords(
+      Store store, String tablePrefix, String jobDirectory) {
+    String metadataPath = "metadata/" + Uris.getFileName(jobDirectory);
+    Map<String, ConsistencyRecord> records = readDirectory(store, tablePrefix + metadataPath);
+    if (jobDirectory.startsWith(tablePrefix)) {
+      return records;
+    }
+    // A REST catalog can give each job that would create the table another location.
+    String parentUri = getDirectoryUri(jobDirectory);
+    if (records.isEmpty() && Set.of("data", "metadata").contains(Uris.getFileName(parentUri))) {
+      records.putAll(readDirectory(store, getDirectoryUri(parentUri) + "/" + metadataPath));
+    }
+    records.putAll(readDirectory(store, RecordCopies.getCopyDirectory(jobDirectory)));
     return records;
   }
 
