@@ -83,6 +83,15 @@ final class PlanningRun {
   Catalog exemptCatalog(Catalog catalog) {
     return new Catalog() {
       @Override
+      public void checkSpelling(String name) {
+        readCatalog(
+            () -> {
+              catalog.checkSpelling(name);
+              return name;
+            });
+      }
+
+      @Override
       public Set<String> findAliases(String name) {
         return catalog.findAliases(name);
       }

@@ -10,6 +10,7 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestNames;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Maps table names, in any letter case, to definitions and catalogs. */
@@ -32,6 +34,7 @@ public final class TableResolver {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, TableDefinition> warehouseTables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Set<String> checkedSpellings = new HashSet<>();
   private final Map<String, RestCatalog> restCatalogs =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -111,8 +114,43 @@ public final class TableResolver {
     if (isDeclared(name) || warehouseUri == null || !SAFE_NAME.matcher(name).matches()) {
       return definitions.get(name);
     }
-    String warehouse = warehouseUri;
-    return warehouseTables.computeIfAbsent(name, _ -> defineWarehouseTable(warehouse, name));
+    TableDefinition first = warehouseTables.get(name);
+    if (first == null) {
+      first = defineWarehouseTable(warehouseUri, name);
+      warehouseTables.put(name, first);
+    } else if (!checkedSpellings.contains(name)) {
+      checkSameTable(name, first, defineWarehouseTable(warehouseUri, name));
+    }
+    checkedSpellings.add(name);
+    return first;
+  }
+
+  /** A job identifies its tables by names that ignore letter case. */
+  private void checkSameTable(String name, TableDefinition first, TableDefinition second) {
+    String firstAddress = first.path();
+    String secondAddress = second.path();
+    if (TableDefinition.isCatalogUrl(firstAddress)) {
+      RestCatalog firstCatalog =
+          restCatalogs.computeIfAbsent(name, _ -> connectToTable(name, first));
+      RestCatalog secondCatalog = connectToTable(name, second);
+      // The catalog may ignore letter case itself, and a new table keeps its first spelling.
+      if (Objects.equals(findUuid(firstCatalog), findUuid(secondCatalog))) {
+        return;
+      }
+      firstAddress = firstCatalog.getAddress();
+      secondAddress = secondCatalog.getAddress();
+    }
+    if (!firstAddress.equals(secondAddress)) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The job names both %s and %s, whose names differ only in letter case; give one of them another name with --table"
+              .formatted(firstAddress, secondAddress));
+    }
+  }
+
+  private static @Nullable String findUuid(MetadataCatalog catalog) {
+    TableMetadata metadata = catalog.loadMetadata();
+    return metadata == null ? null : metadata.uuid();
   }
 
   public TableDefinition getDefinition(String name) {

@@ -139,6 +139,13 @@ public final class WarehouseCatalog implements Catalog {
   }
 
   @Override
+  public void checkSpelling(String name) {
+    if (findSuffix(name) == null) {
+      resolver.findDefinition(name);
+    }
+  }
+
+  @Override
   public Set<String> findAliases(String name) {
     return Set.copyOf(getWrittenTable(name).readNames);
   }

@@ -123,6 +123,54 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
+  void filesAtTheLocationOfALostCreationAreVerifiedAndExpired() {
+    TableTarget planned = warehouse.planWrite(APPEND);
+    String location = planned.location() + "-unique";
+    TableTarget target =
+        new TableTarget(
+            planned.name(),
+            location,
+            APPEND,
+            planned.schema(),
+            planned.fieldIds(),
+            List.of(),
+            null,
+            false,
+            location + "/data",
+            planned.catalogUrl(),
+            List.of(),
+            Map.of(),
+            planned.base(),
+            planned.warehouse());
+    warehouse.commitRow(APPEND, "a", 1);
+    warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+
+    warehouse.commitRow(TableTarget.WriteMode.OVERWRITE, "c", 3);
+    warehouse.commitRow(APPEND, "d", 4);
+    warehouse.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1);
+
+    assertThat(warehouse.store.listObjects(location)).isEmpty();
+    assertThat(warehouse.readIds()).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void jobThatNamesTwoSpellingsOfDifferentTablesIsRefused() {
+    String definition = proxy.getUrl() + "?table=analytics.T";
+    warehouse.commitRow(CREATE, "a", 1);
+    WarehouseCatalog single = warehouse.createCatalog();
+    assertThat(single.findTable("t", null)).isSameAs(single.findTable("T", null));
+    warehouse.commitFiles(
+        new WarehouseCatalog(warehouse.store, Map.of("u", definition), null, Settings.DEFAULT)
+            .planWrite("u", CREATE, TestWarehouse.SCHEMA, null, false),
+        "b");
+    WarehouseCatalog catalog = warehouse.createCatalog();
+    catalog.findTable("t", null);
+
+    assertFailure(ErrorCode.INVALID_ARGUMENT, "letter case", () -> catalog.findTable("T", null));
+  }
+
+  @Test
   void missingNamespaceFailsAtPlanning() {
     TestWarehouse other = new TestWarehouse(warehouse.store, proxy.getUrl() + "?namespace=missing");
 

@@ -52,6 +52,9 @@ public interface Catalog {
     return Set.of();
   }
 
+  /** Throws if an earlier name differs only in letter case and denotes another table. */
+  default void checkSpelling(String name) {}
+
   /** Returns the columns that a write of the table has, but that queries do not see. */
   default Set<String> getExcludedColumns(String name) {
     return Set.of();

@@ -113,6 +113,8 @@ final class Namespace {
   /** The first spelling of each table's name. */
   private final Map<String, SqlIdentifier> namesByKey = new HashMap<>();
 
+  private final Set<String> checkedSpellings = new HashSet<>();
+
   private final Set<String> readKeys = new HashSet<>();
 
   private final ColumnNameTracker columnNames = new ColumnNameTracker();
@@ -189,6 +191,7 @@ final class Namespace {
 
   /** If {@code content} is null, the catalog refuses later reads. */
   void setTableContent(SqlIdentifier name, @Nullable Relation content) {
+    checkSpelling(name);
     writtenKeys.add(getKey(name));
     if (content == null) {
       writtenTables.remove(getKey(name));
@@ -255,6 +258,7 @@ final class Namespace {
 
   /** Returns the table's content at this point of the script, or null if it does not exist. */
   @Nullable Relation findTable(SqlIdentifier name, ColumnRegistry registry) {
+    checkSpelling(name);
     SharedRelation written = writtenTables.get(getKey(name));
     if (written != null) {
       return written.createRead(registry);
@@ -290,8 +294,22 @@ final class Namespace {
   }
 
   private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
+    checkSpelling(name);
     return pinnedTables.computeIfAbsent(
         getPinKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
+  }
+
+  /** Keys ignore letter case, whereas a catalog can have a table for each spelling. */
+  private void checkSpelling(SqlIdentifier name) {
+    String text = String.join(".", name.names);
+    if (checkedSpellings.add(text)) {
+      SqlErrors.callAt(
+          name,
+          () -> {
+            catalog.checkSpelling(text);
+            return text;
+          });
+    }
   }
 
   Relation readSnapshot(SqlIdentifier name, TableVersion version, ColumnRegistry registry) {
