@@ -19,6 +19,7 @@ Their tests are `aTaskThatWaitsForASecondWorkerIsNotRepeatedOnTheFirst` and `aWo
 
 Cost: on a cluster that has just shrunk to one worker, a faulty job waits for up to 5 minutes before it fails.
 A new leader knows only the workers that have registered with it, so a job that it resumes expects a second worker for 5 minutes too
-(`aNewLeadersOnlyWorkerIsNoQuorumUntilTheOthersHaveStayedAway`). Not covered: a broken worker that restarts votes again under its new id.
+(`aNewLeadersOnlyWorkerIsNoQuorumUntilTheOthersHaveStayedAway`). Doing so for every job kept a restored cluster of one worker from dropping a missing checkpoint (`BackupTest`), so a job whose segments have one writer is exempt.
+Not covered: a broken worker that restarts votes again under its new id.
 
 Tests: `FailureAgreementTest.theLastWorkerIsNoQuorumUntilTheOthersHaveStayedAway` and `theLastWorkerAloneDropsNoCheckpoint`; both fail without the fix.

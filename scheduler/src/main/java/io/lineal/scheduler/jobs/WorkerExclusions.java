@@ -1,12 +1,15 @@
 package io.lineal.scheduler.jobs;
 
 import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.Quarantine;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -89,9 +92,19 @@ public final class WorkerExclusions {
         && (workers.expectsSeveralWorkers() || timers.getNowMillis() < returnDeadlineMillis);
   }
 
-  /** A new leader cannot know how many workers the job had, or whether they are being replaced. */
+  /** A new leader expects several workers, unless one alone has computed the job's segments. */
   void expectEarlierWorkers() {
-    returnDeadlineMillis = timers.getNowMillis() + WorkerPool.REPLACEMENT_MILLIS;
+    long writerCount =
+        job.state.getStages().stream()
+            .map(StageState::findAttempt)
+            .filter(Objects::nonNull)
+            .flatMap(attempt -> attempt.getSegments().stream())
+            .map(Segment::workerId)
+            .distinct()
+            .count();
+    if (writerCount != 1) {
+      returnDeadlineMillis = timers.getNowMillis() + WorkerPool.REPLACEMENT_MILLIS;
+    }
   }
 
   /** Lists the connected workers that are excluded, or were so within the last minute. */
