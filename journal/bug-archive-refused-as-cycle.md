@@ -8,4 +8,4 @@ Script: `recheck-22-archive-script-refused-as-cycle`. Found by a model that test
   this loses data when the second commit fails: values that an `UPDATE` erased were in neither table (`recheck-51-update-published-before-its-archive`), and a queue was emptied
   before the `DELETE` that it drives (`recheck-52-queue-emptied-before-its-delete`). A refusal is the lesser bug, so the commit was undone.
 - **Not tried.** Dropping only the one dependency that closes the cycle, where a `DELETE` reads the table that received its rows.
-- **Tests.** `SerializableWriteTest.publishesNoRemovalBeforeTheTableThatNeedsItsRows` has both losses. The script is an expected failure. [The watermark's case](bug-watermark-published-first.md) is fixed.
+- **Tests.** `SerializableWriteTest.publishesNoRemovalBeforeTheTableThatNeedsItsRows` has both losses. The script and `tableIsPublishedBeforeItsWatermark` are expected failures. [An attempt at the latter](bug-watermark-published-first.md) lost data too.

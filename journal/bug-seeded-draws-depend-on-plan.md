@@ -22,7 +22,7 @@ that preserves rows preserves draws. The special cases in stage planning, late m
 | A group: its least key | A hash of the group's values would need them at the draw, and so prevent late materialization in the main job |
 | A row keeps its key through `UPDATE` and `MERGE` | `UPDATE ... rand(7) < 0.8; UPDATE ... rand(7) >= 0.8` must reach each row once. Repeating a `DELETE` in one script therefore deletes nothing more |
 | The key is salted above an operator that selects rows by the same seed | A sample of a sample must be independent |
-| Sorts and row numbers break ties by the key | The other columns differ between two statements |
+| Sorts and row numbers broke ties by the key ([since narrowed](bug-ties-differ-between-statements.md)) | The other columns differ between two statements |
 
 `KeyOrigins` describes how each key is computed. Two calls with one seed that share a table are refused unless the descriptions agree.
 

@@ -6,4 +6,5 @@ Scripts: `scripts-5-load-log-published-before-its-table` and `scripts-6-insert-o
 - **Causes.** A table that had to follow its archive waited behind every unrelated table. A `MERGE` that only inserts counted as a removal. With an upsert, `count(*)` in the log counted as moved rows.
 - **Fix.** Tables only move forward, by a depth-first order. An inserting `MERGE` removes nothing. A watermark follows its table, and holds no moved rows.
 - **Rejected.** Treating every single row as harmless publishes a `DELETE` before the sum of the deleted rows. So a watermark must be read by a statement that adds rows from a third table.
-- **Test.** `SerializableWriteTest.destinationOfMovedRowsIsPublishedBeforeTheirSource` and `tableIsPublishedBeforeItsWatermark`.
+- **Failed attempt.** The first rule took the target of an updating `MERGE`, and a table that takes one row from a queue, for watermarks, and lost their rows (`recheck-61-watermark-rule-publishes-source-of-move-first`). Now every statement on a watermark inserts one row, and if it read the table, only the load itself may remove rows.
+- **Test.** `SerializableWriteTest.destinationOfMovedRowsIsPublishedBeforeTheirSource`.

@@ -4,5 +4,5 @@ Script: `scripts-1-update-changes-draws-of-a-view`. Found by a model that tested
 
 - **Symptom.** With an unrelated `UPDATE` between an archive and its `DELETE`, a quarter of the rows were in neither table.
 - **Cause.** The salt of a self-join or nested sample was a hash of the description of its keys, and a write adds to that description.
-- **Fix.** No key depends on the description. A sample's salt is constant, and a repeated input's is a count of the salts below it.
+- **Fix.** No key depends on the description. A sample's salt is constant, and a repeated input's ignores the rows that writes add.
 - **Test.** `SeededSplitTest.writeKeepsTheDrawsOfAView`.

@@ -95,9 +95,10 @@ final class TableDependencies {
     laterKeysByTable.forEach(
         (key, laterKeys) -> {
           for (String other : laterKeysByTable.keySet()) {
-            if (isWatermark(group, other, key)) {
+            Set<String> movedKeys = Objects.requireNonNull(laterKeysByTable.get(other));
+            if (isWatermark(group, other, key, movedKeys.contains(key))) {
               laterKeys.add(other);
-              Objects.requireNonNull(laterKeysByTable.get(other)).remove(key);
+              movedKeys.remove(key);
             }
           }
         });
@@ -130,23 +131,29 @@ final class TableDependencies {
   /**
    * Returns whether {@code markKey} gets only single rows, one of them after a statement has read
    * it to load {@code loadedKey} from a third table. Published first, it would make a repeated job
-   * skip that load.
+   * skip that load. If it {@code holdsRows} of that table, only such loads may remove any.
    */
-  private boolean isWatermark(List<Access> group, String markKey, String loadedKey) {
+  private boolean isWatermark(
+      List<Access> group, String markKey, String loadedKey, boolean holdsRows) {
     Set<String> markKeys = findKeys(markKey);
     Set<String> ownKeys = Sets.union(markKeys, findKeys(loadedKey));
     boolean isLoaded = false;
     boolean isAdvanced = false;
     for (Access access : group) {
       if (markKey.equals(access.writtenKey())) {
-        if (access.addition() == Addition.ANY) {
+        if (access.addition() != Addition.ONE_ROW) {
           return false;
         }
         isAdvanced = isLoaded;
-      } else if (loadedKey.equals(access.writtenKey()) && access.addition() != Addition.NONE) {
-        isLoaded |=
-            !Collections.disjoint(access.readKeys(), markKeys)
+      } else if (loadedKey.equals(access.writtenKey())) {
+        boolean isLoad =
+            access.addition() != Addition.NONE
+                && !Collections.disjoint(access.readKeys(), markKeys)
                 && !ownKeys.containsAll(access.readKeys());
+        if (holdsRows && access.removal() != Removal.NONE && (!isLoad || isAdvanced)) {
+          return false;
+        }
+        isLoaded |= isLoad;
       }
     }
     return isAdvanced;

@@ -20,9 +20,9 @@ record KeyOrigins(Set<Origin> origins) {
    * @param formula a hash of the computation, which does not depend on the rest of the script
    * @param sources the tables, ranges and other relations whose keys the computation reads
    * @param shapeIds the plans in the computation whose keys depend on more than {@code formula}
-   * @param saltCount the highest salt that separates two inputs in the computation, or 0
+   * @param salt like {@code formula}, but 0 for the rows of a write, so that keys may depend on it
    */
-  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds, int saltCount) {}
+  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds, long salt) {}
 
   /** Changing this hash changes all draws. */
   static long hashValues(String label, long... values) {
@@ -34,7 +34,11 @@ record KeyOrigins(Set<Origin> origins) {
   }
 
   static KeyOrigins createSource(long sourceId) {
-    return new KeyOrigins(Set.of(new Origin(sourceId, Set.of(sourceId), Set.of(), 0)));
+    return createOrigin(sourceId, Set.of(sourceId), Set.of(), sourceId);
+  }
+
+  static KeyOrigins createWrite(long sourceId) {
+    return createOrigin(sourceId, Set.of(sourceId), Set.of(), 0);
   }
 
   /** No key may depend on this, because a write adds an origin to its table. */
@@ -50,7 +54,7 @@ record KeyOrigins(Set<Origin> origins) {
         hashValues(operation, getFormula()),
         getSources(),
         Sets.union(getShapeIds(), shapeIds),
-        getSaltCount());
+        hashValues(operation, getSalt()));
   }
 
   /** Returns the origins of keys that are hashed anew, and so are unrelated to these. */
@@ -63,7 +67,7 @@ record KeyOrigins(Set<Origin> origins) {
                         hashValues("selection", origin.formula()),
                         Set.copyOf(Lists.map(origin.sources(), id -> hashValues("selection", id))),
                         origin.shapeIds(),
-                        origin.saltCount()))
+                        origin.salt() == 0 ? 0 : hashValues("selection", origin.salt())))
             .collect(Collectors.toUnmodifiableSet()));
   }
 
@@ -73,11 +77,11 @@ record KeyOrigins(Set<Origin> origins) {
         hashValues("after", other.getFormula(), getFormula()),
         getSources(),
         Sets.union(getShapeIds(), Set.of(shapeId)),
-        getSaltCount() + other.getSaltCount() + 1);
+        hashValues("after", other.getSalt(), getSalt()));
   }
 
-  int getSaltCount() {
-    return origins.stream().mapToInt(Origin::saltCount).max().orElseThrow();
+  long getSalt() {
+    return origins.stream().mapToLong(Origin::salt).sum();
   }
 
   /** The result is the same in any order of the joins, like the XOR of the keys. */
@@ -86,7 +90,7 @@ record KeyOrigins(Set<Origin> origins) {
         getFormula() + other.getFormula(),
         Sets.union(getSources(), other.getSources()),
         Sets.union(getShapeIds(), other.getShapeIds()),
-        Math.max(getSaltCount(), other.getSaltCount()));
+        getSalt() + other.getSalt());
   }
 
   KeyOrigins uniteWith(KeyOrigins other) {
@@ -126,8 +130,8 @@ record KeyOrigins(Set<Origin> origins) {
   }
 
   private static KeyOrigins createOrigin(
-      long formula, Set<Long> sources, Set<Integer> shapeIds, int saltCount) {
+      long formula, Set<Long> sources, Set<Integer> shapeIds, long salt) {
     return new KeyOrigins(
-        Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds), saltCount)));
+        Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds), salt)));
   }
 }

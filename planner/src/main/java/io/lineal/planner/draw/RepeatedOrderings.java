@@ -1,79 +1,126 @@
 package io.lineal.planner.draw;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SharedPlan;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the limits and windows that may order the same rows in the same way. Each would break ties
- * by the columns that its own statement reads, so an archive and its DELETE would select different
- * rows. Keys are compared by type, which no alias changes; a false match only costs time.
+ * Finds the limits and windows whose ties the row's key should break. Otherwise each uses the
+ * columns that its own statement reads, so an archive and its DELETE can select different rows. A
+ * join or aggregation gives a row another key, so either all orderings of a table qualify or none.
  */
 final class RepeatedOrderings {
-  private record Signature(String source, List<Object> keyTypes) {}
+  /** {@code keyTables} is empty if the rows do not have the keys of their tables. */
+  private record Ordered(
+      LogicalNode node, Set<String> readTables, Optional<Set<String>> keyTables) {}
+
+  private final Map<SharedPlan, Optional<Set<String>>> keyTablesByPlan = new HashMap<>();
 
   private RepeatedOrderings() {}
 
   /** Returns a set that compares by identity. */
   static Set<LogicalNode> findNodes(List<LogicalNode> nodes) {
-    ListMultimap<Signature, LogicalNode> nodesBySignature = ArrayListMultimap.create();
-    for (LogicalNode node : nodes) {
-      List<Object> keyTypes = findKeyTypes(node);
-      if (keyTypes != null) {
-        findSources(node)
-            .forEach(source -> nodesBySignature.put(new Signature(source, keyTypes), node));
-      }
-    }
+    RepeatedOrderings finder = new RepeatedOrderings();
+    List<Ordered> orderings =
+        nodes.stream()
+            .filter(RepeatedOrderings::dependsOnTies)
+            .map(node -> new Ordered(node, findReadTables(node), finder.findKeyTables(node)))
+            .toList();
     Set<LogicalNode> repeated = Sets.newIdentityHashSet();
-    Multimaps.asMap(nodesBySignature).values().stream()
-        .filter(group -> group.size() > 1)
-        .forEach(repeated::addAll);
+    orderings.stream()
+        .collect(Collectors.groupingBy(Ordered::keyTables))
+        .forEach(
+            (keyTables, group) -> {
+              Set<String> readTables = new HashSet<>();
+              group.forEach(member -> readTables.addAll(member.readTables()));
+              if (keyTables.filter(tables -> !tables.isEmpty()).isPresent()
+                  && group.size() > 1
+                  && orderings.stream()
+                      .allMatch(
+                          other ->
+                              other.keyTables().equals(keyTables)
+                                  || Collections.disjoint(other.readTables(), readTables))) {
+                group.forEach(member -> repeated.add(member.node()));
+              }
+            });
     return repeated;
   }
 
-  /** Returns null unless the order of ties decides the result of {@code node}. */
-  private static @Nullable List<Object> findKeyTypes(LogicalNode node) {
-    if (node instanceof LogicalNode.Window window && window.breaksTies()) {
-      return listTypes(window.partitionKeys(), window.orderings());
-    }
-    if (!(node instanceof LogicalNode.Limit limit)) {
-      return null;
+  private static boolean dependsOnTies(LogicalNode node) {
+    if (!(node instanceof Limit limit)) {
+      return node instanceof Window window && window.breaksTies();
     }
     LogicalNode input = limit.input();
-    while (input instanceof LogicalNode.Project project) {
-      input = project.input();
+    while (input instanceof Project || input instanceof Filter) {
+      input = input.getInputs().getFirst();
     }
-    return input instanceof LogicalNode.Sort sort ? listTypes(List.of(), sort.orderings()) : null;
+    return input instanceof Sort;
   }
 
-  private static List<Object> listTypes(
-      List<ColumnReference> partitionKeys, List<Ordering> orderings) {
-    return List.of(
-        partitionKeys.stream().map(ColumnReference::type).collect(Collectors.toSet()),
-        orderings.stream().map(ordering -> ordering.column().type()).toList());
-  }
-
-  /** Returns the names of the tables below {@code node}, and "" for generated rows. */
-  private static Set<String> findSources(LogicalNode node) {
+  private static Set<String> findReadTables(LogicalNode node) {
     return Stream.concat(
             Stream.of(node), Plans.listSharedPlans(List.of(node)).stream().map(SharedPlan::getPlan))
         .flatMap(plan -> Plans.listNodes(plan).stream())
-        .filter(leaf -> leaf.getInputs().isEmpty() && !(leaf instanceof LogicalNode.SharedRead))
-        .map(
-            leaf ->
-                leaf instanceof LogicalNode.Scan scan ? scan.name().toLowerCase(Locale.ROOT) : "")
+        .flatMap(leaf -> leaf instanceof Scan scan ? Stream.of(scan.name()) : Stream.empty())
         .collect(Collectors.toSet());
+  }
+
+  /** Follows the cases in which {@link RowKeys} leaves a key unchanged. */
+  private Optional<Set<String>> findKeyTables(LogicalNode plan) {
+    return switch (plan) {
+      case Scan scan -> Optional.of(Set.of(scan.name()));
+      case SharedRead read -> findKeyTables(read.source());
+      case Union union -> findKeyTables(union.inputs());
+      case Join join
+          when UniqueRows.isIdentifiedByLeft(join) != UniqueRows.isIdentifiedByRight(join) ->
+          findKeyTables(UniqueRows.isIdentifiedByLeft(join) ? join.left() : join.right());
+      case Filter _, Project _, Sort _, Limit _, Window _, Repartition _, BroadcastHint _ ->
+          findKeyTables(plan.getInputs().getFirst());
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<Set<String>> findKeyTables(SharedPlan shared) {
+    // The rows that a statement changes or adds have one key for all later readers.
+    if (shared.getWrite() != null && shared.getWrite().keepsRows()) {
+      return Optional.of(Set.of());
+    }
+    if (!keyTablesByPlan.containsKey(shared)) {
+      keyTablesByPlan.put(shared, findKeyTables(shared.getPlan()));
+    }
+    return keyTablesByPlan.get(shared);
+  }
+
+  private Optional<Set<String>> findKeyTables(List<LogicalNode> inputs) {
+    Set<String> tables = new HashSet<>();
+    for (LogicalNode input : inputs) {
+      Optional<Set<String>> inputTables = findKeyTables(input);
+      if (inputTables.isEmpty() || !Collections.disjoint(tables, inputTables.get())) {
+        return Optional.empty();
+      }
+      tables.addAll(inputTables.get());
+    }
+    return Optional.of(tables);
   }
 }

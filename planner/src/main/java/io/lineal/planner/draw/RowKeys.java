@@ -44,9 +44,13 @@ final class RowKeys {
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
   private final PlanShapes shapes;
+  private final boolean breaksTies;
   private int writeCount;
 
-  RowKeys(ColumnRegistry registry, ExpressionFactory factory, PlanShapes shapes) {
+  /** {@code breaksTies} makes the key the next sort key of each ordering. */
+  RowKeys(
+      ColumnRegistry registry, ExpressionFactory factory, PlanShapes shapes, boolean breaksTies) {
+    this.breaksTies = breaksTies;
     this.shapes = shapes;
     this.registry = registry;
     this.factory = factory;
@@ -119,26 +123,25 @@ final class RowKeys {
         keyed.plan(),
         keyed.keyColumn(),
         keyed.key(),
-        KeyOrigins.createSource(sourceId),
+        KeyOrigins.createWrite(sourceId),
         Set.of(),
         false);
   }
 
-  /** Ties are broken by the key, since the other columns differ between statements. */
   KeyedPlan addToUnary(LogicalNode node, KeyedPlan input) {
     Ordering byKey = Ordering.createAscending(input.keyColumn());
     return switch (node) {
-      case Sort sort ->
+      case Sort sort when breaksTies ->
           input.withPlan(
               new Sort(input.plan(), Lists.append(sort.orderings(), byKey), sort.global()));
-      case Window window when window.breaksTies() ->
+      case Window window when breaksTies && window.breaksTies() ->
           input.withPlan(
               new Window(
                   input.plan(),
                   window.partitionKeys(),
                   Lists.append(window.orderings(), byKey),
                   window.functions()));
-      case Window _, Limit _, Repartition _, BroadcastHint _ ->
+      case Sort _, Window _, Limit _, Repartition _, BroadcastHint _ ->
           input.withPlan(node.withInputs(List.of(input.plan())));
       case Aggregate aggregate -> addToAggregate(aggregate, computeKey(input, input.key()));
       case Explode explode ->
@@ -206,21 +209,24 @@ final class RowKeys {
     }
     KeyedPlan left = computeKey(leftRows, leftRows.key());
     KeyedPlan right = separateInput(rightRows, left, () -> shapes.getShapeId(join));
-    // With 0, an unmatched row would keep the key by which the other input may have rejected it.
-    Expression absent = Expressions.createBigint(KeyOrigins.hashValues("absent"));
     Expression key =
         factory.createCall(
             "^",
-            join.kind() == JoinKind.FULL
-                ? factory.createCall("coalesce", left.key(), absent)
-                : left.key(),
-            join.kind() == JoinKind.INNER
-                ? right.key()
-                : factory.createCall("coalesce", right.key(), absent));
+            join.kind() == JoinKind.FULL ? replaceAbsentKey(left) : left.key(),
+            join.kind() == JoinKind.INNER ? right.key() : replaceAbsentKey(right));
     return computeKey(left.withPlan(join.withInputs(List.of(left.plan(), right.plan()))), key)
         .withOrigins(left.origins().joinWith(right.origins()))
         .addEarlierCalls(right.earlierCalls())
         .markSampleMatchIf(right.matchesSample());
+  }
+
+  /**
+   * Each input has its own constant. With 0, or two equal ones, an unmatched row would keep the key
+   * by which the input may have rejected it.
+   */
+  private Expression replaceAbsentKey(KeyedPlan input) {
+    long key = KeyOrigins.hashValues("absent", input.origins().getSalt());
+    return factory.createCall("coalesce", input.key(), Expressions.createBigint(key));
   }
 
   /** A pair of rows has the key of the table's row; only a row without a match has the source's. */
@@ -251,7 +257,7 @@ final class RowKeys {
       return computeKey(input, input.key());
     }
     KeyOrigins origins = input.origins().deriveSeparation(other.origins(), shapeId.get());
-    return computeKey(input, saltKey(input.key(), origins.getSaltCount())).withOrigins(origins);
+    return computeKey(input, saltKey(input.key(), other.origins().getSalt())).withOrigins(origins);
   }
 
   private KeyedPlan createSource(LogicalNode plan, ColumnReference index, long sourceId) {
@@ -262,7 +268,7 @@ final class RowKeys {
 
   private KeyedPlan computeKey(KeyedPlan rows, Expression key) {
     List<Assignment> assignments = new ArrayList<>();
-    ColumnReference column = registry.assignColumn(key, assignments);
+    ColumnReference column = registry.assignColumn(ColumnRegistry.ROW_KEY_NAME, key, assignments);
     return rows.withKeyColumn(Plans.addColumns(rows.plan(), assignments), column);
   }
 
@@ -271,7 +277,7 @@ final class RowKeys {
   }
 
   private ColumnReference createKeyColumn() {
-    return registry.createColumn("", DataType.BIGINT, List.of());
+    return registry.createColumn(ColumnRegistry.ROW_KEY_NAME, DataType.BIGINT, List.of());
   }
 
   private static List<List<Expression>> appendIndexes(List<List<Expression>> rows) {

@@ -30,18 +30,10 @@ public final class SeededDraws {
     List<QueryOutput> result = outputs;
     PlanShapes shapes = new PlanShapes();
     IdentityHashMap<LogicalNode, KeyedPlan> commonKeys = new IdentityHashMap<>();
-    // A draw adds a column, so with one even a single statement reads an ordering in two ways.
-    if (!calls.isEmpty() || countStatements(outputs) > 1) {
-      Set<LogicalNode> nodes = RepeatedOrderings.findNodes(listAllNodes(outputs));
-      if (!nodes.isEmpty()) {
-        RowKeys keys = new RowKeys(registry, factory, shapes);
-        result = addKeys(result, DrawSequence.EMPTY, nodes::contains, keys, commonKeys);
-      }
-    }
     for (DrawSequence sequence : Lists.removeDuplicates(Lists.map(calls, DrawSequence::create))) {
       Lists.filter(listAllNodes(result), sequence::isBindableIn)
           .forEach(node -> RepeatedSeeds.checkGuards(node, sequence));
-      RowKeys keys = new RowKeys(registry, factory, shapes);
+      RowKeys keys = new RowKeys(registry, factory, shapes, false);
       result = addKeys(result, sequence, sequence::isBindableIn, keys, commonKeys);
     }
     List<Call> unboundCalls = calls.isEmpty() ? calls : findUnboundCalls(result);
@@ -50,7 +42,16 @@ public final class SeededDraws {
           unboundCalls.getFirst(),
           "cannot repeat its values in a lambda, a join condition or VALUES. Move the call to a select list or WHERE clause, or remove the seed");
     }
-    return result;
+    Set<LogicalNode> orderings =
+        countStatements(result) > 1 ? RepeatedOrderings.findNodes(listAllNodes(result)) : Set.of();
+    return orderings.isEmpty()
+        ? result
+        : addKeys(
+            result,
+            DrawSequence.EMPTY,
+            orderings::contains,
+            new RowKeys(registry, factory, shapes, true),
+            new IdentityHashMap<>());
   }
 
   private static long countStatements(List<QueryOutput> outputs) {

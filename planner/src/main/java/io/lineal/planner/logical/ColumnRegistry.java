@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * optimizer's rewrites, so the path to an origin names the columns as the script wrote them.
  */
 public final class ColumnRegistry {
+  /** The name of the columns that identify rows for seeded draws. */
+  public static final String ROW_KEY_NAME = "(row key)";
+
   private static final int MAX_COLUMN_COUNT = 500_000;
 
   /**

@@ -44,7 +44,7 @@ record ParallelWindowPlanner(StageContext context, Window window) {
     Fragment ranges =
         sorts.partitionByRange(source, new Sort(window.input(), getRangeKeys(), true));
     return context.graph().tryPinSingleTask(ranges)
-        ? WindowPlanner.addWindow(ranges, window)
+        ? new WindowPlanner(context).addWindow(ranges, window)
         : addResults(evaluateRanges(ranges, parts), ranges, parts);
   }
 
@@ -79,7 +79,9 @@ record ParallelWindowPlanner(StageContext context, Window window) {
         new Window(
             window.input(), window.partitionKeys(), window.orderings(), parts.localFunctions);
     Fragment result =
-        addTaskIndex(WindowPlanner.addWindow(ranges.addColumns(parts.operands), local), rangeIndex);
+        addTaskIndex(
+            new WindowPlanner(context).addWindow(ranges.addColumns(parts.operands), local),
+            rangeIndex);
     List<Aggregation> rowCalls = parts.rowSummary.subtotals();
     if (!rowCalls.isEmpty()) {
       // Selecting first leaves the other columns in the shuffle files.
@@ -123,7 +125,8 @@ record ParallelWindowPlanner(StageContext context, Window window) {
             List.of(Ordering.createAscending(keys.getLast())),
             summary.totals());
     Fragment totals =
-        WindowPlanner.addWindow(gathered, accumulation)
+        new WindowPlanner(context)
+            .addWindow(gathered, accumulation)
             .selectColumns(Lists.concat(keys, accumulation.getDefinedColumns()));
     return joinBroadcast(result, totals, keys, size);
   }

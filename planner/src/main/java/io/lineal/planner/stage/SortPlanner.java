@@ -137,7 +137,9 @@ record SortPlanner(StageContext context) {
     if (source instanceof Sort sort && sort.global()) {
       Fragment input = gatherRows(context.planInput(sort.input(), List.of()), sort);
       return addLimit(
-          addSort(input, WindowPlanner.breakTies(sort.orderings(), List.of(), input.columns())),
+          addSort(
+              input,
+              new WindowPlanner(context).breakTies(sort.orderings(), List.of(), input.columns())),
           limit.offset(),
           limit.limit());
     }

@@ -4,6 +4,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.WindowCall;
+import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Window;
@@ -18,13 +19,18 @@ import java.util.List;
  * columns is valid; it makes the result independent of the order in which rows arrive.
  */
 record WindowPlanner(StageContext context) {
-  static List<Ordering> breakTies(
+  /** Row keys come last, so that a seeded draw does not change which tied rows are selected. */
+  List<Ordering> breakTies(
       List<Ordering> orderings,
       List<ColumnReference> partitionKeys,
       List<ColumnReference> columns) {
     List<ColumnReference> ordered = Lists.concat(partitionKeys, Ordering.getColumns(orderings));
     List<ColumnReference> remaining = Lists.filter(columns, column -> !ordered.contains(column));
-    remaining.sort(Comparator.comparing(column -> column.type().getLayout()));
+    remaining.sort(
+        Comparator.comparing(
+                (ColumnReference column) ->
+                    context.registry().getName(column).equals(ColumnRegistry.ROW_KEY_NAME))
+            .thenComparing(column -> column.type().getLayout()));
     return Lists.concat(orderings, Lists.map(remaining, Ordering::createAscending));
   }
 
@@ -45,7 +51,7 @@ record WindowPlanner(StageContext context) {
   }
 
   /** Adds {@code window} over the rows of each task. */
-  static Fragment addWindow(Fragment input, Window window) {
+  Fragment addWindow(Fragment input, Window window) {
     boolean breaksTies = window.breaksTies();
     List<Ordering> orderings =
         breaksTies

@@ -21,13 +21,35 @@ class RepeatedTiesTest {
         "CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id NOT IN (SELECT id FROM (SELECT id, day d FROM t) ORDER BY d LIMIT 9999 OFFSET 50)",
         "CREATE TEMP VIEW oldest AS SELECT * FROM t QUALIFY row_number() OVER (PARTITION BY customer ORDER BY day) <= 10; CREATE TABLE part AS TABLE oldest; UPDATE t SET amount = 0 WHERE customer = 1; DELETE FROM t WHERE id IN (SELECT id FROM oldest)",
         "CREATE TABLE part AS SELECT * FROM t QUALIFY ntile(12) OVER (ORDER BY day) = 1; INSERT OVERWRITE t SELECT * FROM t WHERE id IN (SELECT id FROM t QUALIFY ntile(12) OVER (ORDER BY day) > 1)",
+        "CREATE TEMP VIEW sorted AS SELECT * FROM t ORDER BY day; CREATE TABLE part AS SELECT * FROM sorted WHERE customer > 0 LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM sorted WHERE customer > 0 LIMIT 50)",
         "CREATE TABLE part AS SELECT *, rand(7) d FROM (SELECT * FROM t ORDER BY day LIMIT 50); DELETE FROM t WHERE (amount, id, day, customer) IN (SELECT * FROM t ORDER BY day LIMIT 50)"
       })
   void archiveAndRemovalSelectTheSameTiedRows(String script, @TempDir Path directory)
       throws IOException {
+    assertMove("xxhash64(id) amount, md5(string(id)) id", script, directory);
+  }
+
+  /** The keys of these rows differ between the statements, but both read the same columns. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE part AS SELECT t.* FROM t LEFT JOIN range(5) r ON r.id = customer ORDER BY day LIMIT 50",
+        "CREATE TABLE part AS SELECT DISTINCT * FROM t ORDER BY day LIMIT 50",
+        "CREATE TABLE part AS SELECT *, rand(7) d FROM (SELECT DISTINCT * FROM t ORDER BY day LIMIT 50)"
+      })
+  void columnsBreakTiesIfAnOrderingHasOtherKeys(String archive, @TempDir Path directory)
+      throws IOException {
+    assertMove(
+        "md5(string(id)) id",
+        archive
+            + "; DELETE FROM t WHERE (id, customer) IN (SELECT id, customer FROM t ORDER BY day LIMIT 50)",
+        directory);
+  }
+
+  private static void assertMove(String columns, String script, Path directory) throws IOException {
     try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
       warehouse.runJob(
-          "CREATE TABLE t AS SELECT xxhash64(id) amount, md5(string(id)) id, id % 3 day, id % 5 customer FROM range(600)");
+          "CREATE TABLE t AS SELECT " + columns + ", id % 3 day, id % 5 customer FROM range(600)");
 
       warehouse.runJob(script);
 

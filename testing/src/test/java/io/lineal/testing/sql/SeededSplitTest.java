@@ -338,7 +338,14 @@ class SeededSplitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"t LEFT JOIN h", "h RIGHT JOIN t", "t FULL JOIN h", "h FULL JOIN t"})
+  @ValueSource(
+      strings = {
+        "t LEFT JOIN h",
+        "t LEFT JOIN part ON t.id = part.id LEFT JOIN h",
+        "h RIGHT JOIN t",
+        "t FULL JOIN h",
+        "h FULL JOIN t"
+      })
   void unmatchedRowsOfAnOuterJoinDrawIndependentlyOfTheSample(String join) {
     assertThat(
             readDrawsBesideHalves(
@@ -369,6 +376,18 @@ class SeededSplitTest {
         .hasMessageContaining("with another seed");
     assertThat(readDrawsBesideHalves(script + "SELECT rand(8) FROM t ANTI JOIN part USING (id)"))
         .hasSizeBetween(200, 400);
+  }
+
+  @Test
+  void repeatedOrderingDoesNotSeparateIdenticalGenerators() {
+    String rows = "SELECT id FROM t LATERAL VIEW explode(array(1)) WHERE rand(7) ";
+
+    assertThat(
+            readDrawsBesideHalves(
+                "CREATE OR REPLACE TABLE part AS %1$s < 0.8; CREATE OR REPLACE TABLE preview AS SELECT id FROM t ORDER BY id LIMIT 9; (%1$s >= 0.8 ORDER BY id LIMIT 999) UNION ALL TABLE part"
+                    .formatted(rows)))
+        .hasSize(ROW_COUNT)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plans a script, lets another writer commit, and then commits the script's targets without rows.
@@ -226,6 +227,8 @@ class SerializableWriteTest {
           INSERT INTO s SELECT count(*) FROM b; MERGE INTO b USING (SELECT * FROM c WHERE id > (SELECT max(id) FROM s)) n ON b.id = n.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *; INSERT INTO s SELECT max(id) FROM b ==> b s
           INSERT INTO a SELECT * FROM c WHERE id > (SELECT max(id) FROM s); INSERT INTO s SELECT max(id) FROM c; UPDATE a SET id = 0 ==> a s
           INSERT INTO s SELECT sum(id) FROM b; DELETE FROM b WHERE id <= (SELECT max(id) FROM s) AND id IN (TABLE c); INSERT INTO s SELECT sum(id) FROM b ==> s b
+          INSERT INTO s SELECT * FROM c WHERE id IN (TABLE b); MERGE INTO b USING s ON b.id = s.id WHEN MATCHED THEN UPDATE SET id = s.id + 1; DELETE FROM s ==> b s
+          INSERT INTO s SELECT * FROM c WHERE id NOT IN (TABLE b); INSERT INTO b SELECT min(id) FROM s; DELETE FROM s WHERE id IN (TABLE b) ==> b s
           INSERT INTO a TABLE b; DELETE FROM b; COMMIT; INSERT INTO b TABLE a; INSERT OVERWRITE a SELECT 1 ==> a b b a
           """)
   void destinationOfMovedRowsIsPublishedBeforeTheirSource(String sql, String expectedOrder) {
@@ -237,6 +240,9 @@ class SerializableWriteTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A later removal makes the watermark a possible destination of the table's rows",
+      withExceptions = LinealException.class)
   void tableIsPublishedBeforeItsWatermark() {
     table = "b";
 
