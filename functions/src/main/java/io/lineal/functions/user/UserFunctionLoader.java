@@ -1,5 +1,6 @@
 package io.lineal.functions.user;
 
+import java.io.FileNotFoundException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.functions.catalog.FunctionFamily;
@@ -7,9 +8,7 @@ import io.lineal.functions.catalog.Overload;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.string.Utf8;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
-import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -33,15 +32,35 @@ public final class UserFunctionLoader {
 
   /** Returns a loader that keeps a descriptor per jar until it is closed. */
   public static URLClassLoader openClassLoader(List<Path> jars) {
-    URL[] urls = new URL[jars.size()];
+    VerifyingClassLoader loader = new VerifyingClassLoader(UserFunction.class.getClassLoader());
     try {
-      for (int i = 0; i < urls.length; i++) {
-        urls[i] = jars.get(i).toUri().toURL();
+      for (Path jar : jars) {
+        loader.addJar(jar);
       }
+      return loader;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      try {
+        loader.close();
+      } catch (IOException closeFailure) {
+        e.addSuppressed(closeFailure);
+      }
+      // The JDK reports any failure to open an existing file as FileNotFoundException.
+      throw e instanceof FileNotFoundException
+          ? new LinealException(
+              ErrorCode.DISK_WRITE_FAILED,
+              "Cannot open a jar of user functions: %s. Check the process's limit of open files"
+                  .formatted(e.getMessage()),
+              e)
+          : createLoadFailure(jars, e);
     }
-    return new VerifyingClassLoader(urls, UserFunction.class.getClassLoader());
+  }
+
+  private static LinealException createLoadFailure(List<Path> jars, Throwable cause) {
+    return new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Cannot load the user functions of %s: %s. Pass each jar and its dependencies with --jar"
+            .formatted(jars, cause),
+        cause);
   }
 
   public static FunctionFamily loadFunctions(List<Path> jars, ClassLoader loader) {
@@ -56,11 +75,7 @@ public final class UserFunctionLoader {
             .forEach(method -> UserMethod.defineFunction(family, method));
       }
     } catch (IOException | ClassNotFoundException | LinkageError e) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Cannot load the user functions of %s: %s. Pass each jar and its dependencies with --jar"
-              .formatted(jars, e),
-          e);
+      throw createLoadFailure(jars, e);
     }
     requireDistinctParameters(family);
     return family;

@@ -1,5 +1,9 @@
 package io.lineal.functions.user;
 
+import java.util.zip.ZipFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
@@ -23,8 +27,30 @@ final class VerifyingClassLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  VerifyingClassLoader(URL[] jars, ClassLoader parent) {
-    super(jars, parent);
+  /**
+   * The JDK shares one descriptor among all open instances of a jar, so loading a class needs no
+   * further one. If it did, a shortage would make the JDK drop the jar from the class path for good.
+   */
+  private final List<ZipFile> openJars = new ArrayList<>();
+
+  VerifyingClassLoader(ClassLoader parent) {
+    super(new URL[0], parent);
+  }
+
+  void addJar(Path jar) throws IOException {
+    openJars.add(new ZipFile(jar.toFile()));
+    addURL(jar.toUri().toURL());
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      super.close();
+    } finally {
+      for (ZipFile jar : openJars) {
+        jar.close();
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.lineal.functions.user;
 
+import java.util.ArrayList;
+import java.io.FileNotFoundException;
+import java.io.FileInputStream;
+import java.io.InputStream;
 import static io.lineal.functions.TestExpressions.ENVIRONMENT;
 import static io.lineal.functions.TestExpressions.createPage;
 import static io.lineal.functions.TestExpressions.getValues;
@@ -126,6 +130,77 @@ class UserFunctionTest {
     Files.writeString(jar, content.replace("=1000003", "=1000002"), StandardCharsets.ISO_8859_1);
 
     assertThatThrownBy(() -> evaluateCall(functions, "fee(1)")).hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void survivesAShortageOfFileDescriptors() throws Exception {
+    loadMethods(
+        """
+        static class Fees { static String getFee() { return "fee=3"; } }
+        @UserFunction public static String fee(long x) { return Fees.getFee(); }
+        """);
+    String classes = directory.resolve("classes").toString();
+    String functionJar = directory.resolve("function.jar").toString();
+    String dependencyJar = directory.resolve("dependency.jar").toString();
+    runTool("jar", "--create", "--file", functionJar, "-C", classes, "sample/Sample.class");
+    runTool("jar", "--create", "--file", dependencyJar, "-C", classes, "sample/Sample$Fees.class");
+    Process process =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                "ulimit -n 512 && exec \"$@\"",
+                "bash",
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Xmx128m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                DescriptorShortage.class.getName(),
+                functionJar, dependencyJar)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+
+    assertThat(process.inputReader().lines())
+        .containsExactly("call: fee=3", "load: DISK_WRITE_FAILED", "retry: fee=3");
+    assertThat(process.waitFor()).isZero();
+  }
+
+  /** Calls a function, then loads its jars, while the process has no free descriptor. */
+  static final class DescriptorShortage {
+    private DescriptorShortage() {}
+
+    public static void main(String[] arguments) throws Exception {
+      List<Path> jars = List.of(Path.of(arguments[0]), Path.of(arguments[1]));
+      // The engine's classes are in directories, so they must be loaded before the shortage.
+      Class.forName(ErrorCode.class.getName());
+      try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
+        evaluateCall(functions, "fee(1)");
+      }
+      List<InputStream> streams = new ArrayList<>();
+      try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
+        exhaustDescriptors(streams);
+        System.out.println("call: " + evaluateCall(functions, "fee(1)"));
+      }
+      exhaustDescriptors(streams);
+      try {
+        FunctionRegistry.create(jars).close();
+      } catch (LinealException e) {
+        System.out.println("load: " + e.getCode());
+      }
+      for (InputStream stream : streams) {
+        stream.close();
+      }
+      System.out.println("retry: " + evaluateCall(FunctionRegistry.create(jars), "fee(1)"));
+    }
+
+    private static void exhaustDescriptors(List<InputStream> streams) {
+      try {
+        while (true) {
+          streams.add(new FileInputStream("/dev/null"));
+        }
+      } catch (FileNotFoundException _) {
+        // The limit is reached.
+      }
+    }
   }
 
   private static Object evaluateCall(Functions functions, String text) {
