@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import java.time.Duration;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.waitUntil;
@@ -98,6 +99,36 @@ class ResourceLimitTest {
     assertThat(service.listJobs(100, null)).hasSize(8);
     assertThat(service.waitForJob(service.submitJob(request).jobId(), TIMEOUT).state())
         .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void givesALateWorkerOnlyThePlansThatFitItsHeap() throws InterruptedException {
+    // Each plan counts as more than a quarter of 48 MiB.
+    String sql = "SELECT length(concat(id, '" + "x".repeat(3_000_000) + "')) / %s FROM range(1)";
+    String jobId = service.submitJob(createRequest(sql.formatted("2"))).jobId();
+    String failingJobId = service.submitJob(createRequest(sql.formatted("id"))).jobId();
+    cluster.startWorker(cluster.createStore(), 48 << 20, leader);
+    waitUntil("the worker registers", () -> !service.getClusterStatus().workers().isEmpty());
+
+    assertThat(service.waitForJob(jobId, Duration.ofSeconds(2)).state())
+        .isEqualTo(JobState.RUNNING);
+
+    cluster.startWorker(cluster.createStore(), leader);
+    assertThat(service.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+    // The small worker cannot confirm the error, so the large one decides alone.
+    assertThat(service.waitForJob(failingJobId, TIMEOUT).errorCode())
+        .isEqualTo(ErrorCode.DIVIDE_BY_ZERO);
+  }
+
+  @Test
+  void aLateWorkerRunsInTurnThePlansThatDoNotFitTogether() throws InterruptedException {
+    JobRequest request = createRequest("SELECT 1 -- " + "x".repeat(4_000_000));
+    List<String> jobIds =
+        IntStream.range(0, 5).mapToObj(_ -> service.submitJob(request).jobId()).toList();
+    cluster.startWorker(cluster.createStore(), 48 << 20, leader);
+
+    assertThat(jobIds)
+        .allMatch(jobId -> service.waitForJob(jobId, TIMEOUT).state() == JobState.SUCCEEDED);
   }
 
   @Test

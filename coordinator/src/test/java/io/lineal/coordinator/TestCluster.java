@@ -143,12 +143,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   Worker startWorker(FaultyStore store, Coordinator... targets) {
+    return startWorker(store, 256 << 20, targets);
+  }
+
+  Worker startWorker(FaultyStore store, long memoryBytes, Coordinator... targets) {
     List<InetSocketAddress> addresses =
         Stream.of(targets).map(Coordinator::getControlAddress).toList();
     workers.add(
         Worker.startWorker(
             WorkerConfig.createLocal(
-                addresses, directory.resolve("workers"), 2, 256 << 20, workerSecurity),
+                addresses, directory.resolve("workers"), 2, memoryBytes, workerSecurity),
             store.asStore()));
     return workers.getLast();
   }

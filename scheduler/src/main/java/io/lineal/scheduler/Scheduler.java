@@ -1,5 +1,6 @@
 package io.lineal.scheduler;
 
+import java.util.function.ToLongFunction;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.Command;
@@ -30,10 +31,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scheduler {
   private final SchedulerConfig config;
+  private final ToLongFunction<JobSubmission> planSizer;
   private final JobTable jobTable = new JobTable();
   private @Nullable Leader leader;
 
+  /** Creates a scheduler for which plans take none of the workers' memory. */
   public Scheduler(SchedulerConfig config) {
+    this(config, _ -> 0);
+  }
+
+  /** {@code planSizer} returns the bytes that a job's plan takes on a worker. */
+  public Scheduler(SchedulerConfig config, ToLongFunction<JobSubmission> planSizer) {
+    this.planSizer = planSizer;
     this.config = config;
   }
 
@@ -50,7 +59,7 @@ public final class Scheduler {
    */
   public void becomeLeader(long epoch, long nowMillis) {
     checkStandby();
-    leader = new Leader(config, jobTable, epoch, nowMillis);
+    leader = new Leader(config, planSizer, jobTable, epoch, nowMillis);
   }
 
   public void handleEvent(Event event, long nowMillis) {

@@ -60,7 +60,7 @@ final class JobAdmission {
     pendingSizes.remove(jobId);
   }
 
-  private static long measureJob(JobSubmission job) {
+  static long measureJob(JobSubmission job) {
     return Serialization.measureBinarySize(job)
         + BYTES_PER_NODE * PlanLimits.countNodes(job.plan());
   }

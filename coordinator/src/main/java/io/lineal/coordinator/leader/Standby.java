@@ -19,14 +19,14 @@ public final class Standby {
     this.log =
         new FencedLog(
             context.store(), context.layout().getLogDirectory(), UUID.randomUUID().toString());
-    this.scheduler = new Scheduler(context.schedulerConfig());
+    this.scheduler = new Scheduler(context.schedulerConfig(), JobAdmission::measureJob);
   }
 
   public void replayLog() {
     FencedLog.Update update = log.readUpdate();
     LogPayload snapshot = update.snapshot();
     if (snapshot != null) {
-      scheduler = new Scheduler(context.schedulerConfig());
+      scheduler = new Scheduler(context.schedulerConfig(), JobAdmission::measureJob);
       replayPayload(snapshot);
     }
     update.entries().forEach(this::replayPayload);

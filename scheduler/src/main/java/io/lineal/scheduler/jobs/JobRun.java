@@ -78,6 +78,7 @@ public final class JobRun {
   /** How long it has run no batch because other jobs held the slots. */
   private long slotWaitMillis;
 
+  final long planBytes;
   private final Outbox outbox;
   final Timers timers;
   private final Consumer<JobRun> changeListener;
@@ -95,12 +96,13 @@ public final class JobRun {
       Outbox outbox,
       Timers timers,
       WorkerPool pool,
-      DurableJob state,
+      DurableJob state, long planBytes,
       Consumer<JobRun> changeListener) {
     this.outbox = outbox;
     this.timers = timers;
     this.changeListener = changeListener;
     this.state = state;
+    this.planBytes = planBytes;
     this.channel = outbox.createChannel();
     this.exclusions = new WorkerExclusions(timers, pool, this);
     this.checkpointMode = state.getSetting(Settings.CHECKPOINT);
@@ -189,9 +191,15 @@ public final class JobRun {
     markChanged();
   }
 
+  /** Returns whether the worker has the plan, or has the memory to decode and keep it. */
+  public boolean fitsWorker(Worker worker) {
+    return worker.hasRoomForPlan(planBytes) || workers.contains(worker);
+  }
+
   /** Sends the plan to a worker, once per connection. */
   public void addWorker(Worker worker) {
     if (workers.add(worker)) {
+      worker.addPlanBytes(planBytes);
       channel.sendAfterDecisions(worker, startMessage);
     }
   }

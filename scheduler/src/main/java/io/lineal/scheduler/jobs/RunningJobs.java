@@ -1,5 +1,7 @@
 package io.lineal.scheduler.jobs;
 
+import io.lineal.scheduler.api.JobSubmission;
+import java.util.function.ToLongFunction;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.StageAttempt;
@@ -22,13 +24,15 @@ import org.jspecify.annotations.Nullable;
 /** Owns the running jobs of a leader, and the set of those whose next steps are out of date. */
 public final class RunningJobs {
   private final SchedulerConfig config;
+  private final ToLongFunction<JobSubmission> planSizer;
   private final Outbox outbox;
   private final Timers timers;
   private final WorkerPool workers;
   private final Map<String, JobRun> jobs = new LinkedHashMap<>();
   private final SequencedSet<JobRun> changedJobs = new LinkedHashSet<>();
 
-  public RunningJobs(SchedulerConfig config, Outbox outbox, Timers timers, WorkerPool workers) {
+  public RunningJobs(SchedulerConfig config, ToLongFunction<JobSubmission> planSizer, Outbox outbox, Timers timers, WorkerPool workers) {
+    this.planSizer = planSizer;
     this.config = config;
     this.outbox = outbox;
     this.timers = timers;
@@ -36,7 +40,8 @@ public final class RunningJobs {
   }
 
   public JobRun addJob(DurableJob state) {
-    JobRun job = new JobRun(outbox, timers, workers, state, changedJobs::add);
+    long planBytes = planSizer.applyAsLong(state.getSubmission());
+    JobRun job = new JobRun(outbox, timers, workers, state, planBytes, changedJobs::add);
     jobs.put(job.getId(), job);
     job.markChanged();
     return job;
@@ -50,7 +55,9 @@ public final class RunningJobs {
   }
 
   public void removeJob(JobRun job) {
-    jobs.remove(job.getId());
+    if (jobs.remove(job.getId()) != null) {
+      job.workers.forEach(worker -> worker.addPlanBytes(-job.planBytes));
+    }
   }
 
   public boolean isRunning(JobRun job) {

@@ -53,9 +53,10 @@ public final class WorkerExclusions {
     return true;
   }
 
+  /** A worker without room for the job's plan counts as excluded too. */
   public boolean isExcluded(Worker worker) {
     Quarantine quarantine = quarantinesByWorkerId.get(worker.getId());
-    return quarantine != null && timers.getNowMillis() < quarantine.endTimeMillis();
+    return !job.fitsWorker(worker) || (quarantine != null && timers.getNowMillis() < quarantine.endTimeMillis());
   }
 
   /** Returns whether the worker is excluded, or was so within the last minute. */
@@ -67,10 +68,10 @@ public final class WorkerExclusions {
   List<Worker> listVoters() {
     List<Worker> voters =
         workers.getWorkers().stream()
-            .filter(worker -> !wasExcluded(worker))
+            .filter(worker -> !wasExcluded(worker) && job.fitsWorker(worker))
             .filter(worker -> !worker.hasCondition(Worker.Condition.DRAINING))
             .toList();
-    return voters.isEmpty() ? List.copyOf(workers.getWorkers()) : voters;
+    return voters.isEmpty() ? workers.getWorkers().stream().filter(job::fitsWorker).toList() : voters;
   }
 
   /** Returns whether the reports of these workers count against the job. */
@@ -89,7 +90,13 @@ public final class WorkerExclusions {
   /** One worker decides only in a cluster of one, not while the others are absent or excluded. */
   boolean needsSecondWorker(Set<String> workerIds) {
     return workerIds.size() < 2
-        && (workers.expectsSeveralWorkers() || timers.getNowMillis() < returnDeadlineMillis);
+        && (workers.expectsSeveralWorkers() || timers.getNowMillis() < returnDeadlineMillis)
+        && !fitsOnlyOneOfSeveralWorkers();
+  }
+
+  private boolean fitsOnlyOneOfSeveralWorkers() {
+    return workers.getWorkers().size() > 1
+        && workers.getWorkers().stream().filter(job::fitsWorker).count() == 1;
   }
 
   /** A new leader expects several workers, unless one alone has computed the job's segments. */

@@ -1,5 +1,7 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.scheduler.api.JobSubmission;
+import java.util.function.ToLongFunction;
 import io.lineal.client.JobStatus;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
@@ -78,7 +80,7 @@ public final class Leader {
   private long reviewTimeMillis;
 
   /** Resumes the jobs and cleanups of {@code jobTable}, which the leader changes from here on. */
-  public Leader(SchedulerConfig config, JobTable jobTable, long epoch, long nowMillis) {
+  public Leader(SchedulerConfig config, ToLongFunction<JobSubmission> planSizer, JobTable jobTable, long epoch, long nowMillis) {
     outbox = new Outbox(jobTable, config.isEnabled(Protection.WRITE_AHEAD));
     timers = new Timers(nowMillis);
     heartbeatIntervalMillis = config.heartbeatIntervalMillis();
@@ -86,7 +88,7 @@ public final class Leader {
     workers = new WorkerPool(timers::getNowMillis);
     detector = new FailureDetector(config, timers::getNowMillis);
     CopySpeeds copySpeeds = new CopySpeeds(nowMillis);
-    jobs = new RunningJobs(config, outbox, timers, workers);
+    jobs = new RunningJobs(config, planSizer, outbox, timers, workers);
     replicas = new ReplicaMap(timers, jobs);
     peerCopies = new PeerCopies(timers, workers, jobs, replicas);
     scopes = new CheckpointScopes(config, timers, workers, jobs, replicas, copySpeeds);

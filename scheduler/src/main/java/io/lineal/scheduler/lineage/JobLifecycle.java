@@ -158,6 +158,9 @@ public final class JobLifecycle {
     if (workers.getConnectedWorkerCount() == 0) {
       return "no worker is registered. Start workers, and check that they can reach the coordinator.";
     }
+    if (workers.getWorkers().stream().noneMatch(job::fitsWorker)) {
+      return "no worker has room for the job's plan. Start workers with a larger heap.";
+    }
     List<Integer> repairedStageIds = job.getRepairedStageIds();
     if (!repairedStageIds.isEmpty()) {
       return "the job only recomputed lost or damaged output of stages "

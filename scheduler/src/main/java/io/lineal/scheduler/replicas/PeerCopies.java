@@ -49,7 +49,7 @@ public final class PeerCopies {
    */
   boolean tryStartCopy(StageRun run, BatchId segment, Worker source, List<Worker> holders) {
     PeerPlacement placement = workers.getPlacement();
-    Predicate<Worker> filter = worker -> !holders.contains(worker) && !workers.isSlow(worker);
+    Predicate<Worker> filter = worker -> !holders.contains(worker) && !workers.isSlow(worker) && run.job.fitsWorker(worker);
     Worker target =
         run.stage.isDeterministic()
             ? placement.findNextWorker(filter)
@@ -66,7 +66,7 @@ public final class PeerCopies {
    * Starts a copy from {@code source} to the next worker in turn that passes the filter, if any.
    */
   void startRelay(StageRun run, BatchId segment, Worker source, Predicate<Worker> filter) {
-    Worker target = workers.getPlacement().findNextWorker(filter);
+    Worker target = workers.getPlacement().findNextWorker(filter.and(run.job::fitsWorker));
     if (target != null) {
       startCopy(run, new Copy(segment, source, target, timers.getNowMillis()));
     }

@@ -34,6 +34,9 @@ public final class Worker {
     }
   }
 
+  /** Admission allows half of this share, so only a worker that joined later can reach it. */
+  private static final int PLAN_MEMORY_DIVISOR = 4;
+
   private final long connectionId;
   private final WorkerAddress address;
   private final long pid;
@@ -42,6 +45,7 @@ public final class Worker {
   public final WorkerSpeed speed = new WorkerSpeed();
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
+  private long planBytes;
   final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
 
   /** The executions that wait for a slot, judging by the order of assignments and reports. */
@@ -138,6 +142,14 @@ public final class Worker {
   /** Records that some job excludes it. */
   public void markExcludedUntil(long timeMillis) {
     excludedUntilMillis = Math.max(excludedUntilMillis, timeMillis);
+  }
+
+  public void addPlanBytes(long byteCount) {
+    planBytes += byteCount;
+  }
+
+  public boolean hasRoomForPlan(long byteCount) {
+    return planBytes + byteCount <= memoryBytes / PLAN_MEMORY_DIVISOR;
   }
 
   public boolean isExcluded(long nowMillis) {
