@@ -30,7 +30,32 @@ public final class Heap {
   /** A UTF-16 string, a builder that has doubled, and the builder's result. */
   private static final int CONVERSION_FACTOR = 8;
 
+  /** Rows with fewer columns need no checks: their pages have about 8 MiB. */
+  private static final int MIN_CHECKED_COLUMN_COUNT = 256;
+
+  private static final int COLUMNS_PER_CHECK = 32;
+
   private Heap() {}
+
+  /**
+   * Precedes the allocations for the column or call at {@code index} in a loop. None of them is
+   * large enough to be reserved, but thousands together can exhaust the heap.
+   */
+  public static void checkColumn(int index) {
+    if (index % COLUMNS_PER_CHECK == 0) {
+      checkColumns(index);
+    }
+  }
+
+  /** Throws if {@code columnCount} is large and the heap is nearly full. */
+  public static void checkColumns(int columnCount) {
+    if (columnCount >= MIN_CHECKED_COLUMN_COUNT && !hasBytesForUserCode(LARGE_BYTES)) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The heap of %d MiB is full while processing rows with at least %d columns, aggregates or window functions. Use fewer per query"
+              .formatted(MAX_BYTES >> 20, columnCount));
+    }
+  }
 
   /** Returns whether {@code byteCount} bytes could be reserved now. */
   public static boolean hasAvailableBytes(long byteCount) {

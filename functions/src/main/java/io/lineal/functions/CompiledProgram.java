@@ -1,5 +1,6 @@
 package io.lineal.functions;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.Page;
@@ -21,6 +22,7 @@ record CompiledProgram(
     Frame frame = createFrame(page);
     Column[] columns = new Column[nodes.size()];
     for (int i = 0; i < columns.length; i++) {
+      Heap.checkColumn(i);
       columns[i] =
           page.rowCount() == 0
               ? ColumnBuilder.create(types.get(i)).build()

@@ -1,5 +1,6 @@
 package io.lineal.core.codec;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 
@@ -35,6 +36,7 @@ public final class PageCodec {
     int rowCount = input.readVarInt();
     Column[] columns = new Column[input.readVarInt()];
     for (int i = 0; i < columns.length; i++) {
+      Heap.checkColumn(i);
       columns[i] = ColumnCodec.readColumn(input);
     }
     return new Page(rowCount, columns);

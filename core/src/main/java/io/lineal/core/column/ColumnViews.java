@@ -22,6 +22,7 @@ public final class ColumnViews {
   public static Page selectRows(Page page, int[] rows, int count) {
     Column[] result = new Column[page.columns().length];
     for (int i = 0; i < result.length; i++) {
+      Heap.checkColumn(i);
       result[i] = selectRows(page.getColumn(i), rows, count);
     }
     return new Page(count, result);

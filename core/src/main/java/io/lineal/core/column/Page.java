@@ -16,6 +16,7 @@ public record Page(int rowCount, Column[] columns) {
   public Page gatherRows(int[] rows, int offset, int count) {
     Column[] result = new Column[columns.length];
     for (int i = 0; i < result.length; i++) {
+      Heap.checkColumn(i);
       result[i] = columns[i].gatherRows(rows, offset, count);
     }
     return new Page(count, result);
@@ -34,6 +35,7 @@ public record Page(int rowCount, Column[] columns) {
   public Page flatten() {
     Column[] result = new Column[columns.length];
     for (int i = 0; i < result.length; i++) {
+      Heap.checkColumn(i);
       result[i] = columns[i].flatten();
     }
     return new Page(rowCount, result);

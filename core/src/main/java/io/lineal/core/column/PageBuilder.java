@@ -1,5 +1,6 @@
 package io.lineal.core.column;
 
+import io.lineal.core.Heap;
 import io.lineal.core.type.DataType;
 import java.util.List;
 
@@ -10,6 +11,7 @@ public final class PageBuilder {
   private int rowCount;
 
   public PageBuilder(List<DataType> types) {
+    Heap.checkColumns(types.size());
     this.types = types;
     builders = types.stream().map(ColumnBuilder::create).toArray(ColumnBuilder[]::new);
   }
@@ -24,8 +26,9 @@ public final class PageBuilder {
 
   /** Makes room for {@code count} more rows. */
   public void reserveRows(int count) {
-    for (ColumnBuilder builder : builders) {
-      builder.reserveRows(count);
+    for (int i = 0; i < builders.length; i++) {
+      Heap.checkColumn(i);
+      builders[i].reserveRows(count);
     }
   }
 
@@ -36,6 +39,7 @@ public final class PageBuilder {
   /** Appends the rows {@code start .. start + count)} of {@code page}. */
   public void appendRange(Page page, int start, int count) {
     for (int i = 0; i < builders.length; i++) {
+      Heap.checkColumn(i);
       builders[i].appendRange(page.getColumn(i), start, count);
     }
     rowCount = Math.addExact(rowCount, count);
@@ -44,6 +48,7 @@ public final class PageBuilder {
   /** Appends the rows {@code rows[offset .. offset + count)} of {@code page}. */
   public void appendRows(Page page, int[] rows, int offset, int count) {
     for (int i = 0; i < builders.length; i++) {
+      Heap.checkColumn(i);
       builders[i].appendRows(page.getColumn(i), rows, offset, count);
     }
     rowCount = Math.addExact(rowCount, count);

@@ -1,5 +1,8 @@
 package io.lineal.execution.aggregate;
 
+import java.util.function.Function;
+import java.util.Collections;
+import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
@@ -84,6 +87,7 @@ public final class AggregateTable implements Reducer {
 
   private void addGroupedPage(Page page) {
     for (int i = 0; i < calls.size(); i++) {
+      Heap.checkColumn(i);
       if (node.mode() == PlanNode.Mode.FINAL) {
         addStates(i, page.selectColumns(node.calls().get(i).arguments()));
       } else {
@@ -95,6 +99,7 @@ public final class AggregateTable implements Reducer {
   void addStateRows(Page page) {
     assignGroups(page.selectColumns(getStateKeyColumns()));
     for (int i = 0; i < calls.size(); i++) {
+      Heap.checkColumn(i);
       addStates(i, page.selectColumns(stateColumns.get(i)));
     }
   }
@@ -117,11 +122,8 @@ public final class AggregateTable implements Reducer {
 
   @Override
   public Page convertPage(Page page) {
-    Page result = page.selectColumns(node.groupColumns());
-    for (CallAccumulator call : calls) {
-      result = result.appendColumns(call.convertToStates(page).columns());
-    }
-    return result;
+    return appendCallColumns(
+        page.selectColumns(node.groupColumns()), call -> call.convertToStates(page).columns());
   }
 
   @Override
@@ -165,13 +167,19 @@ public final class AggregateTable implements Reducer {
             RowSizes.MAX_PAGE_BYTES * getGroupCount() / (getRetainedBytes() + 1),
             1,
             Page.TARGET_ROW_COUNT),
-        (start, count) -> {
-          Page page = groups.copyKeys(start, count);
-          for (CallAccumulator call : calls) {
-            page = page.appendColumns(reader.readColumns(call.getAccumulator(), start, count));
-          }
-          return page;
-        });
+        (start, count) ->
+            appendCallColumns(
+                groups.copyKeys(start, count),
+                call -> reader.readColumns(call.getAccumulator(), start, count)));
+  }
+
+  private Page appendCallColumns(Page keys, Function<CallAccumulator, Column[]> readColumns) {
+    List<Column> columns = new ArrayList<>(stateRowTypes.size());
+    for (int i = 0; i < calls.size(); i++) {
+      Heap.checkColumn(i);
+      Collections.addAll(columns, readColumns.apply(calls.get(i)));
+    }
+    return keys.appendColumns(columns.toArray(Column[]::new));
   }
 
   private interface GroupReader {

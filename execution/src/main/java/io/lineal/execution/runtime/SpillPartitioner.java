@@ -18,11 +18,14 @@ public final class SpillPartitioner {
   private static final long BUFFER_BYTES = 256 << 10;
   private static final int MIN_PAGE_ROW_COUNT = 256;
 
+  /** With this many columns, even empty buffers would exceed their limit, so rows bypass them. */
+  private static final int MIN_UNBUFFERED_COLUMN_COUNT = 1024;
+
   private final List<DataType> types;
   private final List<Integer> keyColumns;
   private final int level;
   private final RowHasher hasher;
-  private final PageBuilder[] buffers = new PageBuilder[PARTITION_COUNT];
+  private final PageBuilder[] buffers;
   private final SpillFile[] files = new SpillFile[PARTITION_COUNT];
 
   /** Falls until the buffers no longer outgrow their limit, and so can be reused. */
@@ -34,6 +37,7 @@ public final class SpillPartitioner {
     this.keyColumns = keyColumns;
     this.level = level;
     hasher = new RowHasher(Columns.selectTypes(types, keyColumns));
+    buffers = new PageBuilder[types.size() < MIN_UNBUFFERED_COLUMN_COUNT ? PARTITION_COUNT : 0];
     Arrays.setAll(buffers, _ -> new PageBuilder(types));
     Arrays.setAll(files, _ -> resources.createSpillFile());
   }
@@ -48,18 +52,30 @@ public final class SpillPartitioner {
     int[] rows = new int[partitions.length];
     CountingSort.sortRows(partitions, partitions.length, PARTITION_COUNT, offsets, rows);
     for (int i = 0; i < PARTITION_COUNT; i++) {
-      buffers[i].appendRows(page, rows, offsets[i], offsets[i + 1] - offsets[i]);
-      if (buffers[i].getRowCount() >= pageRowCount
-          || buffers[i].getRetainedBytes() > BUFFER_BYTES) {
-        flushBuffer(i);
+      appendRows(i, page, rows, offsets[i], offsets[i + 1] - offsets[i]);
+    }
+  }
+
+  private void appendRows(int partition, Page page, int[] rows, int offset, int count) {
+    if (buffers.length == 0) {
+      if (count > 0) {
+        files[partition].appendPage(page.gatherRows(rows, offset, count).flatten());
       }
+      return;
+    }
+    PageBuilder buffer = buffers[partition];
+    buffer.appendRows(page, rows, offset, count);
+    if (buffer.getRowCount() >= pageRowCount || buffer.getRetainedBytes() > BUFFER_BYTES) {
+      flushBuffer(partition);
     }
   }
 
   /** Returns the file of each partition. */
   public List<SpillFile> finish() {
     for (int i = 0; i < PARTITION_COUNT; i++) {
-      flushBuffer(i);
+      if (buffers.length > 0) {
+        flushBuffer(i);
+      }
       files[i].finishWriting();
     }
     return List.of(files);

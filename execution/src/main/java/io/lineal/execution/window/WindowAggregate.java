@@ -18,10 +18,18 @@ final class WindowAggregate {
   private final List<Integer> stateColumns;
   private final Accumulator frameAccumulator;
   private final Accumulator nodeAccumulator;
-  private final int[] nodeBuffer = new int[Page.TARGET_ROW_COUNT];
-  private final int[] groupBuffer = new int[Page.TARGET_ROW_COUNT];
+  private final int[] nodeBuffer;
+  private final int[] groupBuffer;
 
-  WindowAggregate(BatchResources resources, List<DataType> inputTypes, WindowCall call) {
+  /** The calls of a window run in turn, so they share the two buffers of one page's length. */
+  WindowAggregate(
+      BatchResources resources,
+      List<DataType> inputTypes,
+      WindowCall call,
+      int[] nodeBuffer,
+      int[] groupBuffer) {
+    this.nodeBuffer = nodeBuffer;
+    this.groupBuffer = groupBuffer;
     this.call = call;
     List<DataType> argumentTypes = Columns.selectTypes(inputTypes, call.arguments());
     stateTypes = resources.getStateTypes(call.function(), argumentTypes);

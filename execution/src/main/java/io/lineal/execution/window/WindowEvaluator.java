@@ -1,5 +1,7 @@
 package io.lineal.execution.window;
 
+import io.lineal.execution.runtime.RowSizes;
+import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.SortKey;
@@ -25,6 +27,8 @@ public final class WindowEvaluator {
   private final ExternalSorter sorter;
   private final WindowMemory memory;
   private final List<Function<RowStore, WindowFunction>> functionFactories;
+  private final int[] nodeBuffer = new int[Page.TARGET_ROW_COUNT];
+  private final int[] groupBuffer = new int[Page.TARGET_ROW_COUNT];
 
   public WindowEvaluator(
       BatchResources resources,
@@ -49,7 +53,7 @@ public final class WindowEvaluator {
     RowStore rows = new RowStore(memory, inputTypes);
     Boundaries partitions = new Boundaries();
     Boundaries peers = new Boundaries();
-    loadRows(sorter.sortPages(input), rows, partitions, peers);
+    loadRows(sorter.sortPages(input).expandPages(this::splitPage), rows, partitions, peers);
     List<WindowFunction> functions =
         functionFactories.stream().map(factory -> factory.apply(rows)).toList();
     PageSource.Slicer evaluatePage =
@@ -63,12 +67,22 @@ public final class WindowEvaluator {
                   firstRow,
                   partitions.getRanges(firstRow, page.rowCount()),
                   peers.getRanges(firstRow, page.rowCount()));
-          return page.appendColumns(
-              functions.stream()
-                  .map(function -> function.evaluate(windowPage))
-                  .toArray(Column[]::new));
+          Column[] results = new Column[functions.size()];
+          for (int i = 0; i < results.length; i++) {
+            Heap.checkColumn(i);
+            results[i] = functions.get(i).evaluate(windowPage);
+          }
+          return page.appendColumns(results);
         };
     return PageSource.slice(rows.getPageCount(), 1, evaluatePage).runAtEnd(memory::release);
+  }
+
+  /** Bounds the size of the results that the calls append to one page. */
+  private PageSource splitPage(Page page) {
+    long maxRowCount = RowSizes.MAX_PAGE_BYTES / Long.BYTES / Math.max(1, functionFactories.size());
+    return page.rowCount() <= maxRowCount
+        ? PageSource.of(page)
+        : PageSource.slice(page.rowCount(), (int) Math.max(1, maxRowCount), page::copyRange);
   }
 
   private void loadRows(PageSource sorted, RowStore rows, Boundaries partitions, Boundaries peers) {
@@ -111,7 +125,7 @@ public final class WindowEvaluator {
   }
 
   private Function<RowStore, WindowFunction> createAggregateFactory(WindowCall call) {
-    WindowAggregate aggregate = new WindowAggregate(resources, inputTypes, call);
+    WindowAggregate aggregate = new WindowAggregate(resources, inputTypes, call, nodeBuffer, groupBuffer);
     return rows -> {
       SegmentTree tree = new SegmentTree(aggregate, rows, memory);
       FrameCursor frames = new FrameCursor(orderKeys, rows, call.frame());

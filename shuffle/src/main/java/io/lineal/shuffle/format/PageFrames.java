@@ -18,6 +18,9 @@ public final class PageFrames {
   /** What the partition directory of a page says about the whole page. */
   public record Directory(int frameLength, int rowCount, long firstPartition, long lastPartition) {}
 
+  /** A reader keeps the header of every run, in which only string columns have content. */
+  private static final ByteRange EMPTY_CHUNK = new ByteRange(new byte[0], 0, 0);
+
   private PageFrames() {}
 
   public static void writeFrame(List<ByteRange> chunks, ByteWriter output) {
@@ -38,7 +41,7 @@ public final class PageFrames {
     int[] lengths = readLengths(input);
     ByteRange[] chunks = new ByteRange[lengths.length];
     for (int i = 0; i < chunks.length; i++) {
-      chunks[i] = new ByteRange(bytes, input.skipBytes(lengths[i]), lengths[i]);
+      chunks[i] = lengths[i] == 0 ? EMPTY_CHUNK : new ByteRange(bytes, input.skipBytes(lengths[i]), lengths[i]);
     }
     return chunks;
   }

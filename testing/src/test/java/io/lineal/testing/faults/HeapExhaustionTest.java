@@ -87,9 +87,6 @@ class HeapExhaustionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The memory per aggregate is not reserved",
-      withExceptions = AssertionError.class)
   void thousandsOfAggregatesFailOnlyTheirJob() throws Exception {
     List<String> names = IntStream.range(0, 2000).mapToObj(index -> "c" + index).toList();
     String sums =
@@ -101,6 +98,17 @@ class HeapExhaustionTest {
             .formatted(String.join(", ", names), sums);
 
     assertThat(runQuery(sql)).isIn(null, ErrorCode.OUT_OF_MEMORY);
+  }
+
+  @Test
+  void thousandsOfWindowFunctionsFailOnlyTheirJob() throws Exception {
+    String maximums =
+        IntStream.rangeClosed(1, 2500)
+            .mapToObj("max(id) OVER (ORDER BY id ROWS %d PRECEDING)"::formatted)
+            .collect(Collectors.joining(", "));
+    String sql = "SELECT sum(n) FROM (SELECT greatest(%s) AS n FROM range(5000))";
+
+    assertThat(runQuery(sql.formatted(maximums))).isIn(null, ErrorCode.OUT_OF_MEMORY);
   }
 
   private @Nullable ErrorCode runAllocation(String method, int mebibytes) throws Exception {

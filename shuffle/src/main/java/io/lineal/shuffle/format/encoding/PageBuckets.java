@@ -8,17 +8,22 @@ import java.util.Arrays;
  * one run can be sorted within the CPU cache. Reused for each page; not thread-safe.
  */
 public final class PageBuckets {
-  private static final int MAX_BUCKET_BITS = 4;
+  private static final int MAX_BUCKET_COUNT = 16;
+
+  /** Each column has buffers per bucket, which alone must not fill a run of wide rows. */
+  private static final int MAX_BUFFER_COUNT = 4096;
 
   private final int shift;
   private final int[] starts;
   private final SortArrays arrays;
   private int[] rows = new int[0];
 
-  public PageBuckets(int partitionCount, SortArrays arrays) {
+  public PageBuckets(int partitionCount, int columnCount, SortArrays arrays) {
     this.arrays = arrays;
     int partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(partitionCount - 1);
-    shift = Math.max(0, partitionBits - MAX_BUCKET_BITS);
+    int maxBucketCount = Math.clamp(MAX_BUFFER_COUNT / Math.max(1, columnCount), 1, MAX_BUCKET_COUNT);
+    int bucketBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(maxBucketCount));
+    shift = Math.max(0, partitionBits - bucketBits);
     starts = new int[((partitionCount - 1) >>> shift) + 2];
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.read;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
@@ -33,13 +34,16 @@ public final class SliceMerger {
     decoders = new ColumnDecoder[types.size()];
     Arrays.setAll(
         decoders,
-        column ->
-            ColumnDecoder.createDecoder(
-                types.get(column),
-                slices.stream().map(slice -> slice.headerChunks()[column + 1]).toList()));
+        column -> {
+          Heap.checkColumn(column);
+          return ColumnDecoder.createDecoder(
+              types.get(column),
+              slices.stream().map(slice -> slice.headerChunks()[column + 1]).toList());
+        });
     cursors = new RunCursor[slices.size()];
     nextPartitions = new int[cursors.length];
     for (int run = 0; run < cursors.length; run++) {
+      Heap.checkColumns(decoders.length);
       cursors[run] = new RunCursor(run, slices.get(run), decoders);
       recordPosition(run);
     }
@@ -60,6 +64,7 @@ public final class SliceMerger {
     }
     Column[] columns = new Column[decoders.length];
     for (int column = 0; column < columns.length; column++) {
+      Heap.checkColumn(column);
       columns[column] = decoders[column].readRows(selection);
     }
     for (int i = 0; i < selection.getSize(); i++) {

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.write;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Page;
 import io.lineal.shuffle.format.PageFrames;
@@ -44,7 +45,7 @@ final class RunBuffer {
     this.arena = arena;
     this.chunkArena = chunkArena;
     this.sortArrays = sortArrays;
-    buckets = new PageBuckets(shuffle.getPartitionCount(), sortArrays);
+    buckets = new PageBuckets(shuffle.getPartitionCount(), shuffle.getColumnCount(), sortArrays);
     partitions = new BucketedLongs(arena, buckets.getBucketCount());
     encoders = shuffle.createEncoders(arena, buckets.getBucketCount());
   }
@@ -53,6 +54,7 @@ final class RunBuffer {
     buckets.groupRows(pagePartitions, page.rowCount());
     partitions.appendLongs(widenInts(pagePartitions, page.rowCount()), buckets);
     for (int column = 0; column < encoders.length; column++) {
+      Heap.checkColumn(column);
       encoders[column].appendColumn(page.getColumn(column), buckets);
     }
     rowCount += page.rowCount();
@@ -77,7 +79,7 @@ final class RunBuffer {
   /** Appends the pages to {@code output}, and adds their sizes to {@code partitionBytes}. */
   RunIndex writeRun(RunGeometry geometry, FrameOutput output, long[] partitionBytes)
       throws IOException {
-    int targetPageRows = geometry.getTargetPageRows(rowCount, getBufferedBytes());
+    int targetPageRows = geometry.getTargetPageRows(rowCount, getBufferedBytes(), encoders.length);
     int gridPartitionCount = geometry.getGridPartitionCount(rowCount, targetPageRows);
     byte[] header = encodeHeader(geometry.getMaxHeaderBytes(rowCount));
     long firstOffset = output.getOffset();
@@ -131,6 +133,7 @@ final class RunBuffer {
     }
     List<ChunkList> columns = new ArrayList<>(List.of(directories));
     for (ColumnEncoder encoder : encoders) {
+      Heap.checkColumn(columns.size());
       ChunkList chunks = new ChunkList(chunkArena, scratch);
       encoder.encodeBucket(layout.getOrder(), chunks);
       columns.add(chunks);

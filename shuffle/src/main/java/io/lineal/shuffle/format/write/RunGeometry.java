@@ -18,6 +18,10 @@ record RunGeometry(int readerCount, int partitionCount) {
   private static final int RUN_ROWS_PER_PARTITION = 16;
   private static final int MIN_RUN_ROWS = 1 << 20;
   private static final int MAX_RUN_ROWS = 1 << 23;
+  private static final int MIN_WIDE_COLUMN_COUNT = 256;
+
+  /** A column's chunk in a page takes about this much of the writer's heap beside its values. */
+  private static final int MIN_CHUNK_BYTES = 64;
 
   /**
    * Short runs sort within the CPU cache, but each run costs its readers a little per partition.
@@ -34,9 +38,12 @@ record RunGeometry(int readerCount, int partitionCount) {
    * The byte bounds of a page apply to its size in the buffer, which is about 1.5 times its stored
    * size.
    */
-  int getTargetPageRows(int runRowCount, long runByteCount) {
+  int getTargetPageRows(int runRowCount, long runByteCount, int columnCount) {
     long pageBytes =
         Math.clamp(runByteCount / readerCount / PAGES_PER_READER, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    if (columnCount >= MIN_WIDE_COLUMN_COUNT) {
+      pageBytes = Math.max(pageBytes, (long) MIN_CHUNK_BYTES * columnCount);
+    }
     return Math.clamp(
         pageBytes * runRowCount / Math.max(1, runByteCount), 1, Page.TARGET_ROW_COUNT / 2);
   }

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.transport.fetch;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.Frames;
 import io.lineal.shuffle.format.PageFrames;
@@ -32,7 +33,9 @@ final class SliceCollector implements SliceSink {
     byte[] frame =
         Arrays.copyOfRange(header.bytes(), header.offset(), header.offset() + header.length());
     Frames.verifyFrame(frame, 0, frame.length);
-    slices.add(new Slice(PageFrames.readChunks(frame, 0), new ArrayList<>()));
+    ByteRange[] chunks = PageFrames.readChunks(frame, 0);
+    Heap.checkColumns(chunks.length);
+    slices.add(new Slice(chunks, new ArrayList<>()));
     missingRowCount = rowCount;
   }
 
