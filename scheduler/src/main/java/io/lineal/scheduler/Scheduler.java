@@ -1,6 +1,5 @@
 package io.lineal.scheduler;
 
-import java.util.function.ToLongFunction;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.Command;
@@ -17,6 +16,7 @@ import io.lineal.scheduler.status.StageActivity;
 import io.lineal.scheduler.workers.Worker;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.lineal.execution.aggregate;
 
-import java.util.function.Function;
-import java.util.Collections;
 import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
@@ -18,7 +16,9 @@ import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.RowSizes;
 import io.lineal.functions.Accumulator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

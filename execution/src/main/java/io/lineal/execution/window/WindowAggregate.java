@@ -3,7 +3,6 @@ package io.lineal.execution.window;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.ColumnViews;
-import io.lineal.core.column.Page;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.BatchResources;

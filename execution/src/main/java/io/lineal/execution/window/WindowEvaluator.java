@@ -1,6 +1,5 @@
 package io.lineal.execution.window;
 
-import io.lineal.execution.runtime.RowSizes;
 import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
@@ -9,6 +8,7 @@ import io.lineal.core.plan.WindowCall;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.execution.sort.ChangeDetector;
 import io.lineal.execution.sort.ExternalSorter;
 import io.lineal.execution.sort.SortKeys;
@@ -125,7 +125,8 @@ public final class WindowEvaluator {
   }
 
   private Function<RowStore, WindowFunction> createAggregateFactory(WindowCall call) {
-    WindowAggregate aggregate = new WindowAggregate(resources, inputTypes, call, nodeBuffer, groupBuffer);
+    WindowAggregate aggregate =
+        new WindowAggregate(resources, inputTypes, call, nodeBuffer, groupBuffer);
     return rows -> {
       SegmentTree tree = new SegmentTree(aggregate, rows, memory);
       FrameCursor frames = new FrameCursor(orderKeys, rows, call.frame());

@@ -1,12 +1,12 @@
 package io.lineal.functions.user;
 
-import java.io.FileNotFoundException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.Overload;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.string.Utf8;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;

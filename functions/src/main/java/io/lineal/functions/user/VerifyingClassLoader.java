@@ -1,9 +1,5 @@
 package io.lineal.functions.user;
 
-import java.util.zip.ZipFile;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
@@ -12,10 +8,14 @@ import java.io.OutputStream;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Path;
 import java.security.CodeSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.jar.Manifest;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,8 @@ final class VerifyingClassLoader extends URLClassLoader {
 
   /**
    * The JDK shares one descriptor among all open instances of a jar, so loading a class needs no
-   * further one. If it did, a shortage would make the JDK drop the jar from the class path for good.
+   * further one. If it did, a shortage would make the JDK drop the jar from the class path for
+   * good.
    */
   private final List<ZipFile> openJars = new ArrayList<>();
 

@@ -1,9 +1,5 @@
 package io.lineal.functions.user;
 
-import java.util.ArrayList;
-import java.io.FileNotFoundException;
-import java.io.FileInputStream;
-import java.io.InputStream;
 import static io.lineal.functions.TestExpressions.ENVIRONMENT;
 import static io.lineal.functions.TestExpressions.createPage;
 import static io.lineal.functions.TestExpressions.getValues;
@@ -17,11 +13,15 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -155,7 +155,8 @@ class UserFunctionTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 DescriptorShortage.class.getName(),
-                functionJar, dependencyJar)
+                functionJar,
+                dependencyJar)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
 

@@ -166,7 +166,7 @@ final class Ownership {
           start = partition + 1;
           byteCount = 0;
         } else if (range.owner().isEligible()
- && job.fitsWorker(range.owner())
+            && job.fitsWorker(range.owner())
             && byteCount >= rangeBytes.getOrDefault(range.owner(), 0L)) {
           rangeBytes.put(range.owner(), byteCount);
           prefetch.partitions().put(range.owner(), new TaskRange(start, partition + 1));

@@ -96,7 +96,8 @@ public final class JobRun {
       Outbox outbox,
       Timers timers,
       WorkerPool pool,
-      DurableJob state, long planBytes,
+      DurableJob state,
+      long planBytes,
       Consumer<JobRun> changeListener) {
     this.outbox = outbox;
     this.timers = timers;

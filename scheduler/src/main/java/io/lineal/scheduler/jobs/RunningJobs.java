@@ -1,10 +1,9 @@
 package io.lineal.scheduler.jobs;
 
-import io.lineal.scheduler.api.JobSubmission;
-import java.util.function.ToLongFunction;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Outbox;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the running jobs of a leader, and the set of those whose next steps are out of date. */
@@ -31,7 +31,12 @@ public final class RunningJobs {
   private final Map<String, JobRun> jobs = new LinkedHashMap<>();
   private final SequencedSet<JobRun> changedJobs = new LinkedHashSet<>();
 
-  public RunningJobs(SchedulerConfig config, ToLongFunction<JobSubmission> planSizer, Outbox outbox, Timers timers, WorkerPool workers) {
+  public RunningJobs(
+      SchedulerConfig config,
+      ToLongFunction<JobSubmission> planSizer,
+      Outbox outbox,
+      Timers timers,
+      WorkerPool workers) {
     this.planSizer = planSizer;
     this.config = config;
     this.outbox = outbox;

@@ -56,7 +56,8 @@ public final class WorkerExclusions {
   /** A worker without room for the job's plan counts as excluded too. */
   public boolean isExcluded(Worker worker) {
     Quarantine quarantine = quarantinesByWorkerId.get(worker.getId());
-    return !job.fitsWorker(worker) || (quarantine != null && timers.getNowMillis() < quarantine.endTimeMillis());
+    return !job.fitsWorker(worker)
+        || (quarantine != null && timers.getNowMillis() < quarantine.endTimeMillis());
   }
 
   /** Returns whether the worker is excluded, or was so within the last minute. */
@@ -71,7 +72,9 @@ public final class WorkerExclusions {
             .filter(worker -> !wasExcluded(worker) && job.fitsWorker(worker))
             .filter(worker -> !worker.hasCondition(Worker.Condition.DRAINING))
             .toList();
-    return voters.isEmpty() ? workers.getWorkers().stream().filter(job::fitsWorker).toList() : voters;
+    return voters.isEmpty()
+        ? workers.getWorkers().stream().filter(job::fitsWorker).toList()
+        : voters;
   }
 
   /** Returns whether the reports of these workers count against the job. */

@@ -1,13 +1,12 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.scheduler.api.JobSubmission;
-import java.util.function.ToLongFunction;
 import io.lineal.client.JobStatus;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -41,6 +40,7 @@ import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Routes each event to the part that handles it, and then derives and issues the next steps. */
@@ -80,7 +80,12 @@ public final class Leader {
   private long reviewTimeMillis;
 
   /** Resumes the jobs and cleanups of {@code jobTable}, which the leader changes from here on. */
-  public Leader(SchedulerConfig config, ToLongFunction<JobSubmission> planSizer, JobTable jobTable, long epoch, long nowMillis) {
+  public Leader(
+      SchedulerConfig config,
+      ToLongFunction<JobSubmission> planSizer,
+      JobTable jobTable,
+      long epoch,
+      long nowMillis) {
     outbox = new Outbox(jobTable, config.isEnabled(Protection.WRITE_AHEAD));
     timers = new Timers(nowMillis);
     heartbeatIntervalMillis = config.heartbeatIntervalMillis();

@@ -49,7 +49,9 @@ public final class PeerCopies {
    */
   boolean tryStartCopy(StageRun run, BatchId segment, Worker source, List<Worker> holders) {
     PeerPlacement placement = workers.getPlacement();
-    Predicate<Worker> filter = worker -> !holders.contains(worker) && !workers.isSlow(worker) && run.job.fitsWorker(worker);
+    Predicate<Worker> filter =
+        worker ->
+            !holders.contains(worker) && !workers.isSlow(worker) && run.job.fitsWorker(worker);
     Worker target =
         run.stage.isDeterministic()
             ? placement.findNextWorker(filter)

@@ -41,7 +41,10 @@ public final class PageFrames {
     int[] lengths = readLengths(input);
     ByteRange[] chunks = new ByteRange[lengths.length];
     for (int i = 0; i < chunks.length; i++) {
-      chunks[i] = lengths[i] == 0 ? EMPTY_CHUNK : new ByteRange(bytes, input.skipBytes(lengths[i]), lengths[i]);
+      chunks[i] =
+          lengths[i] == 0
+              ? EMPTY_CHUNK
+              : new ByteRange(bytes, input.skipBytes(lengths[i]), lengths[i]);
     }
     return chunks;
   }

@@ -21,7 +21,8 @@ public final class PageBuckets {
   public PageBuckets(int partitionCount, int columnCount, SortArrays arrays) {
     this.arrays = arrays;
     int partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(partitionCount - 1);
-    int maxBucketCount = Math.clamp(MAX_BUFFER_COUNT / Math.max(1, columnCount), 1, MAX_BUCKET_COUNT);
+    int maxBucketCount =
+        Math.clamp(MAX_BUFFER_COUNT / Math.max(1, columnCount), 1, MAX_BUCKET_COUNT);
     int bucketBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(maxBucketCount));
     shift = Math.max(0, partitionBits - bucketBits);
     starts = new int[((partitionCount - 1) >>> shift) + 2];
