@@ -1,6 +1,9 @@
 package io.lineal.planner.draw;
 
 import com.google.common.collect.Sets;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Filter;
@@ -13,6 +16,7 @@ import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.Collections;
@@ -20,15 +24,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the limits and windows whose ties the row's key should break. Otherwise each uses the
- * columns that its own statement reads, so an archive and its DELETE can select different rows. A
- * join or aggregation gives a row another key, so either all orderings of a table qualify or none.
+ * Finds the limits and windows whose ties the row's key should break: those over a table that the
+ * script writes, and orders twice by the same columns. Otherwise each uses the columns that its own
+ * statement reads, so an archive and its DELETE can select different rows. A join or aggregation
+ * gives a row another key, so either all orderings of a table qualify or none.
  */
 final class RepeatedOrderings {
   /** {@code keyTables} is empty if the rows do not have the keys of their tables. */
@@ -40,11 +47,12 @@ final class RepeatedOrderings {
   private RepeatedOrderings() {}
 
   /** Returns a set that compares by identity. */
-  static Set<LogicalNode> findNodes(List<LogicalNode> nodes) {
+  static Set<LogicalNode> findNodes(
+      List<LogicalNode> nodes, Set<String> writtenTables, ColumnRegistry registry) {
     RepeatedOrderings finder = new RepeatedOrderings();
     List<Ordered> orderings =
         nodes.stream()
-            .filter(RepeatedOrderings::dependsOnTies)
+            .filter(node -> findSortColumns(node) != null)
             .map(node -> new Ordered(node, findReadTables(node), finder.findKeyTables(node)))
             .toList();
     Set<LogicalNode> repeated = Sets.newIdentityHashSet();
@@ -54,8 +62,14 @@ final class RepeatedOrderings {
             (keyTables, group) -> {
               Set<String> readTables = new HashSet<>();
               group.forEach(member -> readTables.addAll(member.readTables()));
-              if (keyTables.filter(tables -> !tables.isEmpty()).isPresent()
-                  && group.size() > 1
+              if (keyTables
+                      .filter(tables -> !Collections.disjoint(tables, writtenTables))
+                      .isPresent()
+                  && group.stream()
+                          .map(member -> getSortNames(member.node(), registry))
+                          .distinct()
+                          .count()
+                      < group.size()
                   && orderings.stream()
                       .allMatch(
                           other ->
@@ -67,15 +81,31 @@ final class RepeatedOrderings {
     return repeated;
   }
 
-  private static boolean dependsOnTies(LogicalNode node) {
+  /** Returns null unless the order of ties decides the result of {@code node}. */
+  private static @Nullable List<ColumnReference> findSortColumns(LogicalNode node) {
     if (!(node instanceof Limit limit)) {
-      return node instanceof Window window && window.breaksTies();
+      return node instanceof Window window && window.breaksTies()
+          ? Lists.concat(window.partitionKeys(), Ordering.getColumns(window.orderings()))
+          : null;
     }
     LogicalNode input = limit.input();
     while (input instanceof Project || input instanceof Filter) {
       input = input.getInputs().getFirst();
     }
-    return input instanceof Sort;
+    return input instanceof Sort sort ? Ordering.getColumns(sort.orderings()) : null;
+  }
+
+  /** Returns the names that the sort keys have before any alias or cast. */
+  private static Set<String> getSortNames(LogicalNode node, ColumnRegistry registry) {
+    Set<String> names = new HashSet<>();
+    for (ColumnReference column : Objects.requireNonNull(findSortColumns(node))) {
+      ColumnReference source = column;
+      while (!registry.getSourceColumns(source).isEmpty()) {
+        source = registry.getSourceColumns(source).iterator().next();
+      }
+      names.add(registry.getName(source));
+    }
+    return names;
   }
 
   private static Set<String> findReadTables(LogicalNode node) {

@@ -1,7 +1,6 @@
 package io.lineal.planner.draw;
 
 import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.StageOutput;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
@@ -12,8 +11,10 @@ import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Turns each seeded call into a function of its seed and of a key column that identifies the row.
@@ -43,7 +44,7 @@ public final class SeededDraws {
           "cannot repeat its values in a lambda, a join condition or VALUES. Move the call to a select list or WHERE clause, or remove the seed");
     }
     Set<LogicalNode> orderings =
-        countStatements(result) > 1 ? RepeatedOrderings.findNodes(listAllNodes(result)) : Set.of();
+        RepeatedOrderings.findNodes(listAllNodes(result), findWrittenTables(result), registry);
     return orderings.isEmpty()
         ? result
         : addKeys(
@@ -54,13 +55,12 @@ public final class SeededDraws {
             new IdentityHashMap<>());
   }
 
-  private static long countStatements(List<QueryOutput> outputs) {
-    return outputs.stream()
-            .filter(output -> output.destination() instanceof StageOutput.Result)
-            .count()
-        + Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan)).stream()
-            .filter(shared -> shared.getWrite() != null)
-            .count();
+  private static Set<String> findWrittenTables(List<QueryOutput> outputs) {
+    return Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan)).stream()
+        .map(SharedPlan::getWrite)
+        .filter(Objects::nonNull)
+        .map(SharedPlan.Write::tableName)
+        .collect(Collectors.toSet());
   }
 
   private static List<QueryOutput> addKeys(

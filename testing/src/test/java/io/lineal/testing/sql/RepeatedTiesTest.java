@@ -2,6 +2,7 @@ package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,12 +47,23 @@ class RepeatedTiesTest {
         directory);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; CREATE TABLE report AS SELECT id FROM t ORDER BY day LIMIT 9; NEXT JOB INSERT OVERWRITE t SELECT * FROM t ORDER BY day OFFSET 50",
+        "CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; NEXT JOB CREATE TABLE report AS SELECT id FROM t ORDER BY customer LIMIT 9; INSERT OVERWRITE t SELECT * FROM t ORDER BY day OFFSET 50"
+      })
+  void reportDoesNotChangeTheTiesOfItsJob(String scripts, @TempDir Path directory)
+      throws IOException {
+    assertMove("xxhash64(id) id", scripts, directory);
+  }
+
   private static void assertMove(String columns, String script, Path directory) throws IOException {
     try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
       warehouse.runJob(
           "CREATE TABLE t AS SELECT " + columns + ", id % 3 day, id % 5 customer FROM range(600)");
 
-      warehouse.runJob(script);
+      Splitter.on("NEXT JOB").split(script).forEach(warehouse::runJob);
 
       assertThat(
               warehouse.readRows(
