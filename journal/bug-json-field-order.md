@@ -28,3 +28,8 @@ Two operands that both list their columns are never refused for these. Test: `Fi
 
 The same model showed that comparisons, casts and an `INSERT` with one renamed field matched such structs by position (`scripts-10-json-structs-compare-by-key-order`).
 They are refused too, unless the script builds the struct. Test: `FileInputTest.comparisonsAndCastsRefuseJsonKeysInAnotherOrder`.
+
+A model that tested these fixes found further positional matches (`recheck-65-json-fields-still-match-by-key-order`): `inline` counted as a list of columns,
+a struct that the script builds hid the JSON structs inside it, `IN` with several columns, `lag` and map lookups had no check, and a union compared only some pairs of operands.
+All are refused now. Test: `FileInputTest.expandedOrNestedJsonFieldsNeedOneKeyOrder`.
+**Open:** `struct(a.*) = struct(b.*)`. The check sees the analyzed expression, which equals that of listed fields; refusing both would refuse valid queries.

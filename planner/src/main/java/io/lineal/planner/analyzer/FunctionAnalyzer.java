@@ -313,7 +313,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     return analyzer.createStruct(node, fields);
   }
 
-  private static String getFieldName(SqlNode argument, int index) {
+  static String getFieldName(SqlNode argument, int index) {
     return switch (argument) {
       case SqlIdentifier column -> column.names.getLast();
       case SqlCall access when access.getKind() == SqlKind.DOT ->

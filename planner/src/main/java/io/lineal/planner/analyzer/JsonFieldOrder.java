@@ -27,6 +27,8 @@ import org.apache.calcite.sql.SqlSelect;
  * script does not show it.
  */
 record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
+  private record Operand(List<String> names, List<DataType> types, boolean listsColumns) {}
+
   private static final Set<String> COMPARING_FUNCTIONS =
       Set.of(
           "=",
@@ -49,29 +51,78 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
           "array_intersect",
           "array_union",
           "arrays_overlap");
+  private static final Set<String> MAP_LOOKUPS =
+      Set.of("get_item", "element_at", "try_element_at", "map_contains_key");
 
   /** Returns whether the text of {@code query} shows the order of its columns. */
-  static boolean listsColumns(SqlNode query) {
+  private static boolean listsColumns(SqlNode query) {
     return query instanceof SqlSelect select
         && select.getSelectList().stream()
             .noneMatch(
                 node ->
                     Syntax.unwrap(node) instanceof Syntax.SelectItem item
-                        && item.expression() instanceof SqlIdentifier name
-                        && name.isStar());
+                        && expandsFields(item));
   }
 
-  void checkOperands(Relation left, Relation right, boolean areColumnsListed) {
-    if (!areColumnsListed) {
-      checkNames(left.getNames(), right.getNames());
+  private static boolean expandsFields(Syntax.SelectItem item) {
+    return (item.expression() instanceof SqlIdentifier name && name.isStar())
+        || (Syntax.unwrap(item.expression()) instanceof Syntax.FunctionCall call
+            && Set.of("inline", "inline_outer").contains(call.name())
+            && item.aliases().isEmpty());
+  }
+
+  /** Checks each pair of operands of a set operation; {@code queries} is their syntax. */
+  void checkOperands(List<Relation> operands, List<SqlNode> queries) {
+    boolean areAllListed = queries.stream().allMatch(JsonFieldOrder::listsColumns);
+    // A union may have thousands of operands, but few distinct schemas.
+    List<Operand> distinct =
+        IntStream.range(0, operands.size())
+            .mapToObj(
+                i ->
+                    new Operand(
+                        areAllListed ? List.of() : operands.get(i).getNames(),
+                        Lists.map(operands.get(i).getColumns(), Expression::type),
+                        listsColumns(queries.get(i))))
+            .distinct()
+            .toList();
+    for (int i = 1; i < distinct.size(); i++) {
+      for (Operand earlier : distinct.subList(0, i)) {
+        checkPair(earlier, distinct.get(i));
+      }
     }
-    for (int i = 0; i < Math.min(left.getColumns().size(), right.getColumns().size()); i++) {
-      checkTypes(left.getColumns().get(i).type(), right.getColumns().get(i).type());
+  }
+
+  /** Checks the columns {@code values} of an IN against those that its subquery expands. */
+  void checkInSubquery(List<SqlNode> values, SqlNode query, Relation relation) {
+    if (!listsColumns(query)) {
+      checkNames(
+          IntStream.range(0, values.size())
+              .mapToObj(i -> FunctionAnalyzer.getFieldName(values.get(i), i))
+              .toList(),
+          relation.getNames());
+    }
+  }
+
+  private void checkPair(Operand left, Operand right) {
+    if (!left.listsColumns() || !right.listsColumns()) {
+      checkNames(left.names(), right.names());
+    }
+    for (int i = 0; i < Math.min(left.types().size(), right.types().size()); i++) {
+      checkTypes(left.types().get(i), right.types().get(i));
     }
   }
 
   /** Refuses a call that would compare an input's struct with fields in another order. */
   void checkCall(String function, List<Expression> arguments) {
+    if (MAP_LOOKUPS.contains(function)
+        && arguments.size() == 2
+        && arguments.getFirst().type().kind() == TypeKind.MAP) {
+      DataType keyType = arguments.getFirst().type().getKeyType();
+      checkConversion(arguments.getLast(), keyType);
+      if (swapsFields(tables, keyType, arguments.getLast().type())) {
+        throw createError(keyType, arguments.getLast().type());
+      }
+    }
     if (!COMPARING_FUNCTIONS.contains(function.toLowerCase(Locale.ROOT))) {
       return;
     }
@@ -85,10 +136,17 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
    * Refuses to match an input's struct with {@code target} if it has the names in another order.
    */
   void checkConversion(Expression value, DataType target) {
-    // The script shows the order of a struct that it builds.
-    if (!Expressions.isCall(value, "struct")
-        && !Expressions.isCall(value, "named_struct")
-        && swapsFields(tables, value.type(), target)) {
+    List<Expression> arguments = Expressions.getArguments(value);
+    if (target.kind() == TypeKind.ARRAY) {
+      checkConversion(value, target.getElementType());
+    } else if (Expressions.isCall(value, "array")) {
+      arguments.forEach(element -> checkConversion(element, target));
+    } else if (Expressions.isCall(value, "named_struct")) {
+      // The script shows the order of a struct that it builds, but not the order inside its fields.
+      for (int i = 0; i < Math.min(arguments.size() / 2, target.children().size()); i++) {
+        checkConversion(arguments.get(2 * i + 1), target.children().get(i).type());
+      }
+    } else if (swapsFields(tables, value.type(), target)) {
       throw createError(value.type(), target);
     }
   }

@@ -27,17 +27,7 @@ final class SetOperations {
     List<SqlNode> queries = listOperands(call);
     List<Relation> operands =
         Lists.map(queries, query -> QueryAnalyzer.analyzeQuery(query, context));
-    JsonFieldOrder fieldOrder = new JsonFieldOrder(context.namespace().getPinnedTables(), call);
-    for (int i = 1; i < operands.size(); i++) {
-      // The first operand may only name the columns.
-      for (int earlier : List.of(0, i - 1)) {
-        fieldOrder.checkOperands(
-            operands.get(earlier),
-            operands.get(i),
-            JsonFieldOrder.listsColumns(queries.get(earlier))
-                && JsonFieldOrder.listsColumns(queries.get(i)));
-      }
-    }
+    new JsonFieldOrder(context.namespace().getPinnedTables(), call).checkOperands(operands, queries);
     List<Relation> inputs = castPairwise(operands, call, context);
     boolean keepsDuplicates = ((SqlSetOperator) call.getOperator()).isAll();
     if (call.getKind() != SqlKind.UNION || !keepsDuplicates) {

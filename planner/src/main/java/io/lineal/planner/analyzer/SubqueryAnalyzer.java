@@ -79,6 +79,8 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
           call, "IN with several columns, other than as a conjunct of a filter,");
     }
     Relation relation = analyzeSubquery(call.operand(1), values.size());
+    new JsonFieldOrder(analyzer.context().namespace().getPinnedTables(), call)
+        .checkInSubquery(values, call.operand(1), relation);
     List<Expression> equalities = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
       Expression operand = analyzer.analyzeExpression(values.get(i));

@@ -176,6 +176,61 @@ class FileInputTest {
     assertThat(warehouse.readRows("TABLE legacy UNION SELECT clicks, cost FROM legacy")).hasSize(2);
   }
 
+  /** Each query gives 1 if its tables have one key order, and is refused otherwise. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT max(lat) FROM (SELECT inline(l) FROM lat_first UNION ALL SELECT inline(l) FROM %s)",
+        "SELECT count(*) FROM lat_first a, %s b WHERE (a.id, a.s) = (b.id, b.s)",
+        "SELECT count(*) FROM lat_first a, %s b WHERE array(struct(a.s)) = array(struct(b.s))",
+        "SELECT count(*) FROM (SELECT s.* FROM lat_first) WHERE (lat, lon) IN (SELECT s.* FROM %s)",
+        "SELECT p.lat FROM (SELECT lag(a.s, 1, b.s) OVER (ORDER BY a.id) p FROM lat_first a, %s b)",
+        "SELECT map(a.s, 1)[b.s] FROM lat_first a, %s b",
+        "SELECT CAST(struct(s) AS STRUCT<s: STRUCT<lat: INT, lon: INT>>).s.lat FROM %s",
+        "SELECT max(a) FROM (SELECT 0 a, 0 b UNION SELECT s.* FROM lat_first UNION SELECT 0, 0 UNION SELECT s.* FROM %s)"
+      })
+  void expandedOrNestedJsonFieldsNeedOneKeyOrder(String query) throws IOException {
+    writeLocationFiles();
+
+    assertThatThrownBy(() -> warehouse.readRows(query.formatted("lon_first")))
+        .hasMessageContaining("list the fields in one order");
+    assertThat(warehouse.readRows(query.formatted("lat_first"))).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM (SELECT s.* FROM lat_first) WHERE (lat, lon) IN (SELECT s.lat, s.lon FROM lon_first)",
+        "SELECT count(*) FROM (SELECT s.* FROM lat_first) WHERE (lon, lat) IN (SELECT s.* FROM lon_first)",
+        "SELECT count(*) + 1 FROM (SELECT s.* FROM lat_first) WHERE (lat, lon) IN (SELECT s.lon, s.lat FROM lon_first)",
+        "SELECT count(*) FROM lat_first a, lon_first b WHERE (a.id, (a.s.lat, a.s.lon)) = (b.id, (b.s.lat, b.s.lon))",
+        "SELECT CAST(struct(array(struct(s.lat, s.lon))) AS STRUCT<l: ARRAY<STRUCT<lon: INT, lat: INT>>>).l[0].lon FROM lat_first",
+        "SELECT map(a.id, a.s)[b.id].lat FROM lat_first a, lon_first b"
+      })
+  void listedJsonFieldsMatchByPosition(String query) throws IOException {
+    writeLocationFiles();
+
+    assertThat(warehouse.readRows(query)).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After star expansion, the struct equals one whose fields the script lists",
+      withExceptions = AssertionError.class)
+  void comparisonRefusesStructsOfStarsWithJsonKeysInAnotherOrder() throws IOException {
+    writeLocationFiles();
+
+    assertThatThrownBy(
+            () -> warehouse.readRows("SELECT struct(a.s.*) = struct(b.s.*) FROM lat_first a, lon_first b"))
+        .hasMessageContaining("list the fields in one order");
+  }
+
+  private static void writeLocationFiles() throws IOException {
+    String row = "{\"id\":1,\"s\":%1$s,\"l\":[%1$s]}\n";
+    writeFile("lat_first/a.json", row.formatted("{\"lat\":1,\"lon\":100}"));
+    writeFile("lon_first/a.json", row.formatted("{\"lon\":100,\"lat\":1}"));
+  }
+
   @Test
   void comparisonsAndCastsRefuseJsonKeysInAnotherOrder() throws IOException {
     writeFile("north/a.json", "{\"p\":{\"lat\":1,\"lon\":100}}\n");
