@@ -9,3 +9,7 @@ Script: `sql-K31-cast-filter-at-clock-change`. Found by a model that compared qu
   affects only times that do not exist. That cast is implicit, so a refusal would stop `local_time >= current_timestamp()` once a year.
 - **Rejected.** Spark's rewrite in the optimizer: an archive and a `DELETE` with one condition could select different rows, depending on which plan moves the filter to the cast. What only the optimizer finds is refused.
 - **Cost.** The refusal. **Test.** `SparkQueryTest.comparesCastTimestampsAsSparkDoesOrRefuses`.
+
+A model that tested this fix showed that it refused a filter on a table that the script had written with such a cast (`recheck-66-filter-on-written-table-refused-at-clock-change`),
+because the optimizer moves the filter into the plan of the write. `CastComparisons` now finds, before any rewrite, the constants that meet a cast without passing a written table,
+and the optimizer refuses only those. Test: `ClockChangeTest`.

@@ -54,7 +54,7 @@ public final class Planner {
       List<QueryOutput> outputs =
           ScriptAnalyzer.analyzeScript(statements, source, catalog, registry, factory, settings);
       List<QueryOutput> optimized =
-          new Optimizer(registry, factory, settings)
+          new Optimizer(registry, factory.withScript(outputs), settings)
               .optimizeOutputs(SeededDraws.bindCalls(outputs, registry, factory));
       List<StagePlan> stages =
           planCheapestStages(

@@ -60,8 +60,7 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
         && select.getSelectList().stream()
             .noneMatch(
                 node ->
-                    Syntax.unwrap(node) instanceof Syntax.SelectItem item
-                        && expandsFields(item));
+                    Syntax.unwrap(node) instanceof Syntax.SelectItem item && expandsFields(item));
   }
 
   private static boolean expandsFields(Syntax.SelectItem item) {

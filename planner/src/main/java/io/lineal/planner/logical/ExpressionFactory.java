@@ -35,10 +35,31 @@ public final class ExpressionFactory {
 
   private final Functions functions;
   private final Functions.Environment environment;
+  private final Predicate<Literal> isComparedWithCast;
 
   public ExpressionFactory(Functions functions, Functions.Environment environment) {
+    this(functions, environment, _ -> true);
+  }
+
+  private ExpressionFactory(
+      Functions functions,
+      Functions.Environment environment,
+      Predicate<Literal> isComparedWithCast) {
+    this.isComparedWithCast = isComparedWithCast;
     this.functions = functions;
     this.environment = environment;
+  }
+
+  /**
+   * Returns a factory for optimizing {@code outputs}, which must not be rewritten yet. It accepts a
+   * comparison at a clock change that meets a cast only by moving into the plan of an earlier
+   * write.
+   */
+  public ExpressionFactory withScript(List<QueryOutput> outputs) {
+    Set<Literal> constants =
+        CastComparisons.findAmbiguousConstants(
+            Lists.map(outputs, QueryOutput::plan), environment.timeZone());
+    return new ExpressionFactory(functions, environment, constants::contains);
   }
 
   public Functions getFunctions() {
@@ -81,7 +102,7 @@ public final class ExpressionFactory {
 
   private void checkClockChange(Call call) {
     Literal constant = ClockChanges.findAmbiguousConstant(call, environment.timeZone());
-    if (constant != null) {
+    if (constant != null && isComparedWithCast.test(constant)) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
           "A cast between TIMESTAMP and TIMESTAMP_NTZ is compared with %s, which is ambiguous because time zone %s changes its clocks then. Compare the value without the cast, with a constant of its own type"

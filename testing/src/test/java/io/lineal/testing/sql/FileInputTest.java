@@ -221,7 +221,9 @@ class FileInputTest {
     writeLocationFiles();
 
     assertThatThrownBy(
-            () -> warehouse.readRows("SELECT struct(a.s.*) = struct(b.s.*) FROM lat_first a, lon_first b"))
+            () ->
+                warehouse.readRows(
+                    "SELECT struct(a.s.*) = struct(b.s.*) FROM lat_first a, lon_first b"))
         .hasMessageContaining("list the fields in one order");
   }
 
