@@ -9,7 +9,7 @@ Script: `core-4-new-table-is-published-into-mount-point`, found by a model that 
 | A new table with a `data_directory` was published below the empty mount point | Only the data directory had a probe | The job's metadata directory gets one too |
 | A standby without the mount created an empty table there | It wrote its own probe, and workers saw the earlier leader's | Its probe has one byte, which a worker removes. An empty new table needs that confirmation |
 
-**Cost.** A job whose table directory was replaced by an empty one waits for the progress timeout. A leader that has never seen the table still
+**Cost.** A job whose table directory was replaced by an empty one, or by one on another device, waits for the progress timeout. A leader that has never seen the table still
 fails the job after 20 s, as `history-7-standby-without-mount-reports-false-success` requires. A standalone run waits 10 minutes, as for any outage of its log.
 
 **Tests.** `StoreTasksTest.jobWaitsForAMountThatItsLeaderHasLost`, `MountedStoreTest.unmountStaysTransientAfterTheTimeout`,

@@ -20,7 +20,7 @@ Deleting the copy of a refused commit: a replaced leader could delete that of it
 
 **Cost.** One more permanent file and about six more store requests per commit. The cleanup of a failed job with files loads its table twice.
 A resumed job ends with `OUTCOME_UNKNOWN` if it cannot rule out its own commit: after an expired overwrite in a table without earlier metadata files,
-or after a takeover during a REST creation that lost its race.
+or after a takeover during a REST creation that lost its race, unless [the metadata files decide it](bug-commit-fix-regressions.md).
 
 **Remaining.** Unused files stay if the record is gone with its table, or if a resumed job fails and its table is gone, because a restore in progress looks the same.
 Cleanup goes on if it cannot write its lock, because it must free a full quota. Records of earlier releases have no copy. A restored log that holds the intent to create a REST table sends it again if the table was renamed and the name is free.

@@ -1,11 +1,14 @@
 package io.lineal.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryIdentity {
   private final Map<Path, Object> fileKeysByPath = new HashMap<>();
+  private final @Nullable Path directory;
+  private final @Nullable Object device;
 
   /** The directory need not exist. One in an object store has no identity. */
   public DirectoryIdentity(String directoryUri) {
-    Path path = directoryUri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(directoryUri) : null;
-    for (; path != null; path = path.getParent()) {
+    directory = directoryUri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(directoryUri) : null;
+    device = directory == null ? null : findDevice(directory);
+    for (Path path = directory; path != null; path = path.getParent()) {
       Object fileKey = findFileKey(path);
       if (fileKey != null) {
         fileKeysByPath.put(path, fileKey);
@@ -36,6 +42,30 @@ public final class DirectoryIdentity {
                   ? Files.isSymbolicLink(entry.getKey())
                   : !fileKey.equals(entry.getValue());
             });
+  }
+
+  /**
+   * Returns whether the directory is now another one on the same device that has entries. An
+   * unmount changes the device or, after a bind mount, leaves the directory empty or missing.
+   */
+  public boolean isReplaced() {
+    if (directory == null || device == null || !device.equals(findDevice(directory))) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      return !Objects.equals(findFileKey(directory), fileKeysByPath.get(directory))
+          && entries.findAny().isPresent();
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private static @Nullable Object findDevice(Path path) {
+    try {
+      return Files.getAttribute(path, "unix:dev");
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private static @Nullable Object findFileKey(Path path) {

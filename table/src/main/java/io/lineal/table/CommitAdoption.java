@@ -143,7 +143,7 @@ final class CommitAdoption {
         || (table == null
             && target.catalogUrl() != null
             && hasUnloggedRecord(store, request)
-            && RenamedTables.streamVersions(store, request.jobId(), target, null)
-                .anyMatch(other -> !other.listOwnSnapshots().isEmpty()));
+            && RenamedTables.streamVersions(store, target, null)
+                .anyMatch(other -> RenamedTables.hasJobSnapshot(other, request.jobId())));
   }
 }

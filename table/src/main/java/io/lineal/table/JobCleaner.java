@@ -279,14 +279,15 @@ public final class JobCleaner {
   /** Finds the unlogged commits of earlier releases, whose records have no copy. */
   private boolean mayHaveRenamedTable(Job job, TableTarget target, @Nullable TableMetadata table) {
     return job.logState() != LogState.UNINTERRUPTED
-        && RenamedTables.streamVersions(store, job.id(), target, table)
-            .filter(
-                other ->
-                    job.commits().stream()
-                        .map(TableCommit::tableUuid)
-                        .filter(Objects::nonNull)
-                        .noneMatch(uuid -> other.hasReached(uuid, 0)))
-            .anyMatch(other -> !other.listOwnSnapshots().isEmpty() || other.hasExpiredSnapshot());
+        && RenamedTables.mayHaveJobSnapshot(
+            RenamedTables.streamVersions(store, target, table)
+                .filter(
+                    other ->
+                        job.commits().stream()
+                            .map(TableCommit::tableUuid)
+                            .filter(Objects::nonNull)
+                            .noneMatch(uuid -> uuid.equals(other.uuid()))),
+            job.id());
   }
 
   /** Returns false if the record does not exist: expiry deletes it, and a drop of the table. */

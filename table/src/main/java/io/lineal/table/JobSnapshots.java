@@ -70,12 +70,14 @@ final class JobSnapshots {
 
   List<Snapshot> selectOwnSnapshots(Collection<Snapshot> snapshots) {
     return snapshots.stream()
-        .filter(
-            snapshot ->
-                snapshot.summary() != null
-                    && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY)))
+        .filter(snapshot -> isOfJob(snapshot, jobId))
         .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
         .toList();
+  }
+
+  static boolean isOfJob(Snapshot snapshot, String jobId) {
+    return snapshot.summary() != null
+        && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
   }
 
   /** Returns the snapshots after the job's submit that have not expired. */

@@ -331,19 +331,34 @@ public final class TableCommitter {
    */
   private void withdrawCommit(CommitIntent intent) {
     TableCommit commit = intent.commit();
-    if (commit.createsTable()
-        && TableDefinition.isCatalogUrl(intent.key())
-        && !ownCommits.contains(commit)) {
-      // The table that has the name may have got it after this commit's table was renamed.
-      return;
-    }
     byte[] content = store.readObject(commit.recordUri());
     ConsistencyRecord.Publication publication =
         content == null
             ? null
             : ConsistencyRecord.decodeRecord(commit.recordUri(), content).publication();
-    if (publication != null) {
+    if (publication != null && !mayHaveCreatedTable(intent, publication.tableUuid())) {
       RecordCopies.withdrawCopy(store, publication.copyUri());
+    }
+  }
+
+  /** The table that has the name may have got it after this commit's table was renamed. */
+  private boolean mayHaveCreatedTable(CommitIntent intent, String tableUuid) {
+    TableCommit commit = intent.commit();
+    if (!commit.createsTable()
+        || !TableDefinition.isCatalogUrl(intent.key())
+        || ownCommits.contains(commit)) {
+      return false;
+    }
+    String metadataDirectory = getParentUri(getParentUri(commit.recordUri()));
+    try {
+      TableMetadata current = openCatalog(intent).loadMetadata();
+      return current == null
+          || !RenamedTables.isNeverCreated(store, metadataDirectory, tableUuid, current);
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      return true;
     }
   }
 

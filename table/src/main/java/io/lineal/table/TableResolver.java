@@ -10,6 +10,7 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestNames;
+import io.lineal.table.iceberg.TableLocations;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,7 @@ public final class TableResolver {
       uris = uris.stream().flatMap(parent -> findChildren(parent, Uris.getFileName(uri))).toList();
       for (String other : uris) {
         if (!other.equals(address)
+            && !TableLocations.isSameDirectory(other, address)
             && (isIcebergTable(other)
                 || (includesPending && RecordCopies.hasSentCommit(store, other)))) {
           return other;

@@ -32,6 +32,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryCommitTest extends RestoredStateContract {
   private Path directory;
@@ -64,6 +66,48 @@ class DirectoryCommitTest extends RestoredStateContract {
         .cleanTables("b", List.of(warehouse.planWrite(APPEND)), List.of(commit));
     assertThat(hintFile).hasContent("2");
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void newTableDoesNotClashWithItselfThroughALink() throws IOException {
+    Files.createSymbolicLink(
+        directory.resolve("SALES"), Files.createDirectories(directory.resolve("sales")));
+    TableTarget target =
+        warehouse.createCatalog().planWrite("sales.t", CREATE, TestWarehouse.SCHEMA, null, false);
+
+    warehouse.commitFiles(target, "a", warehouse.stageFile(target, "a", 1));
+
+    assertThat(warehouse.createCatalog().findTable("sales.t", null).estimateRowCount()).isOne();
+  }
+
+  @Test
+  void expiryDeletesTheRecordCopyOfAJobWhoseDataFilesExpiredEarlier() {
+    Path dataDirectory = directory.resolveSibling("bulk");
+    Map<String, String> definitions =
+        Map.of("t", directory.resolveSibling("t") + "?data_directory=" + dataDirectory);
+    TableMaintenance maintenance = new TableMaintenance(warehouse.store, "t", definitions, null);
+    // Job b rewrites the manifest of job a, and that manifest outlives the data file of job b.
+    for (String jobId : List.of("a", "b", "c", "d")) {
+      TableTarget target =
+          new WarehouseCatalog(warehouse.store, definitions, null, Settings.DEFAULT)
+              .planWrite(
+                  "t",
+                  jobId.equals("d") ? OVERWRITE : TableTarget.WriteMode.OVERWRITE_PARTITIONS,
+                  TestWarehouse.SCHEMA,
+                  List.of("region"),
+                  false);
+      warehouse.commitFiles(
+          target,
+          jobId,
+          (jobId.equals("a") ? Stream.of("eu", "us") : Stream.of("eu"))
+              .map(region -> warehouse.stageFile(target, jobId, 1, region))
+              .toArray(DataFile[]::new));
+      maintenance.expireSnapshots(Instant.now().plusSeconds(60), 1);
+      assertThat(maintenance.verifySnapshot(null).problems()).isEmpty();
+    }
+
+    assertThat(dataDirectory.resolve("lineal-b/_published")).doesNotExist();
+    assertThat(dataDirectory.resolve("lineal-d/_published")).isNotEmptyDirectory();
   }
 
   @Test
@@ -373,6 +417,25 @@ class DirectoryCommitTest extends RestoredStateContract {
     assertFailure(
         ErrorCode.TABLE_NOT_FOUND, "mount", () -> warehouse.committer.prepareCommit(request));
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a metadata probe, an empty parent directory looks like a mount point",
+      withExceptions = CommitBlockedException.class)
+  void jobOfAnEarlierReleaseCreatesAFirstTableWithADataDirectory() throws IOException {
+    Files.createDirectories(directory);
+    TableTarget target = planWriteWithDataDirectory(directory.resolveSibling("bulk").toString());
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    // An earlier release wrote only the probe in the data directory.
+    new JobCleaner(warehouse.store).deleteDirectory(target.location());
+    warehouse.committer.writeMountProbe("a", target, true);
+
+    CommitIntent intent =
+        warehouse.committer.prepareCommit(
+            new CommitRequest("a", target, List.of(file), List.of(), Map.of(), List.of(), true));
+
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
   }
 
   @Test

@@ -293,11 +293,7 @@ class RestCommitTest extends RestoredStateContract {
       new JobCleaner(warehouse.store)
           .deleteDirectory(
               RecordCopies.getCopyDirectory(JobLayout.getMetadataDirectory(target, "a")));
-      // Unlike a persistent catalog, the test's server keeps its metadata files in memory.
-      TableMetadataParser.write(
-          MetadataCatalog.openForTarget(warehouse.store, target).loadMetadata(),
-          new StoreFileIO(warehouse.store)
-              .newOutputFile(target.location() + "/metadata/00000-a.metadata.json"));
+      writeMetadataFile(target);
     }
     renameTable();
     warehouse.getCommits("a").clear();
@@ -313,13 +309,77 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
-  void loggedIntentKeepsItsRenamedTableWhoseNameHasANewOne() throws Exception {
+  void nextLeaderRebasesACreationThatLostItsRace() {
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", file);
+    warehouse.writeRecordCopy(intent);
+    warehouse.commitRow(CREATE, "b", 2);
+    writeMetadataFile(target);
+
+    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isFalse();
+    warehouse.commitFiles(target, "a", file);
+
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void cleanupDeletesFailedAttemptsAtTheLocationOfADroppedTable() throws Exception {
+    assertThat(keepsFailedAttempt(true)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An expired snapshot that no metadata file lists may have been the job's",
+      withExceptions = AssertionError.class)
+  void cleanupDeletesFailedAttemptsBesideADroppedTableWithoutItsHistory() throws Exception {
+    assertThat(keepsFailedAttempt(false)).isFalse();
+  }
+
+  /** Creates a table at the location of one that has an expired snapshot, and cleans that job. */
+  private boolean keepsFailedAttempt(boolean hasEarlierVersion) throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    if (hasEarlierVersion) {
+      writeMetadataFile(warehouse.planWrite(APPEND));
+    }
+    warehouse.commitRow(APPEND, "b", 2);
+    expireHistory();
+    writeMetadataFile(warehouse.planWrite(APPEND));
+    renameTable();
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile unusedFile = warehouse.stageFile(target, "c", 9);
+    TableCommit commit = warehouse.commitFiles(target, "c", warehouse.stageFile(target, "c", 3));
+
+    new JobCleaner(warehouse.store)
+        .cleanTables("c", List.of(target), List.of(commit), null, JobCleaner.LogState.SUCCEEDED);
+
+    assertThat(warehouse.readIds()).containsExactly(3L);
+    return warehouse.store.findObject(unusedFile.uri()) != null;
+  }
+
+  /** Unlike a persistent catalog, the test's server keeps its metadata files in memory. */
+  private void writeMetadataFile(TableTarget target) {
+    TableMetadata table = MetadataCatalog.openForTarget(warehouse.store, target).loadMetadata();
+    TableMetadataParser.write(
+        table, new StoreFileIO(warehouse.store).newOutputFile(table.metadataFileLocation()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loggedIntentKeepsItsRenamedTableWhoseNameHasANewOne(boolean hasMetadataFiles)
+      throws Exception {
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "a", 1);
     CommitIntent intent = warehouse.prepareCommit(target, "a", file);
     assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    if (hasMetadataFiles) {
+      writeMetadataFile(target);
+    }
     renameTable();
     warehouse.commitRow(CREATE, "b", 2);
+    if (hasMetadataFiles) {
+      writeMetadataFile(target);
+    }
 
     new TableCommitter(warehouse.store).publishCommit(intent);
 

@@ -38,7 +38,9 @@ final class ObservedJobs {
 
   /** Returns whether this leader has lost the mount of one of the job's tables. */
   boolean isUnmounted(String jobId) {
-    return getObservation(jobId).directories().stream().anyMatch(DirectoryIdentity::isUnmounted);
+    List<DirectoryIdentity> directories = getObservation(jobId).directories();
+    return directories.stream().anyMatch(DirectoryIdentity::isUnmounted)
+        && directories.stream().noneMatch(DirectoryIdentity::isReplaced);
   }
 
   private synchronized Observation getObservation(String jobId) {

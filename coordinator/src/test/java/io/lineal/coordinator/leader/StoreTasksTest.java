@@ -7,6 +7,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -27,6 +29,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader loses the warehouse's mount after a commit's preparation. */
 class StoreTasksTest {
@@ -91,6 +95,35 @@ class StoreTasksTest {
     Files.move(warehouse.resolveSibling("disk"), warehouse);
     assertThat(tasks.publishCommit(publication))
         .isEqualTo(new Event.CommitResolved("job", 2, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedTableIsNoLostMount(boolean keepsWarehouse) throws IOException {
+    if (keepsWarehouse) {
+      Files.move(warehouse.resolveSibling("disk"), warehouse);
+      Files.move(warehouse.resolve("t"), warehouse.resolve("old"));
+    }
+    TableCommitter committer = new TableCommitter(store);
+    committer.writeMountProbe("second", planAppend());
+    committer.publishCommit(
+        committer.prepareCommit(
+            new CommitRequest("second", planAppend(), List.of(), List.of(), Map.of())));
+    TableTarget target = preparation.target();
+    DataFile file =
+        new DataFile(
+            JobLayout.getDataDirectory(target, "job") + "/0.parquet",
+            1,
+            1,
+            0,
+            List.of(),
+            List.of());
+
+    Event event =
+        tasks.prepareCommit(
+            new Command.PrepareCommit(JOB, 3, 1, target, List.of(file), Map.of(), List.of()));
+
+    assertThat(((Event.PrepareFailed) event).code()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
   }
 
   private StoreTasks createTasks(Duration blockedTimeout) {

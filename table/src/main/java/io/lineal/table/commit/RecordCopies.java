@@ -57,6 +57,10 @@ public final class RecordCopies {
     }
   }
 
+  public static boolean isCopyUri(String uri) {
+    return uri.endsWith("/" + DIRECTORY_NAME + "/" + Uris.getFileName(uri));
+  }
+
   public static boolean isWithdrawalUri(String uri) {
     return uri.endsWith(WITHDRAWAL_SUFFIX);
   }

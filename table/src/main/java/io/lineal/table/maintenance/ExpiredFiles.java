@@ -2,11 +2,14 @@ package io.lineal.table.maintenance;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +41,7 @@ final class ExpiredFiles {
     batches.forEach(store::deleteObjects);
     batches.stream()
         .flatMap(List::stream)
+        .map(uri -> RecordCopies.isCopyUri(uri) ? JobRecords.getDirectoryUri(uri) : uri)
         .filter(JobRecords::isJobFile)
         .map(JobRecords::getDirectoryUri)
         .distinct()
@@ -88,7 +92,7 @@ final class ExpiredFiles {
     expiredUris.stream()
         .filter(uri -> uri.startsWith(tablePrefix))
         .forEach(uri -> ownUrisByNamedUri.put(uri, uri));
-    List<String> recordUris = new ArrayList<>();
+    Set<String> recordUris = new LinkedHashSet<>();
     JobRecords.readRecords(store, table, expiredUris)
         .forEach(
             (recordUri, record) -> {
@@ -107,6 +111,14 @@ final class ExpiredFiles {
                   && record.listUris().stream()
                       .map(ExpiredFiles::getShortName)
                       .noneMatch(retainedNames::contains)) {
+                // A copy in a data directory is not found once the job's data files have expired.
+                ConsistencyRecord.Publication publication = record.publication();
+                if (publication != null
+                    && publication.tableUuid().equals(table.uuid())
+                    && !publication.copyUri().startsWith(writtenPrefix)
+                    && store.findObject(publication.copyUri()) != null) {
+                  recordUris.add(publication.copyUri());
+                }
                 recordUris.add(recordUri);
               }
             });
@@ -115,7 +127,7 @@ final class ExpiredFiles {
         uris ->
             batches.add(
                 uris.stream().map(ownUrisByNamedUri::get).filter(Objects::nonNull).toList()));
-    batches.add(1, recordUris);
+    batches.add(1, List.copyOf(recordUris));
     return batches;
   }
 

@@ -1,0 +1,24 @@
+# Regressions of the commit and cleanup fixes
+
+Found by a model that rechecked the fixes for [record copies](bug-sent-commit-left-no-evidence.md) and [lost mounts](bug-lost-mount-ended-job.md). None lost data.
+
+| Script | Symptom and cause | Fix | Test |
+| --- | --- | --- | --- |
+| `recheck-81-replaced-table-is-taken-for-a-lost-mount` | A job waited 30 minutes after its table was dropped and created again, because any other inode counted as an unmount | Another table directory on the same device that has entries is a replacement. The job fails with `TABLE_NOT_FOUND` after 20 s | `StoreTasksTest.replacedTableIsNoLostMount` |
+| `recheck-82-failover-during-lost-rest-creation-gives-unknown-outcome` | After a takeover, the loser of a race to create a REST table ended with `OUTCOME_UNKNOWN`, because its table could have been renamed | The commit is withdrawn if its location has a metadata file of the winner and none with its own UUID | `RestCommitTest.nextLeaderRebasesACreationThatLostItsRace` |
+| `recheck-83-job-files-stay-at-location-of-dropped-rest-table` | Cleanup kept unused files, because any expired snapshot of an earlier table at the location could have been the job's | An expired snapshot that another metadata file lists is known | `RestCommitTest.cleanupDeletesFailedAttemptsAtTheLocationOfADroppedTable` |
+| `recheck-84-expire-leaves-record-copy-in-data-directory` | `expire` found an external copy only through the job's data files, which can expire before its manifests | The copy is deleted with its record | `DirectoryCommitTest.expiryDeletesTheRecordCopy*` |
+| `recheck-85-new-table-conflicts-with-itself-through-a-link` | A new table clashed with itself through a link in another letter case | Directories are compared by inode | `DirectoryCommitTest.newTableDoesNotClashWithItselfThroughALink` |
+| `recheck-89-orphan-removal-with-prefix-listing-deletes-record-copies` | Iceberg's orphan file removal with `prefix_listing` deletes the copies too, so `verify` fails, as in earlier releases | Only the docs, which claimed more | None |
+
+**Cost.** A leader that resolves an earlier leader's lost REST creation reads the metadata files at its location. `expire` makes one more request per external copy.
+
+**Open.**
+
+- Unused files stay if no metadata file lists an expired snapshot of the earlier table (`RestCommitTest.cleanupDeletesFailedAttemptsBesideADroppedTableWithoutItsHistory`).
+  Skipping the check for a job that has succeeded was rejected: a restored job of an earlier release can succeed after its first table was renamed.
+- `recheck-88-upgrade-fails-pending-first-table-with-data-directory`: a pending job of an earlier release has no metadata probe, and the empty parent of its new table looks like a mount point
+  (`DirectoryCommitTest.jobOfAnEarlierReleaseCreatesAFirstTableWithADataDirectory`). Writing the probe after a takeover was rejected: a standby without the mount would publish on its own disk.
+  A fix needs a mark in the plan, since that of a declared new table does not show its release.
+
+**By design.** The lost creation still ends with `OUTCOME_UNKNOWN` if the winner has another location, or if the catalog has kept a metadata file of the rejected request. A renamed table looks the same.
