@@ -22,6 +22,7 @@ import io.lineal.storage.Stores;
 import io.lineal.table.JobCleaner;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,6 +33,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -228,6 +235,57 @@ class HttpApiTest {
     }
 
     assertThat(statuses.getLast()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void answersEveryPollWhileLargeSubmitsFillTheBudget(@TempDir Path directory) throws Exception {
+    String body = "{\"sql\":\"SELECT 1\",\"submission_key\":\"%d\"" + " ".repeat(7 << 20) + "}";
+    int submitCount = (int) (Runtime.getRuntime().maxMemory() / 64 / body.length());
+    CountDownLatch started = new CountDownLatch(submitCount);
+    CountDownLatch released = new CountDownLatch(1);
+    Store delegate = Stores.create();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("readObject")
+              && arguments[0].toString().contains("/submission-keys-v1/")) {
+            started.countDown();
+            released.await();
+          }
+          try {
+            return method.invoke(delegate, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Store store =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+    try (TestCluster other = new TestCluster(directory);
+        ExecutorService clients = Executors.newCachedThreadPool()) {
+      Coordinator coordinator = other.startLeader(new FaultyStore(store));
+      BiFunction<Integer, Integer, Future<Integer>> poll =
+          (index, waitMillis) ->
+              clients.submit(
+                  () ->
+                      sendRequest(
+                              coordinator,
+                              "POST",
+                              "/api/v1/jobs?wait_millis=" + waitMillis,
+                              body.formatted(index))
+                          .statusCode());
+      try {
+        for (int index = 0; index < submitCount; index++) {
+          var _ = poll.apply(index, 60_000);
+        }
+        assertThat(started.await(60, TimeUnit.SECONDS)).isTrue();
+
+        assertThat(poll.apply(submitCount, 0).get(20, TimeUnit.SECONDS)).isEqualTo(202);
+      } finally {
+        released.countDown();
+      }
+      assertThat(poll.apply(0, 60_000).get()).isEqualTo(200);
+    }
   }
 
   /** A blocked file read on a virtual thread would also block other requests. */

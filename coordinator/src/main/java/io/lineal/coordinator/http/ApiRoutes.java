@@ -33,6 +33,7 @@ final class ApiRoutes {
 
   private final ApiBackend backend;
   private final JobService jobs;
+  private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
   private final RequestGuard guard;
 
   ApiRoutes(ApiBackend backend, RequestGuard guard) {
@@ -43,7 +44,7 @@ final class ApiRoutes {
 
   List<Route> createRoutes() {
     return List.of(
-        new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(jobs)),
+        new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(jobs, bodyBudget)),
         new Route("GET", API + "/jobs", Access.TOKEN, this::listJobs),
         new Route("GET", JOB, Access.TOKEN, this::waitForJob),
         new Route(
@@ -106,9 +107,12 @@ final class ApiRoutes {
                   ErrorCode.INVALID_ARGUMENT,
                   "Parameter format is '%s'; expected text or json".formatted(name));
         };
-    exchange.sendText(
-        format == ExplainFormat.JSON ? Exchange.JSON_TYPE : Exchange.TEXT_TYPE,
-        jobs.explainJob(exchange.readJsonBody(JobRequest.class), format));
+    bodyBudget.runRequest(
+        exchange.getBodyBytes(),
+        () ->
+            exchange.sendText(
+                format == ExplainFormat.JSON ? Exchange.JSON_TYPE : Exchange.TEXT_TYPE,
+                jobs.explainJob(exchange.readJsonBody(JobRequest.class), format)));
   }
 
   /** The generator is closed only on success, because closing would complete a partial array. */

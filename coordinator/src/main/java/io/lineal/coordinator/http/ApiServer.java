@@ -28,7 +28,6 @@ public final class ApiServer implements AutoCloseable {
   private final HttpListener server;
   private final RequestGuard guard;
   private final String url;
-  private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 1).daemon().factory());
 
@@ -85,9 +84,7 @@ public final class ApiServer implements AutoCloseable {
       String parameter = route.matchPath(exchange.getPath());
       if (parameter != null && route.method().equals(exchange.getMethod())) {
         guard.checkRequest(exchange, route.access());
-        bodyBudget.runRequest(
-            route.access() == Access.TOKEN ? exchange.getBodyBytes() : 0,
-            () -> route.handler().handleRequest(exchange, parameter));
+        route.handler().handleRequest(exchange, parameter);
         return;
       } else if (parameter != null) {
         allowedMethods.add(route.method());

@@ -3,6 +3,7 @@ package io.lineal.coordinator.http;
 import io.lineal.client.JobRequest;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Makes requests wait while the bodies of others fill their share of the heap. */
 final class BodyBudget {
@@ -18,9 +19,22 @@ final class BodyBudget {
 
   private final Semaphore availableBytes;
 
+  /** For the polled submits that are being planned, whose requests have been answered. */
+  private final Semaphore planningBytes;
+
   BodyBudget(long heapBytes) {
-    availableBytes =
-        new Semaphore(Math.clamp(heapBytes / HEAP_DIVISOR, JobRequest.MAX_BYTES, 1 << 30), true);
+    int byteCount = Math.clamp(heapBytes / HEAP_DIVISOR, JobRequest.MAX_BYTES, 1 << 30);
+    availableBytes = new Semaphore(byteCount, true);
+    planningBytes = new Semaphore(byteCount);
+  }
+
+  /** Returns the action that releases the reservation, or null if the bytes are not available. */
+  @Nullable Runnable tryReservePlanning(long bodyBytes) {
+    int reservedBytes =
+        bodyBytes <= MAX_EXEMPT_BYTES ? 0 : (int) Math.min(bodyBytes, JobRequest.MAX_BYTES);
+    return planningBytes.tryAcquire(reservedBytes)
+        ? () -> planningBytes.release(reservedBytes)
+        : null;
   }
 
   void runRequest(long bodyBytes, Request request) throws IOException {

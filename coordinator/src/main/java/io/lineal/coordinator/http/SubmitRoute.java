@@ -16,6 +16,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves submits. The JDK's server does not report a closed connection, so a client says how long
@@ -25,60 +28,119 @@ final class SubmitRoute implements Route.Handler {
   private static final int MAX_WITHDRAWN_COUNT = 10_000;
   private static final long NO_SUBMIT_ID = -1;
 
+  /** {@code status} is null if the request joins the submit of an earlier one. */
+  private record Poll(
+      String digest, PolledSubmits.Submit submit, @Nullable CompletableFuture<JobStatus> status) {}
+
   private final JobService jobs;
+  private final BodyBudget bodyBudget;
   private final PolledSubmits polledSubmits = new PolledSubmits();
 
   /** Retained, because a delayed request can arrive after its withdrawal. */
   private final SequencedSet<Long> withdrawnSubmitIds = new LinkedHashSet<>();
 
-  SubmitRoute(JobService jobs) {
+  SubmitRoute(JobService jobs, BodyBudget bodyBudget) {
+    this.bodyBudget = bodyBudget;
     this.jobs = jobs;
   }
 
   @Override
   public void handleRequest(Exchange exchange, String unused) throws IOException {
-    JobRequest request = exchange.readJsonBody(JobRequest.class);
-    long timeoutMillis =
-        exchange.getLongParameter("planning_timeout_millis", Integer.MAX_VALUE, Integer.MAX_VALUE);
-    long waitMillis =
-        exchange.getLongParameter("wait_millis", Long.MAX_VALUE, ApiRoutes.MAX_WAIT_MILLIS);
-    long submitId = exchange.getLongParameter("submit_id", NO_SUBMIT_ID, Long.MAX_VALUE);
-    if (exchange.getParameter("wait_millis") != null && request.submissionKey() == null) {
+    if (exchange.getParameter("wait_millis") == null) {
+      bodyBudget.runRequest(
+          exchange.getBodyBytes(),
+          () -> {
+            JobRequest request = readRequest(exchange);
+            exchange.sendJson(
+                200,
+                Futures.awaitResult(
+                    startSubmit(exchange, request, new AtomicLong(System.nanoTime()))));
+          });
+      return;
+    }
+    // A poll waits without its body, or the polls of others would outlast their response timeout.
+    AtomicReference<@Nullable Poll> started = new AtomicReference<>();
+    bodyBudget.runRequest(exchange.getBodyBytes(), () -> started.set(startPoll(exchange)));
+    Poll poll = started.get();
+    Duration timeout =
+        Duration.ofMillis(exchange.getLongParameter("wait_millis", 0, ApiRoutes.MAX_WAIT_MILLIS));
+    if (poll == null) {
+      var _ = Futures.awaitCompletion(new CompletableFuture<>(), timeout);
+    } else if (Futures.awaitCompletion(poll.submit().jobId(), timeout)) {
+      exchange.sendJson(
+          200,
+          poll.status() != null
+              ? poll.status().resultNow()
+              : jobs.getJobStatus(poll.submit().jobId().resultNow()).markAttached());
+      return;
+    } else {
+      polledSubmits.addSubmit(poll.digest(), poll.submit());
+    }
+    // This reply restarts the client's retry timeout, so only a responsive leader may give it.
+    var _ = jobs.getClusterStatus();
+    exchange.sendJson(202, Map.of());
+  }
+
+  /** Returns null if other submits fill the budget; the client then repeats its request. */
+  private @Nullable Poll startPoll(Exchange exchange) throws IOException {
+    JobRequest request = readRequest(exchange);
+    if (request.submissionKey() == null) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "A submit with wait_millis needs a submission_key");
     }
-    if (timeoutMillis == 0 && submitId != NO_SUBMIT_ID) {
+    String digest = getSubmitId(exchange) + Digests.computeDigest(StoredJson.encodeObject(request));
+    PolledSubmits.Submit earlier = polledSubmits.takeSubmit(digest);
+    if (earlier != null) {
+      return new Poll(digest, earlier, null);
+    }
+    Runnable release = bodyBudget.tryReservePlanning(exchange.getBodyBytes());
+    if (release == null) {
+      return null;
+    }
+    AtomicLong requestNanos = new AtomicLong(System.nanoTime());
+    CompletableFuture<JobStatus> status =
+        startSubmit(exchange, request, requestNanos).whenComplete((_, _) -> release.run());
+    return new Poll(
+        digest, new PolledSubmits.Submit(status.thenApply(JobStatus::jobId), requestNanos), status);
+  }
+
+  /** Also checks the parameters, and records a withdrawal. */
+  private JobRequest readRequest(Exchange exchange) throws IOException {
+    JobRequest request = exchange.readJsonBody(JobRequest.class);
+    var _ = exchange.getLongParameter("wait_millis", 0, ApiRoutes.MAX_WAIT_MILLIS);
+    long submitId = getSubmitId(exchange);
+    if (getTimeoutMillis(exchange) == 0 && submitId != NO_SUBMIT_ID) {
       withdrawSubmit(submitId);
     }
-    String digest = submitId + Digests.computeDigest(StoredJson.encodeObject(request));
-    String jobId = polledSubmits.takeJobId(digest);
-    if (jobId != null) {
-      exchange.sendJson(200, jobs.getJobStatus(jobId).markAttached());
-      return;
-    }
-    long startNanos = System.nanoTime();
+    return request;
+  }
+
+  private static long getSubmitId(Exchange exchange) {
+    return exchange.getLongParameter("submit_id", NO_SUBMIT_ID, Long.MAX_VALUE);
+  }
+
+  private static long getTimeoutMillis(Exchange exchange) {
+    return exchange.getLongParameter(
+        "planning_timeout_millis", Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  private CompletableFuture<JobStatus> startSubmit(
+      Exchange exchange, JobRequest request, AtomicLong requestNanos) {
+    long submitId = getSubmitId(exchange);
+    long timeoutMillis = getTimeoutMillis(exchange);
     Runnable check =
         () -> {
           if (isWithdrawn(submitId)) {
             throw new LinealException(ErrorCode.CANCELLED, "The submit was withdrawn");
           }
-          if (Duration.ofNanos(System.nanoTime() - startNanos).toMillis() > timeoutMillis) {
+          if (Duration.ofNanos(System.nanoTime() - requestNanos.get()).toMillis() > timeoutMillis) {
             throw new LinealException(
                 ErrorCode.CANCELLED, "Planning exceeded planning_timeout_millis=" + timeoutMillis);
           }
         };
-    CompletableFuture<JobStatus> submit =
-        CompletableFuture.supplyAsync(
-            () -> Cancellation.runWithCheck(check, () -> jobs.submitJob(request)),
-            task -> Threads.startThread("submit", task));
-    if (Futures.awaitCompletion(submit, Duration.ofMillis(waitMillis))) {
-      exchange.sendJson(200, submit.resultNow());
-    } else {
-      polledSubmits.addSubmit(digest, submit);
-      // This reply restarts the client's retry timeout, so only a responsive leader may give it.
-      var _ = jobs.getClusterStatus();
-      exchange.sendJson(202, Map.of());
-    }
+    return CompletableFuture.supplyAsync(
+        () -> Cancellation.runWithCheck(check, () -> jobs.submitJob(request)),
+        task -> Threads.startThread("submit", task));
   }
 
   private synchronized void withdrawSubmit(long submitId) {
