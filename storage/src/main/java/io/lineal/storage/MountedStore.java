@@ -3,6 +3,7 @@ package io.lineal.storage;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -27,12 +28,12 @@ public final class MountedStore implements Store {
   private final String uriPrefix;
   private final byte[] probeContent;
   private final Duration timeout;
-  private final DirectoryIdentity identity;
+  private final MountSnapshot mounts;
   private final AtomicReference<@Nullable Outage> outage = new AtomicReference<>();
 
-  private MountedStore(Store delegate, String directoryUri, byte[] probeContent, Duration timeout) {
+  private MountedStore(Store delegate, String directoryUri, byte[] probeContent, Duration timeout, Path mountTable) {
     this.timeout = timeout;
-    this.identity = new DirectoryIdentity(directoryUri);
+    this.mounts = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
     this.delegate = delegate;
     this.directoryUri = directoryUri;
     this.uriPrefix = Uris.resolveUri(directoryUri, "");
@@ -46,6 +47,10 @@ public final class MountedStore implements Store {
 
   /** A deletion, unlike an unmount, is no longer transient after {@code timeout}. */
   public static Store guardDirectory(Store store, String directoryUri, Duration timeout) {
+    return guardDirectory(store, directoryUri, timeout, MountSnapshot.PROCESS_MOUNT_TABLE);
+  }
+
+  static Store guardDirectory(Store store, String directoryUri, Duration timeout, Path mountTable) {
     ConditionalWrites.verifyPutIfAbsent(store, directoryUri);
     if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
       return store;
@@ -54,7 +59,7 @@ public final class MountedStore implements Store {
     if (probeContent == null) {
       throw createOutage(directoryUri);
     }
-    return new MountedStore(store, directoryUri, probeContent, timeout);
+    return new MountedStore(store, directoryUri, probeContent, timeout, mountTable);
   }
 
   @Override
@@ -159,7 +164,7 @@ public final class MountedStore implements Store {
       return;
     }
     long nowNanos = System.nanoTime();
-    Outage current = outage.compareAndExchange(null, new Outage(nowNanos, identity.isUnmounted()));
+    Outage current = outage.compareAndExchange(null, new Outage(nowNanos, mounts.hasChanged()));
     if (current != null
         && !current.isUnmount()
         && Duration.ofNanos(nowNanos - current.startNanos()).compareTo(timeout) >= 0) {

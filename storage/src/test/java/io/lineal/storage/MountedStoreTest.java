@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MountedStoreTest {
   private static final String DIRECTORY = "file:///state";
   private static final String PROBE = DIRECTORY + "/put-if-absent-probe";
+  private static final String ROOT_MOUNT = "1 1 8:1 / / rw - ext4 /dev/sda1 rw\n";
 
   private final Store disk = new MemoryStore();
 
@@ -62,16 +63,32 @@ class MountedStoreTest {
 
   @Test
   void unmountStaysTransientAfterTheTimeout(@TempDir Path directory) throws IOException {
-    Path mountPoint = directory.resolve("mount");
+    assertSecondFailure(directory, ROOT_MOUNT, ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @Test
+  void directoryThatIsCreatedAgainIsNoUnmount(@TempDir Path directory) throws IOException {
+    assertSecondFailure(directory, ROOT_MOUNT + formatMount(directory), ErrorCode.STORE_UNSUPPORTED);
+  }
+
+  /** Replaces a mount point by an empty directory, and the mount table by {@code laterMounts}. */
+  private static void assertSecondFailure(Path directory, String laterMounts, ErrorCode expectedCode) throws IOException {
+    Path mountPoint = directory.resolve("mount point");
+    Path mountTable = Files.writeString(directory.resolve("mountinfo"), ROOT_MOUNT + formatMount(directory));
     String uri = Uris.convertToUri(mountPoint.resolve("state"));
-    Store store = MountedStore.guardDirectory(Stores.create(), uri, Duration.ZERO);
+    Store store = MountedStore.guardDirectory(Stores.create(), uri, Duration.ZERO, mountTable);
     Files.move(mountPoint, directory.resolve("disk"));
     Files.createDirectory(mountPoint);
+    Files.writeString(mountTable, laterMounts);
 
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> store.readObject(uri + "/key"))
-          .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
-    }
+    assertThatThrownBy(() -> store.readObject(uri + "/key"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThatThrownBy(() -> store.readObject(uri + "/key"))
+        .hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+
+  private static String formatMount(Path directory) throws IOException {
+    return "2 1 8:1 /disk %s/mount\\040point rw - ext4 /dev/sda1 rw\n".formatted(directory.toRealPath());
   }
 
   @Test
