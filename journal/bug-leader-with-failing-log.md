@@ -13,6 +13,8 @@ Script: `load-5-leader-with-failing-writes-is-not-replaced`. Found by a model th
 **Case `tables`.** A leader that alone could not write the warehouse kept leading. One unwritable table is no reason for a failover, so the leader probes the tables of a job whose
 commit meets an outage, and names a directory that it cannot write in its heartbeat. A standby that writes there ten times in a row takes over. A missing or empty local directory
 is never probed, since it may be a mount point. The heartbeat gains an optional field. A kill during a probe can leave a hidden file of 1 KiB.
+A read-only mount, which is `ACCESS_DENIED`, was at first not counted (`recheck-77-leader-with-read-only-warehouse-stays`, found by a model that checked the fix;
+`JobLogTest.standbyReplacesALeaderWhoseWarehouseIsReadOnly`). The jobs before the takeover still fail.
 Not covered: a separate `data_directory`, a write that hangs, and a failure that begins after the intent.
 
 **Tests.** `JobLogTest.standbyReplacesALeaderWhoseLogWritesFail`, `failedSnapshotDoesNotBlockTheLog`, `standbyReplacesALeaderThatAloneCannotWriteTheWarehouse`,

@@ -24,6 +24,7 @@ final class FaultyStore {
   private volatile Predicate<String> blockedUris = _ -> false;
   private volatile Predicate<String> crashUris = _ -> false;
   private volatile Predicate<String> failingUris = _ -> false;
+  private volatile ErrorCode failureCode = ErrorCode.STORE_UNAVAILABLE;
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -47,7 +48,7 @@ final class FaultyStore {
               }
               checkAlive();
               if (write && failingUris.test(arguments[0].toString())) {
-                throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated write error");
+                throw new LinealException(failureCode, "Simulated write error");
               }
               try {
                 Object result = method.invoke(delegate, arguments);
@@ -84,6 +85,11 @@ final class FaultyStore {
 
   void failWritesTo(String uriPart) {
     failingUris = uri -> uri.contains(uriPart);
+  }
+
+  void denyWritesTo(String uriPart) {
+    failureCode = ErrorCode.ACCESS_DENIED;
+    failWritesTo(uriPart);
   }
 
   void setUnavailable(boolean value) {

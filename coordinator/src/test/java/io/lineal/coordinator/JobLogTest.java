@@ -185,6 +185,23 @@ class JobLogTest {
   }
 
   @Test
+  void standbyReplacesALeaderWhoseWarehouseIsReadOnly() throws Exception {
+    Files.createDirectories(cluster.directory.resolve("warehouse/other"));
+    Coordinator standby = cluster.startCoordinator(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), leader, standby);
+    leaderStore.denyWritesTo("/warehouse/");
+    JobService client = cluster.createClient(leader, standby);
+
+    JobStatus denied =
+        client.waitForJob(client.submitJob(KEYED_APPEND).jobId(), Duration.ofSeconds(60));
+    TestCluster.waitUntil("the takeover", () -> client.getClusterStatus().epoch() > 1);
+    JobStatus retried = TestCluster.runJob(client, "CREATE TABLE u AS SELECT 1 AS a");
+
+    assertThat(denied.errorCode()).isEqualTo(ErrorCode.ACCESS_DENIED);
+    assertThat(retried.state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
   void standbyReplacesALeaderThatAloneCannotWriteTheWarehouse() throws IOException {
     Files.createDirectories(cluster.directory.resolve("warehouse/other"));
 

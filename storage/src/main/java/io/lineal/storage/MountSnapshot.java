@@ -39,7 +39,10 @@ final class MountSnapshot {
       return new String(Files.readAllBytes(mountTable), StandardCharsets.UTF_8)
           .lines()
           .map(line -> line.split(" ", -1))
-          .filter(fields -> fields.length > MOUNT_POINT_FIELD && escapedDirectory.startsWith(fields[MOUNT_POINT_FIELD] + "/"))
+          .filter(
+              fields ->
+                  fields.length > MOUNT_POINT_FIELD
+                      && escapedDirectory.startsWith(fields[MOUNT_POINT_FIELD] + "/"))
           .map(fields -> fields[0])
           .toList();
     } catch (IOException _) {

@@ -31,7 +31,8 @@ public final class MountedStore implements Store {
   private final MountSnapshot mounts;
   private final AtomicReference<@Nullable Outage> outage = new AtomicReference<>();
 
-  private MountedStore(Store delegate, String directoryUri, byte[] probeContent, Duration timeout, Path mountTable) {
+  private MountedStore(
+      Store delegate, String directoryUri, byte[] probeContent, Duration timeout, Path mountTable) {
     this.timeout = timeout;
     this.mounts = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
     this.delegate = delegate;

@@ -68,13 +68,16 @@ class MountedStoreTest {
 
   @Test
   void directoryThatIsCreatedAgainIsNoUnmount(@TempDir Path directory) throws IOException {
-    assertSecondFailure(directory, ROOT_MOUNT + formatMount(directory), ErrorCode.STORE_UNSUPPORTED);
+    assertSecondFailure(
+        directory, ROOT_MOUNT + formatMount(directory), ErrorCode.STORE_UNSUPPORTED);
   }
 
   /** Replaces a mount point by an empty directory, and the mount table by {@code laterMounts}. */
-  private static void assertSecondFailure(Path directory, String laterMounts, ErrorCode expectedCode) throws IOException {
+  private static void assertSecondFailure(
+      Path directory, String laterMounts, ErrorCode expectedCode) throws IOException {
     Path mountPoint = directory.resolve("mount point");
-    Path mountTable = Files.writeString(directory.resolve("mountinfo"), ROOT_MOUNT + formatMount(directory));
+    Path mountTable =
+        Files.writeString(directory.resolve("mountinfo"), ROOT_MOUNT + formatMount(directory));
     String uri = Uris.convertToUri(mountPoint.resolve("state"));
     Store store = MountedStore.guardDirectory(Stores.create(), uri, Duration.ZERO, mountTable);
     Files.move(mountPoint, directory.resolve("disk"));
@@ -88,7 +91,8 @@ class MountedStoreTest {
   }
 
   private static String formatMount(Path directory) throws IOException {
-    return "2 1 8:1 /disk %s/mount\\040point rw - ext4 /dev/sda1 rw\n".formatted(directory.toRealPath());
+    return "2 1 8:1 /disk %s/mount\\040point rw - ext4 /dev/sda1 rw\n"
+        .formatted(directory.toRealPath());
   }
 
   @Test

@@ -81,7 +81,9 @@ final class WriteProbe {
       store.deleteObjects(List.of(uri));
       return Result.WRITTEN;
     } catch (LinealException e) {
-      return e.getCode() == ErrorCode.STORE_UNAVAILABLE ? Result.FAILED : Result.SKIPPED;
+      return e.getCode() == ErrorCode.STORE_UNAVAILABLE || e.getCode() == ErrorCode.ACCESS_DENIED
+          ? Result.FAILED
+          : Result.SKIPPED;
     }
   }
 }

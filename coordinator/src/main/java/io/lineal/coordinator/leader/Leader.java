@@ -351,7 +351,8 @@ public final class Leader implements AutoCloseable {
   /** Returns {@code event}. */
   private Event recordWriteFailure(JobSubmission job, Event event) {
     if (event instanceof Event.PrepareFailed failure
-        && failure.code() == ErrorCode.STORE_UNAVAILABLE) {
+        && (failure.code() == ErrorCode.STORE_UNAVAILABLE
+            || failure.code() == ErrorCode.ACCESS_DENIED)) {
       List<String> tableUris = new ArrayList<>();
       for (StagePlan stage : job.plan().stages()) {
         if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
