@@ -39,6 +39,17 @@ class LauncherTest {
   }
 
   @Test
+  void runsAJdkWhosePathContainsAnEqualsSign() throws IOException {
+    Path javaHome =
+        Files.createSymbolicLink(directory.resolve("label=linux"), Path.of(System.getProperty("java.home")));
+
+    LinealCommand.Result result =
+        runInShell(Map.of("JAVA_HOME", javaHome.toString()), "exec \"$0\" query 'SELECT 6 * 7'");
+
+    assertThat(result.getCheckedOutput()).contains("42");
+  }
+
+  @Test
   void doesNotReportAnExhaustedHeapAsCancellation() throws IOException {
     Path script = Files.writeString(directory.resolve("large.sql"), " ".repeat(70 << 20));
 
