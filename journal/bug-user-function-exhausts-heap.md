@@ -11,6 +11,7 @@ Scripts: `stress-K4-unreserved-memory-kills-worker` (third case) and `stress-K5-
   The trial alone failed seed 20 of the simulator test, by the second cause above. Not tried: reserving the trial's worker, which would make every such stage wait for other jobs' batches.
 - **Cost.** A thread-local counter per call or loop iteration that may allocate. A function has about 84% of the heap, and a growing container needs room for its next growth.
   Beside a nondeterministic job, each stage of a job with jars can be delayed by up to 5 s, because the scheduler does not know which stages call the jars.
+- **Regressions.** See [heap checks changed user functions](bug-heap-checks-changed-user-functions.md).
 - **Open.** One call into the JDK that allocates more than the free heap still ends the process. Surviving that needs a JVM that exits on an `OutOfMemoryError` of some threads only.
   A task that crashes after its stage's trial can still kill several workers.
 - **Tests.** `HeapExhaustionTest`, `CrashIsolationTest`, `FailureAgreementTest.aJobThatKillsWorkersCostsAnotherJobNoRollback`. That test's fatal job now has a jar, as in the script.

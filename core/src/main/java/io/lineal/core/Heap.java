@@ -203,6 +203,12 @@ public final class Heap {
         if (getUsedBytes() > maxUsedBytes && SoftReferences.clearReferences()) {
           System.gc();
         }
+        if (getUsedBytes() > maxUsedBytes && SoftReferences.hasUserValues()) {
+          // The collector would clear the sentinel too, which would look like a full heap.
+          SENTINEL.releaseMemory();
+          SoftReferences.forceCollection();
+          System.gc();
+        }
       }
       return getUsedBytes() <= maxUsedBytes;
     }

@@ -4,6 +4,8 @@ import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -13,18 +15,52 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class SoftReferences {
   private static final Set<Reference<SoftReference<?>>> ENTRIES = ConcurrentHashMap.newKeySet();
+  private static final Set<Reference<SoftReference<?>>> USER_ENTRIES =
+      ConcurrentHashMap.newKeySet();
   private static final ReferenceQueue<SoftReference<?>> STALE_ENTRIES = new ReferenceQueue<>();
 
   private SoftReferences() {}
 
-  public static void addReference(SoftReference<?> reference) {
-    for (Reference<?> stale = STALE_ENTRIES.poll(); stale != null; stale = STALE_ENTRIES.poll()) {
-      ENTRIES.remove(stale);
-    }
-    ENTRIES.add(new WeakReference<>(reference, STALE_ENTRIES));
+  static void addReference(SoftReference<?> reference) {
+    addEntry(ENTRIES, reference);
   }
 
-  /** Returns whether any reference still had a value. */
+  /** Adds a reference that only the collector may clear, as its value may be strongly reachable. */
+  public static void addUserReference(SoftReference<?> reference) {
+    addEntry(USER_ENTRIES, reference);
+  }
+
+  private static void addEntry(
+      Set<Reference<SoftReference<?>>> entries, SoftReference<?> reference) {
+    for (Reference<?> stale = STALE_ENTRIES.poll(); stale != null; stale = STALE_ENTRIES.poll()) {
+      ENTRIES.remove(stale);
+      USER_ENTRIES.remove(stale);
+    }
+    entries.add(new WeakReference<>(reference, STALE_ENTRIES));
+  }
+
+  static boolean hasUserValues() {
+    return USER_ENTRIES.stream()
+        .map(Reference::get)
+        .anyMatch(reference -> reference != null && !reference.refersTo(null));
+  }
+
+  /**
+   * Makes the collector clear every softly reachable value, by filling the heap with more of them.
+   * That causes no {@link OutOfMemoryError}, because the collector must free them before one.
+   */
+  static void forceCollection() {
+    SoftReference<Object> indicator = new SoftReference<>(new Object());
+    List<SoftReference<byte[]>> blocks = new ArrayList<>();
+    long maxBlockCount = Runtime.getRuntime().maxMemory() / BufferPool.BLOCK_BYTES;
+    // Each access keeps the collector from clearing the indicator merely because of its age.
+    while (indicator.get() != null && blocks.size() < maxBlockCount) {
+      blocks.add(new SoftReference<>(new byte[BufferPool.BLOCK_BYTES]));
+    }
+    blocks.forEach(Reference::clear);
+  }
+
+  /** Returns whether any reference of the engine still had a value. */
   static boolean clearReferences() {
     boolean cleared = false;
     for (Reference<SoftReference<?>> entry : ENTRIES) {

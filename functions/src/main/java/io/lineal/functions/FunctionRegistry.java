@@ -36,31 +36,50 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
           "bloom_mask",
           "single_match");
 
-  private final Map<String, SqlFunction> userFunctions;
-  private final @Nullable URLClassLoader classLoader;
+  private final List<Path> jars;
+  private Map<String, SqlFunction> userFunctions = Map.of();
+  private @Nullable URLClassLoader classLoader;
+  private boolean closed;
 
-  private FunctionRegistry(
-      Map<String, SqlFunction> userFunctions, @Nullable URLClassLoader classLoader) {
-    this.userFunctions = userFunctions;
-    this.classLoader = classLoader;
+  private FunctionRegistry(List<Path> jars) {
+    this.jars = List.copyOf(jars);
   }
 
   /** Returns a registry that keeps {@code jars} open until it is closed. */
   public static FunctionRegistry create(List<Path> jars) {
-    if (jars.isEmpty()) {
-      return new FunctionRegistry(Map.of(), null);
+    FunctionRegistry registry = new FunctionRegistry(jars);
+    if (!jars.isEmpty()) {
+      registry.loadJars();
     }
-    URLClassLoader classLoader = UserFunctionLoader.openClassLoader(jars);
+    return registry;
+  }
+
+  private synchronized void loadJars() {
+    URLClassLoader newLoader = UserFunctionLoader.openClassLoader(jars);
     try {
-      return new FunctionRegistry(loadUserFunctions(jars, classLoader), classLoader);
+      userFunctions = loadUserFunctions(jars, newLoader);
     } catch (RuntimeException e) {
-      closeClassLoader(classLoader);
+      closeClassLoader(newLoader);
       throw e;
+    }
+    URLClassLoader oldLoader = classLoader;
+    classLoader = newLoader;
+    if (oldLoader != null) {
+      closeClassLoader(oldLoader);
     }
   }
 
+  /** Gives a retry new static state after a refused allocation, and frees the incomplete one. */
+  private synchronized Map<String, SqlFunction> getUserFunctions() {
+    if (!closed && UserFunctionLoader.hasRefusal(classLoader)) {
+      loadJars();
+    }
+    return userFunctions;
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
     if (classLoader != null) {
       closeClassLoader(classLoader);
     }
@@ -207,8 +226,8 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
 
   private @Nullable SqlFunction findFunction(String name) {
     String lowerCaseName = name.toLowerCase(Locale.ROOT);
-    SqlFunction function = userFunctions.get(lowerCaseName);
-    return function == null ? BuiltInFunctions.findFunction(lowerCaseName) : function;
+    SqlFunction function = BuiltInFunctions.findFunction(lowerCaseName);
+    return function == null ? getUserFunctions().get(lowerCaseName) : function;
   }
 
   private SqlFunction getFunction(String name) {

@@ -44,6 +44,8 @@ final class AllocationCheckInserter implements CodeTransform {
   private static final Set<String> GROWTH_METHODS =
       Set.of("add", "addLast", "append", "offer", "push", "put", "putIfAbsent", "write");
 
+  private static final int MAX_NUMBER_LENGTH = 24;
+
   private final CodeModel code;
 
   /** The instructions so far that may allocate, in total and before each label. */
@@ -98,19 +100,19 @@ final class AllocationCheckInserter implements CodeTransform {
       case NewReferenceArrayInstruction _ -> checkArray(builder, TypeKind.REFERENCE);
       case NewMultiArrayInstruction array -> checkNestedArrays(builder, array);
       case InvokeInstruction call when isCallOf(call, SOFT_REFERENCE, "<init>") -> {
-        accessReceiver(builder, call, CodeBuilder::dup);
+        accessReceiver(builder, call, _ -> builder.dup());
         builder
             .with(call)
             .invokestatic(
                 describeClass(SoftReferences.class),
-                "addReference",
+                "addUserReference",
                 MethodTypeDesc.of(CD_void, SOFT_REFERENCE));
         return;
       }
       case InvokeInstruction call when isCallOf(call, CD_String, "repeat") ->
           callCheck(builder.dup2(), "checkRepetition", CD_String, CD_int);
       case InvokeInstruction call when mayGrowContainer(call) ->
-          accessReceiver(builder, call, _ -> callCheck(builder.dup(), "checkGrowth", CD_Object));
+          accessReceiver(builder, call, slots -> checkGrowth(builder, call, slots));
       default -> {}
     }
     builder.with(element);
@@ -152,6 +154,21 @@ final class AllocationCheckInserter implements CodeTransform {
         && call.owner().asInternalName().startsWith("java/");
   }
 
+  private static void checkGrowth(CodeBuilder builder, InvokeInstruction call, int[] slots) {
+    builder.dup();
+    switch (call.name().stringValue() + call.type().stringValue().split("\\)", 2)[0]) {
+      case "write([BII", "append([CII" -> builder.iload(slots[2]);
+      case "write([B", "append(Ljava/lang/String;", "append(Ljava/lang/CharSequence;" ->
+          builder
+              .aload(slots[0])
+              .invokestatic(CHECKS, "countElements", MethodTypeDesc.of(CD_int, CD_Object));
+      case "append(I", "append(J", "append(F", "append(D" ->
+          builder.loadConstant(MAX_NUMBER_LENGTH);
+      default -> builder.loadConstant(1);
+    }
+    callCheck(builder, "checkGrowth", CD_Object, CD_int);
+  }
+
   private static void checkArray(CodeBuilder builder, TypeKind elementKind) {
     builder.dup().loadConstant(getElementBytes(elementKind));
     callCheck(builder, "checkArray", CD_int, CD_int);
@@ -171,12 +188,15 @@ final class AllocationCheckInserter implements CodeTransform {
     loadOperands(builder, kinds, slots);
   }
 
-  /** Emits {@code access} while the receiver of {@code call} is on top of the operand stack. */
+  /**
+   * Emits {@code access} while the receiver of {@code call} is on top of the operand stack. It gets
+   * the local variable slots of the arguments.
+   */
   private static void accessReceiver(
-      CodeBuilder builder, InvokeInstruction call, Consumer<CodeBuilder> access) {
+      CodeBuilder builder, InvokeInstruction call, Consumer<int[]> access) {
     List<TypeKind> kinds = call.typeSymbol().parameterList().stream().map(TypeKind::from).toList();
     int[] slots = storeOperands(builder, kinds);
-    access.accept(builder);
+    access.accept(slots);
     loadOperands(builder, kinds, slots);
   }
 

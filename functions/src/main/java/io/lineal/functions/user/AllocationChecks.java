@@ -2,12 +2,7 @@ package io.lineal.functions.user;
 
 import com.sun.management.ThreadMXBean;
 import io.lineal.core.Heap;
-import java.io.ByteArrayOutputStream;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +14,6 @@ public final class AllocationChecks {
     int remainingPollCount;
     long sampledBytes;
     long checkedBytes;
-    long growthBytes;
-    @Nullable OutOfMemoryError refusal;
   }
 
   private static final int POLLS_PER_SAMPLE = 32;
@@ -69,48 +62,19 @@ public final class AllocationChecks {
   }
 
   /**
-   * Precedes an addition to {@code container}. The JDK's containers grow by one large allocation,
-   * in code that has no checks.
+   * Precedes the addition of {@code addedCount} elements to {@code container}. The JDK's containers
+   * grow by one large allocation, in code that has no checks.
    */
-  public static void checkGrowth(@Nullable Object container) {
-    long byteCount = estimateGrowthBytes(container);
-    if (byteCount >= Heap.LARGE_BYTES) {
-      ThreadState state = STATE.get();
-      // A check takes a lock, so it is repeated only once the size has changed enough to matter.
-      if (Math.abs(byteCount - state.growthBytes) >= Heap.LARGE_BYTES / POLLS_PER_SAMPLE) {
-        state.growthBytes = byteCount;
-        requireBytes(byteCount);
-      }
+  public static void checkGrowth(@Nullable Object container, int addedCount) {
+    checkAllocation(ContainerGrowth.estimateBytes(container, addedCount));
+  }
+
+  /** Returns a lower bound of the elements that {@code value} adds to a builder or stream. */
+  public static int countElements(@Nullable Object value) {
+    if (value instanceof String text) {
+      return text.length();
     }
-  }
-
-  /** Skips the subclasses of users, whose size method could have effects. */
-  private static long estimateGrowthBytes(@Nullable Object container) {
-    if (container == null || container.getClass().getClassLoader() != null) {
-      return 0;
-    }
-    return switch (container) {
-      case StringBuilder builder -> estimateGrowthBytes(builder.length(), builder.capacity());
-      case StringBuffer buffer -> estimateGrowthBytes(buffer.length(), buffer.capacity());
-      case ByteArrayOutputStream stream -> 2L * stream.size();
-      case ArrayList<?> list -> 3L * REFERENCE_BYTES * list.size() / 2;
-      case ArrayDeque<?> deque -> 3L * REFERENCE_BYTES * deque.size() / 2;
-      case HashMap<?, ?> map -> 3L * REFERENCE_BYTES * map.size();
-      case HashSet<?> set -> 3L * REFERENCE_BYTES * set.size();
-      default -> 0;
-    };
-  }
-
-  private static long estimateGrowthBytes(int length, int capacity) {
-    return capacity - length <= Heap.LARGE_BYTES ? 2L * length : 0;
-  }
-
-  /** Returns and forgets the error that a check threw on this thread, even if that was caught. */
-  static @Nullable OutOfMemoryError takeRefusal() {
-    ThreadState state = STATE.get();
-    OutOfMemoryError refusal = state.refusal;
-    state.refusal = null;
-    return refusal;
+    return value instanceof byte[] bytes ? bytes.length : 1;
   }
 
   private static void checkAllocation(long byteCount) {
@@ -122,12 +86,16 @@ public final class AllocationChecks {
   /** Throws an error, because user code often catches every exception and carries on. */
   private static void requireBytes(long byteCount) {
     if (!Heap.hasBytesForUserCode(byteCount)) {
-      OutOfMemoryError refusal =
-          new OutOfMemoryError(
-              "its allocations do not fit in the worker's heap of %d MiB"
-                  .formatted(Runtime.getRuntime().maxMemory() >> 20));
-      STATE.get().refusal = refusal;
-      throw refusal;
+      // The stack shows the job on any thread, also on one of a shared pool.
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+          .forEach(
+              frame -> {
+                if (frame.getDeclaringClass().getClassLoader()
+                    instanceof VerifyingClassLoader loader) {
+                  loader.recordRefusal();
+                }
+              });
+      throw new OutOfMemoryError("The user function's allocations do not fit in the heap");
     }
   }
 }

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link UserFunction} methods of a job's jars, which share one class loader. */
 public final class UserFunctionLoader {
@@ -61,6 +62,14 @@ public final class UserFunctionLoader {
         "Cannot load the user functions of %s: %s. Pass each jar and its dependencies with --jar"
             .formatted(jars, cause),
         cause);
+  }
+
+  /**
+   * Returns whether {@link AllocationChecks} has interrupted code of {@code loader}. Its static
+   * state may then be incomplete, so none of its functions may return a result again.
+   */
+  public static boolean hasRefusal(@Nullable ClassLoader loader) {
+    return loader instanceof VerifyingClassLoader userLoader && userLoader.hasRefusal();
   }
 
   public static FunctionFamily loadFunctions(List<Path> jars, ClassLoader loader) {

@@ -66,12 +66,16 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
     for (int i = 0; i < values.length; i++) {
       values[i] = parameterTypes.get(i).convertArgument(row.getValue(i));
     }
+    checkRefusal(row);
     try {
       Object result = method.invoke(null, values);
       checkRefusal(row);
       // A batch that was cancelled during a long call may already be reported, and must not go on.
       Cancellation.checkCancelled();
-      return JavaType.convertResult(resultType.sqlType(), result);
+      Object value = JavaType.convertResult(resultType.sqlType(), result);
+      // A list that the method returns can run user code as it is read.
+      checkRefusal(row);
+      return value;
     } catch (ReflectiveOperationException | LinkageError e) {
       checkRefusal(row);
       Throwable cause =
@@ -91,15 +95,13 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
     }
   }
 
-  /** A method that catches the refusal would return a value that depends on the free memory. */
-  private static void checkRefusal(Arguments row) {
-    OutOfMemoryError refusal = AllocationChecks.takeRefusal();
-    if (refusal != null) {
+  /** After a refusal on any thread, a result could depend on the free memory. */
+  private void checkRefusal(Arguments row) {
+    if (UserFunctionLoader.hasRefusal(method.getDeclaringClass().getClassLoader())) {
       throw new LinealException(
           ErrorCode.OUT_OF_MEMORY,
-          "User function %s was stopped: %s"
-              .formatted(RowErrors.formatCall(row), refusal.getMessage()),
-          refusal);
+          "User function %s was stopped: the allocations of the job's user functions do not fit in the worker's heap of %d MiB"
+              .formatted(RowErrors.formatCall(row), Runtime.getRuntime().maxMemory() >> 20));
     }
   }
 

@@ -11,7 +11,11 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.security.CodeSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -34,6 +38,11 @@ final class VerifyingClassLoader extends URLClassLoader {
    */
   private final List<ZipFile> openJars = new ArrayList<>();
 
+  /** By URL. Each new instance would parse the jar's manifest and verify its signature again. */
+  private final Map<String, JarFile> jarFiles = new HashMap<>();
+
+  private volatile boolean hasRefusal;
+
   VerifyingClassLoader(ClassLoader parent) {
     super(new URL[0], parent);
   }
@@ -43,8 +52,29 @@ final class VerifyingClassLoader extends URLClassLoader {
     addURL(jar.toUri().toURL());
   }
 
+  void recordRefusal() {
+    hasRefusal = true;
+  }
+
+  boolean hasRefusal() {
+    return hasRefusal;
+  }
+
+  private synchronized JarFile getJarFile(JarURLConnection connection) throws IOException {
+    String url = connection.getJarFileURL().toString();
+    JarFile jarFile = jarFiles.get(url);
+    if (jarFile == null) {
+      // A jar in the JDK's cache would stay open after the loader is closed.
+      connection.setUseCaches(false);
+      jarFile = connection.getJarFile();
+      jarFiles.put(url, jarFile);
+      openJars.add(jarFile);
+    }
+    return jarFile;
+  }
+
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     try {
       super.close();
     } finally {
@@ -61,12 +91,13 @@ final class VerifyingClassLoader extends URLClassLoader {
       if (url == null || !(url.openConnection() instanceof JarURLConnection connection)) {
         return super.findClass(name);
       }
-      connection.setUseCaches(false);
-      try (InputStream input = connection.getInputStream()) {
+      JarFile jarFile = getJarFile(connection);
+      JarEntry entry = jarFile.getJarEntry(connection.getEntryName());
+      try (InputStream input = jarFile.getInputStream(entry)) {
         byte[] bytes = AllocationCheckInserter.insertChecks(input.readAllBytes());
         URL jar = connection.getJarFileURL();
-        definePackageOfClass(name, connection.getManifest(), jar);
-        CodeSource source = new CodeSource(jar, connection.getJarEntry().getCodeSigners());
+        definePackageOfClass(name, jarFile, jar);
+        CodeSource source = new CodeSource(jar, entry.getCodeSigners());
         return defineClass(name, bytes, 0, bytes.length, source);
       }
     } catch (IOException e) {
@@ -75,10 +106,11 @@ final class VerifyingClassLoader extends URLClassLoader {
   }
 
   /** Libraries read their version from the package, which takes it from the manifest. */
-  private synchronized void definePackageOfClass(
-      String className, @Nullable Manifest manifest, URL jar) {
+  private synchronized void definePackageOfClass(String className, JarFile jarFile, URL jar)
+      throws IOException {
     String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
     if (!name.isEmpty() && getDefinedPackage(name) == null) {
+      Manifest manifest = jarFile.getManifest();
       definePackage(name, manifest == null ? new Manifest() : manifest, jar);
     }
   }
@@ -100,13 +132,17 @@ final class VerifyingClassLoader extends URLClassLoader {
     return url;
   }
 
-  private static void verifyEntry(JarURLConnection connection) throws IOException {
-    // A cached jar would stay open after the loader is closed.
-    connection.setUseCaches(false);
+  private void verifyEntry(JarURLConnection connection) throws IOException {
+    JarFile jarFile = getJarFile(connection);
+    String name = connection.getEntryName();
+    JarEntry entry = name == null ? null : jarFile.getJarEntry(name);
+    if (entry == null) {
+      throw new IOException("its entry is missing");
+    }
     CRC32 checksum = new CRC32();
-    try (InputStream input = new CheckedInputStream(connection.getInputStream(), checksum)) {
+    try (InputStream input = new CheckedInputStream(jarFile.getInputStream(entry), checksum)) {
       input.transferTo(OutputStream.nullOutputStream());
-      if (checksum.getValue() != connection.getJarEntry().getCrc()) {
+      if (checksum.getValue() != entry.getCrc()) {
         throw new IOException("its checksum does not match");
       }
     }

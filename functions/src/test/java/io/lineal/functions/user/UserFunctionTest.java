@@ -7,16 +7,19 @@ import static io.lineal.functions.TestExpressions.parseExpression;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
+import io.lineal.functions.ScalarEvaluator;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,6 +27,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +64,78 @@ class UserFunctionTest {
         .isInstanceOfSatisfying(
             LinealException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.USER_FUNCTION_FAILED));
+  }
+
+  @Test
+  void discardsTheStaticStateOfAFunctionWhoseAllocationWasRefused() throws IOException {
+    Functions functions =
+        loadMethods(
+            """
+        static long[] values;
+        @UserFunction public static long lookup(int length) {
+          if (values == null) { values = new long[1]; values[0] = new long[length].length; }
+          return values[0];
+        }
+        """);
+    ScalarEvaluator concurrentBatch =
+        functions.compileExpression(parseExpression(functions, "lookup(7)"), ENVIRONMENT);
+
+    assertThatThrownBy(() -> evaluateCall(functions, "lookup(2000000000)"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+    assertThatThrownBy(() -> concurrentBatch.evaluate(createPage()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+    assertThat(evaluateCall(functions, "lookup(7)")).isEqualTo(7L);
+  }
+
+  @Test
+  void failsAFunctionThatCatchesARefusalOnAnotherThread() throws IOException {
+    Functions functions =
+        loadMethods(
+            """
+        @UserFunction public static Integer measure(int length) {
+          return java.util.concurrent.CompletableFuture.supplyAsync(() -> new long[length].length).exceptionally(_ -> null).join();
+        }
+        """);
+
+    assertThatThrownBy(() -> evaluateCall(functions, "measure(2000000000)"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+  }
+
+  /** Allocated bytes measure the work, because time depends on the machine's load. */
+  @Test
+  void verifiesTheSignatureOfAJarOnce() throws Exception {
+    String classes =
+        IntStream.range(0, 500)
+            .mapToObj("static class C%d {}"::formatted)
+            .collect(Collectors.joining());
+    loadMethods(
+        classes
+            + """
+        @UserFunction public static int load(int count) throws Exception {
+          int signerCount = 0;
+          for (int i = 0; i < count; i++) { signerCount += Class.forName("sample.Sample$C" + i).getSigners().length; }
+          return signerCount;
+        }
+        """);
+    runProgram(
+        "keytool -genkeypair -alias key -keyalg EC -dname CN=test -keystore keys -storepass password");
+    runProgram("jarsigner -keystore keys -storepass password sample.jar key");
+    Functions functions = FunctionRegistry.create(List.of(directory.resolve("sample.jar")));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    evaluateCall(functions, "load(1)");
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(evaluateCall(functions, "load(100)")).isEqualTo(100L);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(30 << 20);
+  }
+
+  private void runProgram(String commandLine) throws Exception {
+    String[] command = commandLine.split(" ", -1);
+    command[0] = Path.of(System.getProperty("java.home"), "bin", command[0]).toString();
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    List<String> output = process.inputReader().lines().toList();
+    assertThat(process.waitFor()).as("%s", output).isZero();
   }
 
   @Test

@@ -41,7 +41,8 @@ class LauncherTest {
   @Test
   void runsAJdkWhosePathContainsAnEqualsSign() throws IOException {
     Path javaHome =
-        Files.createSymbolicLink(directory.resolve("label=linux"), Path.of(System.getProperty("java.home")));
+        Files.createSymbolicLink(
+            directory.resolve("label=linux"), Path.of(System.getProperty("java.home")));
 
     LinealCommand.Result result =
         runInShell(Map.of("JAVA_HOME", javaHome.toString()), "exec \"$0\" query 'SELECT 6 * 7'");

@@ -35,6 +35,9 @@ public final class AllocatingFunctions {
       case "caught" -> allocateOrReturnZero(byteCount);
       case "garbage" -> allocateGarbage(byteCount);
       case "soft_cache" -> fillSoftCache(byteCount);
+      case "pinned_soft_cache" -> fillSoftCacheBesidePinnedValue(byteCount);
+      case "presized_output_stream" -> fillPresizedOutputStream((int) byteCount);
+      case "presized_list" -> fillPresizedList((int) (byteCount / 8));
       default -> throw new IllegalArgumentException(method);
     };
   }
@@ -77,6 +80,33 @@ public final class AllocatingFunctions {
       stream.write(new byte[1000], 0, 1000);
     }
     return stream.size();
+  }
+
+  private static long fillPresizedOutputStream(int size) {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream(size);
+    byte[] block = new byte[1024];
+    while (stream.size() < size) {
+      stream.write(block, 0, block.length);
+    }
+    return stream.size();
+  }
+
+  private static long fillPresizedList(int size) {
+    List<String> values = new ArrayList<>(size);
+    while (values.size() < size) {
+      values.add("");
+    }
+    return values.size();
+  }
+
+  private static long fillSoftCacheBesidePinnedValue(long byteCount) {
+    Object value = new Object();
+    SoftReference<Object> reference = new SoftReference<>(value);
+    long entryCount = fillSoftCache(byteCount);
+    if (!reference.refersTo(value)) {
+      throw new IllegalStateException("The reference to a strongly reachable value was cleared");
+    }
+    return entryCount;
   }
 
   private static long allocateOrReturnZero(long byteCount) {

@@ -81,7 +81,14 @@ class HeapExhaustionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"garbage, 1000", "soft_cache, 1000", "small_arrays, 70"})
+  @CsvSource({
+    "garbage, 1000",
+    "soft_cache, 1000",
+    "pinned_soft_cache, 300",
+    "small_arrays, 70",
+    "presized_output_stream, 85",
+    "presized_list, 100"
+  })
   void aFunctionWhoseLiveDataFitsSucceeds(String method, int mebibytes) throws Exception {
     assertThat(runAllocation(method, mebibytes)).isNull();
   }
