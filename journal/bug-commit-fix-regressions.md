@@ -20,5 +20,7 @@ Found by a model that rechecked the fixes for [record copies](bug-sent-commit-le
 - `recheck-88-upgrade-fails-pending-first-table-with-data-directory`: a pending job of an earlier release has no metadata probe, and the empty parent of its new table looks like a mount point
   (`DirectoryCommitTest.jobOfAnEarlierReleaseCreatesAFirstTableWithADataDirectory`). Writing the probe after a takeover was rejected: a standby without the mount would publish on its own disk.
   A fix needs a mark in the plan, since that of a declared new table does not show its release.
+- `recheck-90-failover-after-expiry-gives-unknown-outcome-without-a-commit`: a takeover looks like a restored log, whose commit may have expired without a trace.
+  Committing anyway was rejected: it would repeat that commit (`resumedJobDoesNotRepeatACommitThatHasLeftNoTrace`).
 
 **By design.** The lost creation still ends with `OUTCOME_UNKNOWN` if the winner has another location, or if the catalog has kept a metadata file of the rejected request. A renamed table looks the same.
