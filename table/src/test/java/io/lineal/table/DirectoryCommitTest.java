@@ -439,6 +439,22 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A takeover looks like a restored log whose commit has expired without a trace",
+      withExceptions = LinealException.class)
+  void resumedJobCommitsAfterTheUntracedOverwritesOfOthers() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    warehouse.commitRow(OVERWRITE, "d", 4);
+    warehouse.commitRow(OVERWRITE, "e", 5);
+    expireHistory();
+    deleteOldVersions();
+
+    assertThat(prepareResumedCommit(target, "b").commit().adopted()).isFalse();
+  }
+
+  @Test
   void restoredJobCreatesATableWhoseBackupHasOnlyItsFiles() throws IOException {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile lostFile = warehouse.stageFile(target, "a", 1);
