@@ -268,10 +268,7 @@ class HttpApiTest {
           (index, waitMillis) ->
               clients.submit(
                   () ->
-                      sendRequest(
-                              coordinator,
-                              "POST",
-                              "/api/v1/jobs?wait_millis=" + waitMillis,
+                      sendRequest(other, coordinator, "POST", "/api/v1/jobs?wait_millis=" + waitMillis,
                               body.formatted(index))
                           .statusCode());
       try {
@@ -337,11 +334,16 @@ class HttpApiTest {
 
   private static HttpResponse<String> sendRequest(
       Coordinator target, String method, String path, String body) throws Exception {
+    return sendRequest(cluster, target, method, path, body);
+  }
+
+  private static HttpResponse<String> sendRequest(
+      TestCluster owner, Coordinator target, String method, String path, String body) throws Exception {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return http.send(
           HttpRequest.newBuilder(URI.create(target.getUrl() + path))
               .timeout(TIMEOUT)
-              .header("Authorization", "Bearer " + cluster.clientSecurity.secret().revealText())
+              .header("Authorization", "Bearer " + owner.clientSecurity.secret().revealText())
               .method(method, HttpRequest.BodyPublishers.ofString(body))
               .build(),
           HttpResponse.BodyHandlers.ofString());

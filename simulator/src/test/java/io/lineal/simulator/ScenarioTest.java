@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.simulator.model.Counter;
@@ -29,6 +30,28 @@ class ScenarioTest {
   @ValueSource(longs = {60_053_816, 60_139_664, 60_149_831, 60_152_366, 61_017_719, 61_015_334})
   void jobAdvancesBesideOtherJobs(long seed) {
     assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Tasks that are repeated after losses do not count as progress",
+      withExceptions = AssertionError.class)
+  void jobWhoseLongTaskIsRepeatedDoesNotTimeOut() {
+    assertThat(
+            ScheduleSummary.runSchedules(63_318_524, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job that is stopping frees a segment that the checker takes for needed",
+      withExceptions = AssertionError.class)
+  void stoppingJobKeepsItsNeededSegments() {
+    assertThat(
+            ScheduleSummary.runSchedules(63_644_989, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
         .isEmpty();
   }
 
