@@ -268,7 +268,11 @@ class HttpApiTest {
           (index, waitMillis) ->
               clients.submit(
                   () ->
-                      sendRequest(other, coordinator, "POST", "/api/v1/jobs?wait_millis=" + waitMillis,
+                      sendRequest(
+                              other,
+                              coordinator,
+                              "POST",
+                              "/api/v1/jobs?wait_millis=" + waitMillis,
                               body.formatted(index))
                           .statusCode());
       try {
@@ -281,7 +285,11 @@ class HttpApiTest {
       } finally {
         released.countDown();
       }
-      assertThat(poll.apply(0, 60_000).get()).isEqualTo(200);
+      int status = 202;
+      for (int attempt = 0; attempt < 30 && status == 202; attempt++) {
+        status = poll.apply(submitCount, 2000).get();
+      }
+      assertThat(status).isEqualTo(200);
     }
   }
 
@@ -338,7 +346,8 @@ class HttpApiTest {
   }
 
   private static HttpResponse<String> sendRequest(
-      TestCluster owner, Coordinator target, String method, String path, String body) throws Exception {
+      TestCluster owner, Coordinator target, String method, String path, String body)
+      throws Exception {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return http.send(
           HttpRequest.newBuilder(URI.create(target.getUrl() + path))

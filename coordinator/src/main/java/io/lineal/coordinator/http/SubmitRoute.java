@@ -1,5 +1,6 @@
 package io.lineal.coordinator.http;
 
+import com.google.common.collect.Comparators;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubmitRoute implements Route.Handler {
   private static final int MAX_WITHDRAWN_COUNT = 10_000;
+  private static final Duration BUDGET_RETRY_DELAY = Duration.ofSeconds(1);
   private static final long NO_SUBMIT_ID = -1;
 
   /** {@code status} is null if the request joins the submit of an earlier one. */
@@ -65,7 +67,9 @@ final class SubmitRoute implements Route.Handler {
     Duration timeout =
         Duration.ofMillis(exchange.getLongParameter("wait_millis", 0, ApiRoutes.MAX_WAIT_MILLIS));
     if (poll == null) {
-      var _ = Futures.awaitCompletion(new CompletableFuture<>(), timeout);
+      var _ =
+          Futures.awaitCompletion(
+              new CompletableFuture<>(), Comparators.min(timeout, BUDGET_RETRY_DELAY));
     } else if (Futures.awaitCompletion(poll.submit().jobId(), timeout)) {
       exchange.sendJson(
           200,
