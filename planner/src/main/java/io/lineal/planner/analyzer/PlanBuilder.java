@@ -202,6 +202,7 @@ final class PlanBuilder {
   /**
    * Applies the conjuncts without a subquery first, so that the subqueries see fewer rows. One that
    * can fail and follows a subquery is only a prefilter there, unless a join may need it as a key.
+   * An assertion keeps its position, and later conjuncts pass it only above a join.
    */
   void addFilter(Expression predicate, SqlNode node) {
     List<Expression> conjuncts =
@@ -210,8 +211,12 @@ final class PlanBuilder {
         Lists.filter(conjuncts, conjunct -> Expressions.usesAny(conjunct, deferred.keySet()));
     List<Expression> early = new ArrayList<>();
     List<Expression> late = new ArrayList<>();
+    boolean keepsOrder = false;
     for (Expression conjunct : conjuncts) {
-      if (dependent.contains(conjunct)) {
+      if (Fallibility.hasAssertion(conjunct) && (!late.isEmpty() || dependent.contains(conjunct))) {
+        keepsOrder = !isAboveJoin(predicate);
+        late.add(keepsOrder ? Fallibility.createRecheck(conjunct) : conjunct);
+      } else if (keepsOrder || dependent.contains(conjunct)) {
         late.add(conjunct);
       } else if (!late.isEmpty()
           && Fallibility.canFail(conjunct)
@@ -229,6 +234,14 @@ final class PlanBuilder {
     }
     addConjuncts(early, node);
     late.forEach(conjunct -> addConjuncts(List.of(conjunct), node));
+  }
+
+  /** Returns whether a conjunct of {@code predicate} may become the condition of a join. */
+  private boolean isAboveJoin(Expression predicate) {
+    return Expressions.getColumns(predicate).stream().anyMatch(context.outer()::containsColumn)
+        || Plans.hasJoin(plan)
+        || Plans.listSharedPlans(List.of(plan)).stream()
+            .anyMatch(shared -> Plans.hasJoin(shared.getPlan()));
   }
 
   private void addConjuncts(List<Expression> conjuncts, SqlNode node) {

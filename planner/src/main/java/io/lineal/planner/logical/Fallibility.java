@@ -5,6 +5,8 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.FunctionRegistry;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -25,6 +27,11 @@ public final class Fallibility {
     return expression instanceof Call call
         && !call.function().equals(PREFILTER)
         && (!isTotal(call) || call.arguments().stream().anyMatch(Fallibility::canFail));
+  }
+
+  public static boolean hasAssertion(Expression expression) {
+    return Expressions.findVolatileCalls(List.of(expression)).stream()
+        .anyMatch(call -> Expressions.hasTrait(call, Trait.ASSERTS));
   }
 
   /** Returns whether {@code call} accepts all values that its arguments can have. */

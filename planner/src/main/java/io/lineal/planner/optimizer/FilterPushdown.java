@@ -4,9 +4,9 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
@@ -47,11 +47,11 @@ record FilterPushdown(ExpressionFactory factory) {
       case Filter filter -> {
         List<Expression> own = normalizeConjuncts(filter.conjuncts());
         List<Expression> all = Lists.removeDuplicates(Lists.concat(own, conjuncts));
-        // Above a join, Spark also lets later conjuncts pass an assertion, and join keys must.
         Set<Expression> pinned =
-            own.stream().anyMatch(FilterPushdown::hasAssertion) && !Plans.hasJoin(filter.input())
-                ? Set.copyOf(all.stream().dropWhile(conjunct -> !hasAssertion(conjunct)).toList())
-                : Set.of();
+            Set.copyOf(
+                all.stream()
+                    .dropWhile(conjunct -> !blocksLaterConjuncts(conjunct, filter.input()))
+                    .toList());
         // A volatile conjunct can guard a later one that fails, as in is_number(s) AND int(s) > 0.
         FilterSplit split =
             FilterSplit.create(
@@ -73,9 +73,14 @@ record FilterPushdown(ExpressionFactory factory) {
     };
   }
 
-  private static boolean hasAssertion(Expression conjunct) {
-    return Expressions.findVolatileCalls(List.of(conjunct)).stream()
-        .anyMatch(call -> Expressions.hasTrait(call, Trait.ASSERTS));
+  /**
+   * Above a join, Spark also lets later conjuncts pass an assertion, and join keys must. The
+   * analyzer makes an assertion a recheck if the only joins below it are those of its filter's
+   * subqueries.
+   */
+  private static boolean blocksLaterConjuncts(Expression conjunct, LogicalNode input) {
+    return Fallibility.hasAssertion(conjunct)
+        && (Expressions.isCall(conjunct, Fallibility.RECHECK) || !Plans.hasJoin(input));
   }
 
   List<Expression> normalizeConjuncts(List<Expression> conjuncts) {

@@ -56,6 +56,13 @@ class UnneededValueTest {
           """
           SELECT count(*) FROM range(3) WHERE id >= (SELECT min(id) FROM range(1, 3)) AND 2 DIV id > 0 ==> 2
           SELECT count(*) FROM range(3) a WHERE NOT EXISTS (SELECT 1 FROM range(1) b WHERE a.id = b.id) AND 2 DIV id > 1 ==> 1
+          SELECT count(*) FROM range(3) WHERE id IN (SELECT id FROM range(1, 3)) AND assert_true(id > 0) IS NULL ==> 2
+          SELECT count(*) FROM range(4) a WHERE id > (SELECT min(id) FROM range(4) b WHERE a.id % 2 = b.id % 2) AND assert_true(id > 1) IS NULL AND id < 3 ==> 1
+          SELECT count(*) FROM range(3) WHERE id > 0 AND assert_true(id >= (SELECT min(id) FROM range(1, 3))) IS NULL AND id IN (SELECT id FROM range(2)) ==> 1
+          SELECT count(*) FROM range(3) a, range(1, 3) b WHERE assert_true(a.id >= (SELECT min(id) FROM range(1, 3))) IS NULL AND a.id = b.id ==> 2
+          WITH v AS (SELECT a.id x, b.id y FROM range(3) a, range(1, 3) b) SELECT count(*) FROM v WHERE assert_true(x >= (SELECT min(id) FROM range(1, 3))) IS NULL AND x = y ==> 2
+          SELECT count(*) FROM range(3) a WHERE EXISTS (SELECT 1 FROM range(3) b WHERE b.id IN (SELECT id FROM range(1, 3)) AND assert_true(b.id >= 0) IS NULL AND a.id = b.id) ==> 2
+          SELECT count(*) FROM (SELECT id FROM range(3) QUALIFY row_number() OVER (ORDER BY id) > 1 AND assert_true(id > 0) IS NULL) ==> 2
           SELECT sum(nullif(id % 3, 0) + 6 DIV (id % 3)) FROM range(30000) ==> 120000
           SELECT count(*) FROM range(30000) WHERE nullif(id % 3, 0) < 2 DIV (id % 3) ==> 10000
           SELECT sum((6 DIV (id % 3)) DIV nullif(id % 3, 0)) FROM range(30000) ==> 70000
@@ -78,6 +85,10 @@ class UnneededValueTest {
         "SELECT try_add(id, int(concat('x', id))) FROM range(1)",
         "SELECT id FROM (SELECT id, (SELECT id FROM range(2)) n FROM range(1)) WHERE n > 5",
         "SELECT id FROM (SELECT id FROM range(2) WHERE assert_true(id > 0) IS NULL) WHERE id > 0",
+        "SELECT id FROM range(2) WHERE assert_true(id > (SELECT min(id) FROM range(2))) IS NULL AND id > 0",
+        "SELECT id FROM range(2) WHERE assert_true(id > (SELECT min(id) FROM range(2))) IS NULL AND id IN (SELECT id FROM range(1, 3))",
+        "SELECT id FROM range(2) WHERE id IN (SELECT id FROM range(2)) AND assert_true(id > 0) IS NULL AND id > 0",
+        "SELECT id FROM (SELECT id FROM range(2) WHERE id IN (SELECT id FROM range(2)) AND assert_true(id > 0) IS NULL) WHERE id > 0",
         "SELECT id FROM range(2) WHERE if(id > 0, true, raise_error('x')) AND id > 0",
         "WITH v AS (SELECT id FROM range(2) WHERE assert_true(id > 0) IS NULL) SELECT 1 FROM v JOIN range(1, 9) r USING (id) WHERE r.id > 0"
       })
