@@ -226,13 +226,14 @@ final class Grouping {
     List<? extends Expression> keyValues = sortedInput.needsRowNumbers() ? numberRows(node) : keys;
     List<ColumnReference> columns = builder.computeColumns(Lists.concat(keyValues, operands), node);
     List<ColumnReference> keyColumns = columns.subList(0, keys.size());
-    List<ColumnReference> operandColumns = columns.subList(keys.size(), columns.size());
+    Map<Expression, ColumnReference> operandColumns =
+        Lists.zipToMap(operands, columns.subList(keys.size(), columns.size()));
     List<Aggregation> aggregations = new ArrayList<>();
     results.forEach(
         (value, result) -> {
           List<ColumnReference> inputs =
               Lists.map(
-                  value.getOperands(), operand -> operandColumns.get(operands.indexOf(operand)));
+                  value.getOperands(), operand -> Objects.requireNonNull(operandColumns.get(operand)));
           aggregations.add(
               new Aggregation(
                   result.column(),

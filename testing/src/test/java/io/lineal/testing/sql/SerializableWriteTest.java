@@ -42,6 +42,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * {@code $T} is a table of the test's own, and {@code link} is its name through a symbolic link.
  */
 class SerializableWriteTest {
+  private static final String STAGED_LOAD =
+      "INSERT %s s SELECT * FROM c WHERE id > (SELECT max(id) FROM b); INSERT INTO a TABLE s; INSERT INTO b SELECT max(id) FROM a; DELETE FROM a WHERE id < 2%s";
+
   @TempDir static Path directory;
   private static LinealWarehouse warehouse;
   private static int tableCount;
@@ -251,6 +254,30 @@ class SerializableWriteTest {
                 "INSERT INTO a SELECT * FROM c WHERE id > (SELECT max(id) FROM b); INSERT OVERWRITE b SELECT max(id) FROM a; INSERT OVERWRITE a SELECT DISTINCT * FROM a"))
         .extracting(TableTarget::name)
         .containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A watermark follows only the table whose statement reads it",
+      withExceptions = AssertionError.class)
+  void tableLoadedThroughStagingIsPublishedBeforeItsWatermark() {
+    table = "b";
+
+    assertThat(planTargets(STAGED_LOAD.formatted("OVERWRITE", "")))
+        .extracting(TableTarget::name)
+        .containsSubsequence("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The watermark's max(id) counts as rows that move from the table",
+      withExceptions = LinealException.class)
+  void acceptsALoadThroughStagingWithRetention() {
+    table = "b";
+
+    assertThat(planTargets(STAGED_LOAD.formatted("INTO", "; DELETE FROM s")))
+        .extracting(TableTarget::name)
+        .containsExactly("a", "s", "b");
   }
 
   @Test
