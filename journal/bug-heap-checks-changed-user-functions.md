@@ -8,7 +8,7 @@ A model that checked this round's fixes found these regressions of [the heap che
 - **Cause.** A refusal interrupts user code anywhere, but failed only the current call. The retry used the partial map. A refusal on another thread was not seen at all.
 - **Fix.** A refusal marks the class loaders on the stack before it is thrown. No function of a marked loader is called or returns a result, and `FunctionRegistry` loads the jars again for the next batch.
 - **Cost.** One refusal fails all running batches of the job on that worker that still call a user function.
-- **Open.** A function whose data nearly fills the heap is refused although it ran in `ac5a70b3`: with `-Xmx256m`, the script's map of 1,500,000 entries fails with `OUT_OF_MEMORY`, and one of 1,200,000 works.
+- **Open.** A function whose data nearly fills the heap is refused although it ran in `ac5a70b3`: with `-Xmx256m`, the script's map of 1,500,000 entries fails with `OUT_OF_MEMORY`, and one of 1,200,000 works. `HeapExhaustionTest.aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds` is an expected failure.
 - **Tests.** `UserFunctionTest.discardsTheStaticStateOfAFunctionWhoseAllocationWasRefused` and `failsAFunctionThatCatchesARefusalOnAnotherThread`.
 
 ## `recheck-73-other-job-clears-reachable-soft-references`

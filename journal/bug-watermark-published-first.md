@@ -7,5 +7,5 @@ Scripts: `scripts-5-load-log-published-before-its-table` and `scripts-6-insert-o
 - **Fix.** Tables only move forward, by a depth-first order. An inserting `MERGE` removes nothing. A watermark follows its table, and holds no moved rows.
 - **Rejected.** Treating every single row as harmless publishes a `DELETE` before the sum of the deleted rows. So a watermark must be read by a statement that adds rows from a third table.
 - **Failed attempt.** The first rule took the target of an updating `MERGE`, and a table that takes one row from a queue, for watermarks, and lost their rows (`recheck-61-watermark-rule-publishes-source-of-move-first`). Now every statement on a watermark inserts one row, and if it read the table, only the load itself may remove rows.
-- **Open.** A watermark is recognized only for the table whose statement reads it. A load through a staging table with a later `DELETE` is refused as a cycle (`recheck-69-staged-incremental-load-refused-as-cycle`), or publishes the watermark first, as the releases do. `tableLoadedThroughStagingIsPublishedBeforeItsWatermark` and `acceptsALoadThroughStagingWithRetention` are expected failures. Not tried: following the load through the tables that derive from it.
+- **Open.** A watermark is recognized only for the table whose statement reads it. A load through a staging table with a later `DELETE` publishes the watermark first, as the releases do; the first rule refused it as a cycle (`recheck-69-staged-incremental-load-refused-as-cycle`). `tableLoadedThroughStagingIsPublishedBeforeItsWatermark` is an expected failure. Not tried: following the load through the tables that derive from it.
 - **Test.** `SerializableWriteTest.destinationOfMovedRowsIsPublishedBeforeTheirSource`.

@@ -14,3 +14,8 @@ Script: `stress-K4-unreserved-memory-kills-worker`, second case. Found by a mode
 - **Cost.** One comparison per column and page below 256 columns. No format change.
 - **Remaining.** A window over spilled rows decodes whole pages for each call: 2,000 running sums of different arguments over 20,000 rows had not finished after 200 s on 192 MiB. The worker lived.
 - **Test.** `HeapExhaustionTest.thousandsOf*`.
+
+## Planning time
+
+Planning the 10,000 sums of `stress-K4-unreserved-memory-kills-worker` took close to the limit of 15 s of CPU time, also in `ac5a70b3`, so a loaded machine refused them.
+Two lookups in the analyzer were quadratic in the number of aggregates, and now use a hash table.

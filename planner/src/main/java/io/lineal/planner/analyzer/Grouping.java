@@ -233,7 +233,8 @@ final class Grouping {
         (value, result) -> {
           List<ColumnReference> inputs =
               Lists.map(
-                  value.getOperands(), operand -> Objects.requireNonNull(operandColumns.get(operand)));
+                  value.getOperands(),
+                  operand -> Objects.requireNonNull(operandColumns.get(operand)));
           aggregations.add(
               new Aggregation(
                   result.column(),

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +35,11 @@ final class PlanBuilder {
   private final Map<List<Object>, ColumnReference> windowColumns = new HashMap<>();
   private final Map<ColumnReference, Expression> sharedValues = new HashMap<>();
   private LogicalNode plan;
+
+  /** Each of thousands of select items is checked against the same plan. */
+  private final IdentityHashMap<LogicalNode, Set<ColumnReference>> columnsByPlan =
+      new IdentityHashMap<>();
+
   private List<Ordering> inputOrder;
   private final boolean isOrderGlobal;
 
@@ -295,7 +301,8 @@ final class PlanBuilder {
   }
 
   private void checkAvailable(Collection<ColumnReference> columns, SqlNode node) {
-    Set<ColumnReference> available = new HashSet<>(plan.getColumns());
+    Set<ColumnReference> available =
+        columnsByPlan.computeIfAbsent(plan, key -> new HashSet<>(key.getColumns()));
     for (ColumnReference column : columns) {
       if (!available.contains(column) && !context.outer().containsColumn(column)) {
         String name = context.registry().getName(column);

@@ -94,6 +94,12 @@ class HeapExhaustionTest {
   }
 
   @Test
+  @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
+  void aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds() throws Exception {
+    assertThat(runAllocation("small_arrays", 220)).isNull();
+  }
+
+  @Test
   void thousandsOfAggregatesFailOnlyTheirJob() throws Exception {
     List<String> names = IntStream.range(0, 2000).mapToObj(index -> "c" + index).toList();
     String sums =

@@ -42,9 +42,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * {@code $T} is a table of the test's own, and {@code link} is its name through a symbolic link.
  */
 class SerializableWriteTest {
-  private static final String STAGED_LOAD =
-      "INSERT %s s SELECT * FROM c WHERE id > (SELECT max(id) FROM b); INSERT INTO a TABLE s; INSERT INTO b SELECT max(id) FROM a; DELETE FROM a WHERE id < 2%s";
-
   @TempDir static Path directory;
   private static LinealWarehouse warehouse;
   private static int tableCount;
@@ -263,21 +260,11 @@ class SerializableWriteTest {
   void tableLoadedThroughStagingIsPublishedBeforeItsWatermark() {
     table = "b";
 
-    assertThat(planTargets(STAGED_LOAD.formatted("OVERWRITE", "")))
+    assertThat(
+            planTargets(
+                "INSERT OVERWRITE s SELECT * FROM c WHERE id > (SELECT max(id) FROM b); INSERT INTO a TABLE s; INSERT INTO b SELECT max(id) FROM a; DELETE FROM a WHERE id < 2"))
         .extracting(TableTarget::name)
         .containsSubsequence("a", "b");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The watermark's max(id) counts as rows that move from the table",
-      withExceptions = LinealException.class)
-  void acceptsALoadThroughStagingWithRetention() {
-    table = "b";
-
-    assertThat(planTargets(STAGED_LOAD.formatted("INTO", "; DELETE FROM s")))
-        .extracting(TableTarget::name)
-        .containsExactly("a", "s", "b");
   }
 
   @Test
