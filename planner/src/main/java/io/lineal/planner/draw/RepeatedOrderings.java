@@ -132,9 +132,10 @@ final class RepeatedOrderings {
   }
 
   private Optional<Set<String>> findKeyTables(SharedPlan shared) {
-    // The rows that a statement changes or adds have one key for all later readers.
-    if (shared.getWrite() != null && shared.getWrite().keepsRows()) {
-      return Optional.of(Set.of());
+    // A changed row keeps its key. One that an INSERT writes again gets another.
+    SharedPlan.Write write = shared.getWrite();
+    if (write != null && write.keepsRows()) {
+      return write.address() == null ? Optional.empty() : Optional.of(Set.of());
     }
     if (!keyTablesByPlan.containsKey(shared)) {
       keyTablesByPlan.put(shared, findKeyTables(shared.getPlan()));

@@ -6,9 +6,11 @@ import com.google.common.base.Splitter;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements of one script that repeat an ordering with ties select the same rows. */
 class RepeatedTiesTest {
@@ -56,6 +58,26 @@ class RepeatedTiesTest {
   void reportDoesNotChangeTheTiesOfItsJob(String scripts, @TempDir Path directory)
       throws IOException {
     assertMove("xxhash64(id) id", scripts, directory);
+  }
+
+  @Test
+  void columnsBreakTiesIfRowsAreInsertedAgain(@TempDir Path directory) throws IOException {
+    assertMove(
+        "xxhash64(id) id",
+        "CREATE OR REPLACE TABLE t PARTITIONED BY (customer) AS TABLE t; NEXT JOB CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; INSERT OVERWRITE t PARTITION (customer = 0) SELECT id, day FROM t WHERE customer = 0; COMMIT; INSERT OVERWRITE t SELECT * FROM t ORDER BY day OFFSET 50",
+        directory);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The keys are those of a table that the script does not write",
+      withExceptions = AssertionError.class)
+  void archiveAndRemovalAgreeOnATableThatTheScriptRebuilds(@TempDir Path directory)
+      throws IOException {
+    assertMove(
+        "xxhash64(id) amount, md5(string(id)) id",
+        "CREATE TABLE incoming AS TABLE t; NEXT JOB CREATE OR REPLACE TABLE t AS TABLE incoming; CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        directory);
   }
 
   private static void assertMove(String columns, String script, Path directory) throws IOException {
