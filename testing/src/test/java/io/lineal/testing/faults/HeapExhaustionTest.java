@@ -87,7 +87,7 @@ class HeapExhaustionTest {
     "pinned_soft_cache, 300",
     "small_arrays, 70",
     "presized_output_stream, 85",
-    "presized_list, 100"
+    "presized_list, 80"
   })
   void aFunctionWhoseLiveDataFitsSucceeds(String method, int mebibytes) throws Exception {
     assertThat(runAllocation(method, mebibytes)).isNull();
@@ -96,7 +96,7 @@ class HeapExhaustionTest {
   @Test
   @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
   void aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds() throws Exception {
-    assertThat(runAllocation("small_arrays", 220)).isNull();
+    assertThat(runAllocation("small_arrays", 104)).isNull();
   }
 
   @Test

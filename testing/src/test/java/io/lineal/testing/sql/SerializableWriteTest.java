@@ -268,6 +268,20 @@ class SerializableWriteTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The log's count(*) counts as rows that move from the table",
+      withExceptions = AssertionError.class)
+  void tableIsPublishedBeforeALogThatCountsItsRows() {
+    table = "b";
+
+    assertThat(
+            planTargets(
+                "INSERT INTO s SELECT count(*) FROM b; DELETE FROM b WHERE id < 1; INSERT INTO b SELECT * FROM c WHERE id > (SELECT max(id) FROM s); INSERT INTO s SELECT max(id) FROM b"))
+        .extracting(TableTarget::name)
+        .containsExactly("b", "s");
+  }
+
+  @Test
   void refusesToMoveRowsInBothDirections() {
     assertThatThrownBy(
             () ->
