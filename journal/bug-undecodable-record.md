@@ -9,16 +9,17 @@ No script. Found by models that read the design.
 | Record | Substitute |
 | --- | --- |
 | Progress | `PlanDiscarded`, which now also drops the attempts so far: a lost rollback must not leave a sealed result |
-| Intent or its outcome | `PlanDiscarded` with `OUTCOME_UNKNOWN`. Later intents are ignored, nothing is sent, and the job's tables are not cleaned. A logged end still gives the true status |
+| Table target, intent or its outcome | `PlanDiscarded` with `OUTCOME_UNKNOWN`. Later intents are ignored, nothing is sent, and the job's tables are not cleaned. A logged end still gives the true status |
 | End | Its status and result, without tables to clean |
+| Status of an end | Its key, state, error, outputs and result. If one of the last four is undecodable or missing, the status from history, or else `OUTCOME_UNKNOWN`. It never replaces the original in history |
 
 A job whose tables are all published, and which has no query, succeeds.
 
 **Rejected.** Publishing the intent again when its outcome is undecodable: that could apply a commit that was refused, and a later intent would hide it.
 
-**Still open.** An undecodable status or table target stops the replay. An invented status would replace the true one in history, and without the target no intent can be resolved.
+**Limits.** The replay still stops at a record of an unknown type, or without its job id or its list of stages: a leader that skipped it could repeat or clean a committed job. Checksums and the format version exclude that.
 A record other than a plan that does not fit into the heap is retried.
 
 **Cost.** The unused files of such a job stay.
 
-**Tests.** `UndecodableRecordTest`. `StoredFormatTest.resolvesTheIntentOfAPlanThatItCannotDecode` expected the failure, and now expects success.
+**Tests.** `UndecodableRecordTest`, `JobLogTest.replayContinuesAfterAnUndecodableStatus`. `StoredFormatTest.resolvesTheIntentOfAPlanThatItCannotDecode` expected the failure, and now expects success.

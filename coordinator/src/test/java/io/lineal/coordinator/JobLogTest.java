@@ -256,10 +256,7 @@ class JobLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An ended job is retained by its status, which has no substitute",
-      withExceptions = AssertionError.class)
-  void replayOfAnUndecodableStatusIsExpectedToFail() {
+  void replayContinuesAfterAnUndecodableStatus() {
     cluster.startWorker(cluster.createStore(), leader);
     runJob(KEYED_APPEND);
     List<LogRecord> records =

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.JobHistory;
+import io.lineal.coordinator.history.JobRecord;
 import io.lineal.core.Serialization;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.file.Directories;
@@ -16,6 +20,7 @@ import io.lineal.storage.log.LogPayload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +56,7 @@ class UndecodableRecordTest {
         cluster.startWorker(cluster.createStore(), leader);
         jobId = TestCluster.runJob(leader.getJobService(), TestCluster.WRITE_SQL + query).jobId();
       }
-      rewriteLog(cluster, undecodableType, missingType);
+      rewriteLog(cluster, undecodableType, missingType, record -> record);
 
       Coordinator leader = cluster.startLeader(cluster.createStore());
       JobService service = leader.getJobService();
@@ -64,7 +69,61 @@ class UndecodableRecordTest {
     }
   }
 
-  private static void rewriteLog(TestCluster cluster, String undecodableType, String missingType)
+  @ParameterizedTest
+  @CsvSource({
+    // The undecodable object is the one that has the field in the second column.
+    "JobSubmitted, data_location, JobEnded, false, FAILED OUTCOME_UNKNOWN 0",
+    "JobSubmitted, data_location, JobCleaned, false, SUCCEEDED null 1",
+    "JobEnded, submission_key, JobCleaned, false, SUCCEEDED null 1",
+    "JobEnded, submission_key, JobCleaned, true, SUCCEEDED null 1",
+    "JobEnded, created, JobCleaned, false, FAILED OUTCOME_UNKNOWN 0",
+    "JobEnded, created, JobCleaned, true, SUCCEEDED null 1"
+  })
+  void undecodableTargetOrStatusKeepsTheKeyTheHistoryAndTheTable(
+      String undecodableType,
+      String fieldName,
+      String missingType,
+      boolean hasHistory,
+      String expectedOutcome,
+      @TempDir Path directory)
+      throws Exception {
+    JobRequest request = TestCluster.createRequest(TestCluster.WRITE_SQL).withSubmissionKey("key");
+    try (TestCluster cluster = new TestCluster(directory)) {
+      JobHistory history =
+          new JobHistory(cluster.createStore().asStore(), new StateLayout(cluster.getUri("state")));
+      String jobId;
+      try (Coordinator leader = cluster.startLeader(cluster.createStore())) {
+        cluster.startWorker(cluster.createStore(), leader);
+        jobId = leader.getJobService().submitJob(request).jobId();
+        TestCluster.waitUntil("history has the job", () -> history.findJob(jobId) != null);
+      }
+      JobRecord original = history.findJob(jobId);
+      if (!hasHistory) {
+        Directories.deleteRecursively(directory.resolve("state/history-v1"));
+        Directories.deleteRecursively(directory.resolve("state/submission-keys-v1"));
+      }
+      rewriteLog(cluster, undecodableType, missingType, record -> record.findParent(fieldName));
+
+      Coordinator leader = cluster.startLeader(cluster.createStore());
+      JobService service = leader.getJobService();
+      JobStatus status = service.waitForJob(jobId, TIMEOUT);
+
+      assertThat(status.state() + " " + status.errorCode() + " " + status.outputs().size())
+          .isEqualTo(expectedOutcome);
+      assertThat(service.submitJob(request).jobId()).isEqualTo(jobId);
+      cluster.startWorker(cluster.createStore(), leader);
+      TestCluster.assertTableComplete(service);
+      if (hasHistory) {
+        assertThat(history.findJob(jobId)).isEqualTo(original);
+      }
+    }
+  }
+
+  private static void rewriteLog(
+      TestCluster cluster,
+      String undecodableType,
+      String missingType,
+      UnaryOperator<JsonNode> objectSelector)
       throws IOException {
     ArrayNode logged = Serialization.BINARY.createArrayNode();
     for (LogPayload payload : openLog(cluster).readUpdate().entries()) {
@@ -77,8 +136,10 @@ class UndecodableRecordTest {
       if (type.equals(missingType)) {
         break;
       }
-      records.add(
-          type.equals(undecodableType) ? ((ObjectNode) record).put("unknown_field", 1) : record);
+      if (type.equals(undecodableType)) {
+        ((ObjectNode) objectSelector.apply(record)).put("unknown_field", 1);
+      }
+      records.add(record);
     }
     assertThat(records.findValues("unknown_field")).isNotEmpty();
     ByteArrayOutputStream payload = new ByteArrayOutputStream();

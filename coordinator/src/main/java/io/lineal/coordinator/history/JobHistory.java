@@ -58,7 +58,8 @@ public final class JobHistory {
 
   /**
    * Returns once the job and its key are durable. An earlier leader's object is kept for its CPU
-   * time, unless it has another outcome: a job of a restored log ends a second time.
+   * time, unless it has another outcome: a job of a restored log ends a second time. The substitute
+   * of an undecodable status never replaces the original.
    */
   public void persistJob(JobRecord record) {
     String jobId = record.status().jobId();
@@ -77,10 +78,13 @@ public final class JobHistory {
   private boolean isOutcomeStored(JobRecord record) {
     JobStatus status = record.status();
     try {
-      JobRecord stored = readObject(getJobUri(status.jobId()), JobRecord.class);
+      JobRecord stored = findPersistedJob(status.jobId());
+      if (record.isOutcomeUndecodable()) {
+        return stored != null;
+      }
       return stored != null
           && stored.status().state() == status.state()
-          && stored.status().wallSeconds() == status.wallSeconds()
+          && (record.isPartial() || stored.status().wallSeconds() == status.wallSeconds())
           && stored.status().outputs().equals(status.outputs());
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
@@ -100,9 +104,11 @@ public final class JobHistory {
 
   public @Nullable JobRecord findJob(String jobId) {
     JobRecord record = unwrittenRecords.get(jobId);
-    return record != null || !JobIds.isJobId(jobId)
-        ? record
-        : readObject(getJobUri(jobId), JobRecord.class);
+    return record != null || !JobIds.isJobId(jobId) ? record : findPersistedJob(jobId);
+  }
+
+  public @Nullable JobRecord findPersistedJob(String jobId) {
+    return readObject(getJobUri(jobId), JobRecord.class);
   }
 
   /** Returns null if the key is unused, or is reserved for a job that has no record. */

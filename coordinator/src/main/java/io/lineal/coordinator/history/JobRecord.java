@@ -3,6 +3,7 @@ package io.lineal.coordinator.history;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.client.StageStatus;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.DataFile;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,6 +15,15 @@ import java.util.stream.Collectors;
  */
 public record JobRecord(JobStatus status, String attachment, List<DataFile> resultFiles) {
   private static final int MAX_DESCRIPTION_LENGTH = 120;
+
+  /** Returns whether the log has only the job's outcome, so that history may have more. */
+  public boolean isPartial() {
+    return status.stages().isEmpty();
+  }
+
+  public boolean isOutcomeUndecodable() {
+    return isPartial() && status.errorCode() == ErrorCode.OUTCOME_UNKNOWN;
+  }
 
   public static JobSummary summarizeStatus(JobStatus status) {
     return new JobSummary(

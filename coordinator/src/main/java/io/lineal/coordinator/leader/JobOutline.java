@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.lineal.client.JobStatus;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -15,9 +15,7 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
-import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;
-import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import java.io.IOException;
@@ -33,21 +31,7 @@ record JobOutline(
     @JsonProperty("@type") String type,
     String jobId,
     @Nullable Submission submission,
-    @Nullable Outcome job) {
-  @JsonIgnoreProperties(ignoreUnknown = true)
-  private record Outcome(
-      JobStatus status,
-      long endTimeMillis,
-      String rootUri,
-      String attachment,
-      List<DataFile> resultFiles) {
-    /** Without its commits, the job's tables must not be cleaned. */
-    EndedJob createJobWithoutTables() {
-      return new EndedJob(
-          status, endTimeMillis, rootUri, attachment, resultFiles, List.of(), List.of(), null);
-    }
-  }
-
+    @Nullable EndedJobOutline job) {
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Submission(
       @Nullable String submissionKey,
@@ -60,10 +44,24 @@ record JobOutline(
   private record Plan(String sql, List<Stage> stages) {}
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record Output(@JsonProperty("@type") String type, @Nullable TableTarget target) {
+  private record Output(@JsonProperty("@type") String type, @Nullable JsonNode target) {
+    /** Returns null if the stage writes no table, or if its target is undecodable. */
+    @Nullable TableTarget decodeTarget() {
+      try {
+        return target == null ? null : Serialization.BINARY.treeToValue(target, TableTarget.class);
+      } catch (JsonProcessingException _) {
+        return null;
+      }
+    }
+
+    boolean mayWriteUnknownTable() {
+      return !type.equals("Shuffle") && !type.equals("Result") && decodeTarget() == null;
+    }
+
     StageOutput createEmptyOutput() {
-      if (target != null) {
-        return new StageOutput.TableWrite(target);
+      TableTarget decodedTarget = decodeTarget();
+      if (decodedTarget != null) {
+        return new StageOutput.TableWrite(decodedTarget);
       }
       return type.equals("Shuffle")
           ? new StageOutput.Shuffle(new Partitioning.ByTask(1))
@@ -108,7 +106,8 @@ record JobOutline(
       throw refusal;
     }
     if (outline.job() != null) {
-      return List.of(new LogRecord.JobEnded(jobId, outline.job().createJobWithoutTables(), false));
+      return List.of(
+          new LogRecord.JobEnded(jobId, outline.job().createJobWithoutTables(jobId), false));
     }
     return List.of(
         switch (outline.type()) {
@@ -125,11 +124,7 @@ record JobOutline(
           case "JobArchived" -> new LogRecord.JobArchived(jobId);
           case "JobForgotten" -> new LogRecord.JobForgotten(jobId);
           case "IntentLogged", "IntentResolved", "PlanDiscarded" ->
-              new LogRecord.PlanDiscarded(
-                  jobId,
-                  ErrorCode.OUTCOME_UNKNOWN,
-                  "A new leader cannot load the job's record %s: %s. Its files are kept. Check its tables before you run it again."
-                      .formatted(outline.type(), getReason(failure)));
+              describeLostCommit(jobId, "record " + outline.type(), failure);
           case null, default ->
               throw new IOException("Cannot decode a log record of job " + jobId, failure);
         });
@@ -154,7 +149,18 @@ record JobOutline(
                 job.rootUri(),
                 job.submitTimeMillis(),
                 job.attachment())),
-        describeFailure(jobId, "plan", failure));
+        job.plan().stages().stream().anyMatch(stage -> stage.output().mayWriteUnknownTable())
+            ? describeLostCommit(jobId, "table target", failure)
+            : describeFailure(jobId, "plan", failure));
+  }
+
+  private static LogRecord.PlanDiscarded describeLostCommit(
+      String jobId, String partName, Exception failure) {
+    return new LogRecord.PlanDiscarded(
+        jobId,
+        ErrorCode.OUTCOME_UNKNOWN,
+        "A new leader cannot load the job's %s: %s. Its files are kept. Check its tables before you run it again."
+            .formatted(partName, getReason(failure)));
   }
 
   private static LogRecord.PlanDiscarded describeFailure(

@@ -204,6 +204,9 @@ public final class Leader implements AutoCloseable {
   /** Returns null if neither this leader nor history has the job. */
   public @Nullable JobRecord findJob(String jobId) {
     Optional<JobRecord> live = runQuery((state, nowMillis) -> readJob(state, jobId, nowMillis));
+    if (live.isPresent() && live.get().isOutcomeUndecodable()) {
+      return Objects.requireNonNullElse(history.findPersistedJob(jobId), live.get());
+    }
     // The scheduler needs no store, so an outage cannot hide a recent outcome.
     return live.isPresent() ? live.get() : history.findJob(jobId);
   }
