@@ -44,7 +44,7 @@ class StoredFormatTest {
   @TempDir Path scratchDirectory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "ac5a70b3"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "ac5a70b3", "0.3.0"})
   void resumesFromTheObjectsOfARelease(String version) throws Exception {
     assertResumes(loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)));
   }
