@@ -12,10 +12,12 @@ Script: `load-5-leader-with-failing-writes-is-not-replaced`. Found by a model th
 
 **Case `tables`.** A leader that alone could not write the warehouse kept leading. One unwritable table is no reason for a failover, so the leader probes the tables of a job whose
 commit meets an outage, and names a directory that it cannot write in its heartbeat. A standby that writes there ten times in a row takes over. A missing or empty local directory
-is never probed, since it may be a mount point. The heartbeat gains an optional field. A kill during a probe can leave a hidden file of 1 KiB.
+may be a mount point, so it counts as unwritable without a write, and a standby with the mount replaces a leader without it.
+The exception is a job whose tables are all new and whose first write has failed: that job writes there anyway. At first no empty directory was probed, so the first job of a warehouse could not start.
+A standby that lacks the mount of a still empty warehouse cannot be told from one that has it. The heartbeat gains two optional fields. A kill during a probe can leave a hidden file of 1 KiB.
 A read-only mount, which is `ACCESS_DENIED`, was at first not counted (`recheck-77-leader-with-read-only-warehouse-stays`, found by a model that checked the fix;
 `JobLogTest.standbyReplacesALeaderWhoseWarehouseIsReadOnly`). The jobs before the takeover still fail.
-Not covered: a separate `data_directory`, a write that hangs, and a failure that begins after the intent.
+Not covered: a separate `data_directory`, a write that hangs, and a write failure that begins after the intent.
 
 **Tests.** `JobLogTest.standbyReplacesALeaderWhoseLogWritesFail`, `failedSnapshotDoesNotBlockTheLog`, `standbyReplacesALeaderThatAloneCannotWriteTheWarehouse`,
-`warehouseThatNoCoordinatorCanWriteCausesNoTakeover`.
+`standbyReplacesALeaderThatAloneCannotWriteAnEmptyWarehouse`, `warehouseThatNoCoordinatorCanWriteCausesNoTakeover`, `WriteProbeTest`.

@@ -8,9 +8,13 @@ Script: `core-4-new-table-is-published-into-mount-point`, found by a model that 
 | An unmount of over 20 s ended a commit or a standalone run (C20) | It was not told from a deletion | `DirectoryIdentity` compares inodes: a mount point is another directory, and a deleted one is missing. An unmount is an outage like any other |
 | A new table with a `data_directory` was published below the empty mount point | Only the data directory had a probe | The job's metadata directory gets one too |
 | A standby without the mount created an empty table there | It wrote its own probe, and workers saw the earlier leader's | Its probe has one byte, which a worker removes. An empty new table needs that confirmation |
+| A leader that had never seen the mount ended the job after 20 s (C20), as the lead model's review found | It has no inode to compare | It waits if the nearest existing path is a dangling link, or an empty directory with nothing mounted on it |
 
-**Cost.** A job whose table directory was replaced by an empty one, or by one on another device, waits for the progress timeout. A leader that has never seen the table still
-fails the job after 20 s, as `history-7-standby-without-mount-reports-false-success` requires. A standalone run waits 10 minutes, as for any outage of its log.
+**Cost.** A job whose table directory was replaced by an empty one, or by one on another device, waits for the progress timeout. So does one whose warehouse is emptied during a failover.
+A standalone run waits 10 minutes, as for any outage of its log.
 
-**Tests.** `StoreTasksTest.jobWaitsForAMountThatItsLeaderHasLost`, `MountedStoreTest.unmountStaysTransientAfterTheTimeout`,
+**Still open.** A new leader ends the job after 20 s if the mount point has entries, because a dropped table looks the same. It also does so if an empty file system is mounted there,
+which is how `history-7-standby-without-mount-reports-false-success` imitates a missing mount. That script requires an end within 40 s, so it does not exercise the wait.
+
+**Tests.** `StoreTasksTest.jobWaitsForAMount*`, `MountedStoreTest.unmountStaysTransientAfterTheTimeout`,
 `DirectoryCommitTest` (`newTableWithADataDirectory*`, `newLeaderCreatesAnEmptyTable*`).

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the state directory holds, and what a coordinator makes of damage to it. */
 @Timeout(120)
@@ -209,9 +208,6 @@ class JobLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An empty warehouse could be a mount point, and is not probed",
-      withExceptions = AssertionError.class)
   void standbyReplacesALeaderThatAloneCannotWriteAnEmptyWarehouse() {
     assertJobSucceedsAfterWarehouseWritesFail();
   }

@@ -3,6 +3,7 @@ package io.lineal.storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
@@ -57,6 +58,27 @@ public final class DirectoryIdentity {
           && entries.findAny().isPresent();
     } catch (IOException | UncheckedIOException _) {
       return false;
+    }
+  }
+
+  /**
+   * Returns whether a directory that this process has never seen may be on a missing mount: the
+   * nearest existing path is a link without a target, or an empty directory that has no file system
+   * mounted on it.
+   */
+  public static boolean mayBeUnmounted(String directoryUri) {
+    Path path = directoryUri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(directoryUri) : null;
+    while (path != null && !Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      path = path.getParent();
+    }
+    if (path == null) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries.findAny().isEmpty()
+          && Objects.equals(findDevice(path), findDevice(path.resolve("..")));
+    } catch (IOException | UncheckedIOException _) {
+      return Files.notExists(path);
     }
   }
 

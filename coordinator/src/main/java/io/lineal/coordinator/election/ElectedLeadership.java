@@ -147,8 +147,9 @@ public final class ElectedLeadership implements Leadership {
           leaderId.equals(context.coordinatorId())
               ? "the previous term of this coordinator failed"
               : policy.findTakeoverReason(leaderId, epoch, controlServer.getConnectionCount());
-      if (reason == null && writeProbe.isBetterThanLeader() && findLeadersUnwritableUri() != null) {
-        reason = "only leader " + leaderId + " cannot write " + findLeadersUnwritableUri();
+      WriteProbe.UnwritableDirectory unwritable = findLeadersUnwritableDirectory();
+      if (reason == null && writeProbe.isBetterThanLeader() && unwritable != null) {
+        reason = "only leader " + leaderId + " cannot write " + unwritable.uri();
       }
       Leader newLeader = reason == null ? null : takeOverEpoch(standby, epoch);
       if (newLeader != null) {
@@ -203,15 +204,18 @@ public final class ElectedLeadership implements Leadership {
   private void probeTables() {
     Leader current = leader;
     if (current != null) {
-      writeProbe.probeAsLeader(current.listFailingTableUris());
+      writeProbe.probeAsLeader(current.findRecentWriteFailure());
     } else {
-      writeProbe.probeAsStandby(findLeadersUnwritableUri());
+      writeProbe.probeAsStandby(findLeadersUnwritableDirectory());
     }
   }
 
-  private @Nullable String findLeadersUnwritableUri() {
+  private WriteProbe.@Nullable UnwritableDirectory findLeadersUnwritableDirectory() {
     PeerDirectory.Peer peer = peers.findPeer(leaderId);
-    return peer == null ? null : peer.presence().unwritableUri();
+    return peer == null || peer.presence().unwritableUri() == null
+        ? null
+        : new WriteProbe.UnwritableDirectory(
+            peer.presence().unwritableUri(), peer.presence().mayBeEmpty());
   }
 
   private void expireHistory() {
@@ -227,6 +231,7 @@ public final class ElectedLeadership implements Leadership {
     if (http != null && address.getAddress().isAnyLocalAddress()) {
       address = InetSocketAddress.createUnresolved(http.advertisedHost(), address.getPort());
     }
+    WriteProbe.UnwritableDirectory unwritable = writeProbe.findUnwritableDirectory();
     return new Presence(
         context.coordinatorId(),
         url,
@@ -234,6 +239,7 @@ public final class ElectedLeadership implements Leadership {
         ProcessHandle.current().pid(),
         sequence,
         controlServer.getConnectionCount(),
-        writeProbe.findUnwritableUri());
+        unwritable == null ? null : unwritable.uri(),
+        unwritable != null && unwritable.mayBeEmpty());
   }
 }

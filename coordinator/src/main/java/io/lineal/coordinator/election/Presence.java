@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence increases with each heartbeat
  * @param workerCount the workers that are connected to it; they connect to standbys too
  * @param unwritableUri a table's directory in which this leader's writes fail
+ * @param mayBeEmpty whether that directory is to get its first table
  */
 public record Presence(
     String coordinatorId,
@@ -18,4 +20,5 @@ public record Presence(
     long pid,
     long sequence,
     int workerCount,
-    @Nullable String unwritableUri) {}
+    @Nullable String unwritableUri,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayBeEmpty) {}

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.leader.Leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * probes.
  */
 final class WriteProbe {
+  record UnwritableDirectory(String uri, boolean mayBeEmpty) {}
+
   private enum Result {
     WRITTEN,
     FAILED,
@@ -28,7 +31,7 @@ final class WriteProbe {
 
   private final Store store;
   private final String fileName;
-  private volatile @Nullable String unwritableUri;
+  private volatile @Nullable UnwritableDirectory unwritableDirectory;
   private volatile int successCount;
 
   WriteProbe(Store store, String coordinatorId) {
@@ -36,26 +39,26 @@ final class WriteProbe {
     this.fileName = ".lineal-write-probe-" + coordinatorId;
   }
 
-  /** {@code tableUris} are the locations of the tables of a job whose commit has lately failed. */
-  void probeAsLeader(List<String> tableUris) {
+  void probeAsLeader(Leader.@Nullable WriteFailure failure) {
     successCount = 0;
-    unwritableUri =
-        tableUris.stream()
-            .map(WriteProbe::selectDirectory)
-            .filter(uri -> writeProbe(uri) == Result.FAILED)
-            .findFirst()
-            .orElse(null);
+    unwritableDirectory =
+        failure == null
+            ? null
+            : failure.tableUris().stream()
+                .map(uri -> new UnwritableDirectory(selectDirectory(uri), failure.isFirstWrite()))
+                .filter(directory -> writeProbe(directory) == Result.FAILED)
+                .findFirst()
+                .orElse(null);
   }
 
-  void probeAsStandby(@Nullable String leadersUnwritableUri) {
-    unwritableUri = null;
-    boolean isWritten =
-        leadersUnwritableUri != null && writeProbe(leadersUnwritableUri) == Result.WRITTEN;
+  void probeAsStandby(@Nullable UnwritableDirectory leadersDirectory) {
+    unwritableDirectory = null;
+    boolean isWritten = leadersDirectory != null && writeProbe(leadersDirectory) == Result.WRITTEN;
     successCount = isWritten ? successCount + 1 : 0;
   }
 
-  @Nullable String findUnwritableUri() {
-    return unwritableUri;
+  @Nullable UnwritableDirectory findUnwritableDirectory() {
+    return unwritableDirectory;
   }
 
   boolean isBetterThanLeader() {
@@ -69,13 +72,14 @@ final class WriteProbe {
         : tableUri;
   }
 
-  private Result writeProbe(String directoryUri) {
-    String uri = Uris.resolveUri(directoryUri, fileName);
+  private Result writeProbe(UnwritableDirectory directory) {
+    String uri = Uris.resolveUri(directory.uri(), fileName);
     try {
       // A missing or empty directory may be a mount point, below which nothing must be written.
-      if (directoryUri.startsWith(Uris.FILE_PREFIX)
-          && store.listDirectory(directoryUri).directoryUris().isEmpty()) {
-        return Result.SKIPPED;
+      if (!directory.mayBeEmpty()
+          && directory.uri().startsWith(Uris.FILE_PREFIX)
+          && store.listDirectory(directory.uri()).directoryUris().isEmpty()) {
+        return Result.FAILED;
       }
       store.putObject(uri, List.of(ByteBuffer.allocate(PROBE_BYTES)));
       store.deleteObjects(List.of(uri));

@@ -8,8 +8,6 @@ import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.StageOutput;
-import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
@@ -19,7 +17,6 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -48,7 +46,13 @@ public final class Leader implements AutoCloseable {
     void runLoop() throws InterruptedException;
   }
 
-  private record WriteFailure(List<String> tableUris, long timeNanos) {}
+  /**
+   * The tables of a job that a store has kept from its commit.
+   *
+   * @param isFirstWrite whether all are new and nothing was written, so that their warehouse may be
+   *     empty without being unmounted
+   */
+  public record WriteFailure(List<String> tableUris, boolean isFirstWrite, long timeNanos) {}
 
   /** Longer than a store retries one request. */
   private static final Duration WRITE_FAILURE_RETENTION = Duration.ofMinutes(2);
@@ -87,7 +91,7 @@ public final class Leader implements AutoCloseable {
       createExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
   private final PassLimiter passLimiter = new PassLimiter();
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
-  private volatile WriteFailure lastWriteFailure = new WriteFailure(List.of(), System.nanoTime());
+  private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
 
   Leader(LeaderContext context, FencedLog log, Scheduler scheduler) {
     this.epoch = log.getEpoch();
@@ -153,12 +157,12 @@ public final class Leader implements AutoCloseable {
     return logWriter.isFailing();
   }
 
-  /** Returns the tables of the last job that a store has lately kept from its commit. */
-  public List<String> listFailingTableUris() {
-    WriteFailure failure = lastWriteFailure;
-    return System.nanoTime() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
-        ? failure.tableUris()
-        : List.of();
+  public @Nullable WriteFailure findRecentWriteFailure() {
+    WriteFailure failure = lastWriteFailure.get();
+    return failure != null
+            && System.nanoTime() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
+        ? failure
+        : null;
   }
 
   /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
@@ -333,17 +337,20 @@ public final class Leader implements AutoCloseable {
           executeCommitTask(
               "probe",
               Uris.FILE_PREFIX,
-              () -> recordWriteFailure(write.job(), storeTasks.writeMountProbes(write)));
+              () -> recordWriteResult(write.job(), true, storeTasks.writeMountProbes(write)));
       case Command.PrepareCommit prepare ->
           executeCommitTask(
               "commit",
               prepare.target().getAddress(),
-              () -> recordWriteFailure(prepare.job(), storeTasks.prepareCommit(prepare)));
+              () -> recordWriteResult(prepare.job(), false, storeTasks.prepareCommit(prepare)));
       case Command.FindCommit find ->
           executeCommitTask(
               "commit", find.target().getAddress(), () -> storeTasks.findCommit(find));
       case Command.PublishCommit publish ->
-          executeCommitTask("publish", publish.intent().key(), () -> commitResolver.apply(publish));
+          executeCommitTask(
+              "publish",
+              publish.intent().key(),
+              () -> recordWriteResult(publish.job(), false, commitResolver.apply(publish)));
       case Command.CleanJob clean -> startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->
@@ -352,17 +359,24 @@ public final class Leader implements AutoCloseable {
   }
 
   /** Returns {@code event}. */
-  private Event recordWriteFailure(JobSubmission job, Event event) {
-    if (event instanceof Event.PrepareFailed failure
-        && (failure.code() == ErrorCode.STORE_UNAVAILABLE
-            || failure.code() == ErrorCode.ACCESS_DENIED)) {
-      List<String> tableUris = new ArrayList<>();
-      for (StagePlan stage : job.plan().stages()) {
-        if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
-          tableUris.add(target.location());
-        }
-      }
-      lastWriteFailure = new WriteFailure(tableUris, System.nanoTime());
+  private Event recordWriteResult(JobSubmission job, boolean isFirstStep, Event event) {
+    boolean hasFailed =
+        (event instanceof Event.CommitOutcomeUnknown && storeTasks.isUnmounted(job))
+            || (event instanceof Event.PrepareFailed failure
+                && (failure.code() == ErrorCode.STORE_UNAVAILABLE
+                    || failure.code() == ErrorCode.ACCESS_DENIED));
+    List<TableTarget> targets = StoreTasks.listTargets(job);
+    List<String> tableUris = targets.stream().map(TableTarget::location).toList();
+    if (hasFailed) {
+      boolean isFirstWrite =
+          isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
+      lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
+    } else if (event instanceof Event.MountProbesWritten) {
+      lastWriteFailure.updateAndGet(
+          last ->
+              last != null && last.isFirstWrite() && last.tableUris().equals(tableUris)
+                  ? null
+                  : last);
     }
     return event;
   }

@@ -18,11 +18,7 @@ final class ObservedJobs {
   /** Called when the job's tables were seen. Only the first call for a job has an effect. */
   void addJob(String jobId, List<TableTarget> targets, boolean isResumed) {
     List<DirectoryIdentity> directories =
-        targets.stream()
-            .flatMap(target -> Stream.of(target.location(), target.dataLocation()))
-            .distinct()
-            .map(DirectoryIdentity::new)
-            .toList();
+        streamDirectoryUris(targets).map(DirectoryIdentity::new).toList();
     synchronized (this) {
       observationsByJob.putIfAbsent(jobId, new Observation(isResumed, directories));
       if (observationsByJob.size() > MAX_JOB_COUNT) {
@@ -41,6 +37,18 @@ final class ObservedJobs {
     List<DirectoryIdentity> directories = getObservation(jobId).directories();
     return directories.stream().anyMatch(DirectoryIdentity::isUnmounted)
         && directories.stream().noneMatch(DirectoryIdentity::isReplaced);
+  }
+
+  /** Returns whether this leader has never seen the job's tables, and may lack their mount. */
+  boolean mayLackMount(String jobId, List<TableTarget> targets) {
+    return getObservation(jobId).directories().isEmpty()
+        && streamDirectoryUris(targets).anyMatch(DirectoryIdentity::mayBeUnmounted);
+  }
+
+  private static Stream<String> streamDirectoryUris(List<TableTarget> targets) {
+    return targets.stream()
+        .flatMap(target -> Stream.of(target.location(), target.dataLocation()))
+        .distinct();
   }
 
   private synchronized Observation getObservation(String jobId) {

@@ -33,17 +33,20 @@ final class StoreTasks {
   private final JobCleaner cleaner;
   private final CoordinatorMetrics metrics;
   private final CommitTimeouts timeouts;
+  private final boolean isAbandonedRun;
   private final ObservedJobs observedJobs = new ObservedJobs();
 
   StoreTasks(LeaderContext context) {
-    this(context.store(), context.metrics(), new CommitTimeouts());
+    this(context.store(), context.metrics(), new CommitTimeouts(), context.isAbandonedRun());
   }
 
-  StoreTasks(Store store, CoordinatorMetrics metrics, CommitTimeouts timeouts) {
+  StoreTasks(
+      Store store, CoordinatorMetrics metrics, CommitTimeouts timeouts, boolean isAbandonedRun) {
     this.committer = new TableCommitter(store);
     this.cleaner = new JobCleaner(store);
     this.metrics = metrics;
     this.timeouts = timeouts;
+    this.isAbandonedRun = isAbandonedRun;
   }
 
   /** Called before the job is logged. */
@@ -61,7 +64,8 @@ final class StoreTasks {
       timeouts.removeJob(jobId);
       return new Event.MountProbesWritten(jobId, command.requestId());
     } catch (LinealException e) {
-      return describeFailure(jobId, command.requestId(), e, e instanceof CommitBlockedException);
+      return describeFailure(
+          command.job(), command.requestId(), e, e instanceof CommitBlockedException);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "mount probe", e);
       return new Event.PrepareFailed(jobId, command.requestId(), ErrorCode.INTERNAL, e.toString());
@@ -88,7 +92,7 @@ final class StoreTasks {
       boolean isBlocked =
           e instanceof CommitBlockedException
               || (e.getCode() == ErrorCode.ACCESS_DENIED && command.target().catalogUrl() != null);
-      return describeFailure(jobId, command.requestId(), e, isBlocked);
+      return describeFailure(command.job(), command.requestId(), e, isBlocked);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "commit preparation", e);
       return new Event.PrepareFailed(jobId, command.requestId(), ErrorCode.INTERNAL, e.toString());
@@ -116,11 +120,11 @@ final class StoreTasks {
 
   /** A blocked step counts as an outage, which the scheduler retries, until its timeout. */
   private Event describeFailure(
-      String jobId, long requestId, LinealException failure, boolean isBlocked) {
+      JobSubmission job, long requestId, LinealException failure, boolean isBlocked) {
+    String jobId = job.jobId();
     boolean isRetried =
         isBlocked
-            && (isMountMissing(jobId, failure)
-                || !timeouts.recordFailure(jobId, failure.getCode()));
+            && (isMountMissing(job, failure) || !timeouts.recordFailure(jobId, failure.getCode()));
     return new Event.PrepareFailed(
         jobId,
         requestId,
@@ -129,8 +133,14 @@ final class StoreTasks {
   }
 
   /** A mount can return, unlike a dropped table, so the job waits for it as for any store. */
-  private boolean isMountMissing(String jobId, LinealException failure) {
-    return failure.getCode() == ErrorCode.TABLE_NOT_FOUND && observedJobs.isUnmounted(jobId);
+  private boolean isMountMissing(JobSubmission job, LinealException failure) {
+    return failure.getCode() == ErrorCode.TABLE_NOT_FOUND && isUnmounted(job);
+  }
+
+  /** The job of an abandoned run does not wait, because that would delay each later run. */
+  boolean isUnmounted(JobSubmission job) {
+    return observedJobs.isUnmounted(job.jobId())
+        || (!isAbandonedRun && observedJobs.mayLackMount(job.jobId(), listTargets(job)));
   }
 
   Event publishCommit(Command.PublishCommit command) {
@@ -154,8 +164,8 @@ final class StoreTasks {
       // A renewed token decides a commit that may have applied, so that waits as for an outage.
       boolean isOutage =
           (e.getCode() == ErrorCode.ACCESS_DENIED && e.getEvidence() == Evidence.NONE)
-              || isMountMissing(jobId, e)
-              || (command.intent().commit().createsTable() && observedJobs.isUnmounted(jobId));
+              || isMountMissing(command.job(), e)
+              || (command.intent().commit().createsTable() && isUnmounted(command.job()));
       return !isOutage && timeouts.recordFailure(jobId, e.getCode())
           ? endBlockedCommit(command, e)
           : describeUnknownOutcome(command, e);
@@ -233,7 +243,7 @@ final class StoreTasks {
                 () -> directoryUris.stream().mapToInt(cleaner::deleteDirectory).sum())));
   }
 
-  private static List<TableTarget> listTargets(JobSubmission job) {
+  static List<TableTarget> listTargets(JobSubmission job) {
     return job.plan().stages().stream()
         .flatMap(
             stage ->

@@ -108,7 +108,8 @@ class TakeoverPolicyTest {
             1,
             sequence,
             workerCount,
-            null));
+            null,
+            false));
   }
 
   private String pollForReason(int workerCount) {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
@@ -17,6 +21,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
+import io.lineal.storage.file.Directories;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.TableCommitter;
 import io.lineal.table.WarehouseCatalog;
@@ -31,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader loses the warehouse's mount after a commit's preparation. */
 class StoreTasksTest {
@@ -97,6 +103,58 @@ class StoreTasksTest {
         .isEqualTo(new Event.CommitResolved("job", 2, true));
   }
 
+  @Test
+  void jobWaitsForAMountThatItsNewLeaderHasNeverSeen() throws IOException {
+    Files.createDirectory(warehouse);
+
+    assertNewLeaderWaitsForMount();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A mount point with entries looks like a warehouse whose table was dropped",
+      withExceptions = AssertionError.class)
+  void newLeaderWaitsForAMountWhoseMountPointHasEntries() throws IOException {
+    Files.createDirectories(warehouse.resolve("other"));
+
+    assertNewLeaderWaitsForMount();
+  }
+
+  private void assertNewLeaderWaitsForMount() throws IOException {
+    StagePlan stage =
+        new StagePlan(
+            1,
+            "",
+            new PlanNode.Values(List.of(), List.of()),
+            1,
+            List.of(),
+            new StageOutput.TableWrite(preparation.target()),
+            0,
+            Determinism.DETERMINISTIC,
+            Determinism.DETERMINISTIC,
+            List.of(),
+            List.of(),
+            0);
+    JobSubmission job =
+        new JobSubmission(
+            "job",
+            null,
+            new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()),
+            "",
+            0,
+            "");
+    Command.PublishCommit resumed = new Command.PublishCommit(job, 2, publication.intent());
+    StoreTasks newTasks = createTasks(Duration.ZERO);
+
+    assertThat(newTasks.writeMountProbes(new Command.WriteMountProbes(job, 1)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThat(newTasks.publishCommit(resumed)).isInstanceOf(Event.CommitOutcomeUnknown.class);
+
+    Directories.deleteRecursively(warehouse);
+    Files.move(warehouse.resolveSibling("disk"), warehouse);
+    assertThat(newTasks.publishCommit(resumed)).isEqualTo(new Event.CommitResolved("job", 2, true));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacedTableIsNoLostMount(boolean keepsWarehouse) throws IOException {
@@ -127,7 +185,8 @@ class StoreTasksTest {
   }
 
   private StoreTasks createTasks(Duration blockedTimeout) {
-    return new StoreTasks(store, new CoordinatorMetrics(), new CommitTimeouts(blockedTimeout));
+    return new StoreTasks(
+        store, new CoordinatorMetrics(), new CommitTimeouts(blockedTimeout), false);
   }
 
   private TableTarget planAppend() {

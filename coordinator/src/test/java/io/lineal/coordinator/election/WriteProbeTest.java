@@ -1,0 +1,40 @@
+package io.lineal.coordinator.election;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.coordinator.leader.Leader;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteProbeTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAStandbyWithTheMountReplacesALeaderWithoutIt(
+      boolean standbyHasMount, @TempDir Path warehouse) throws IOException {
+    Files.setLastModifiedTime(warehouse, FileTime.fromMillis(0));
+    try (Stores store = Stores.create()) {
+      WriteProbe leader = new WriteProbe(store, "leader");
+      WriteProbe standby = new WriteProbe(store, "standby");
+
+      leader.probeAsLeader(
+          new Leader.WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), false, 0));
+      if (standbyHasMount) {
+        Files.createDirectory(warehouse.resolve("t"));
+      }
+      for (int index = 0; index < 10; index++) {
+        standby.probeAsStandby(leader.findUnwritableDirectory());
+      }
+
+      assertThat(standby.isBetterThanLeader()).isEqualTo(standbyHasMount);
+      assertThat(Files.getLastModifiedTime(warehouse).toMillis() > 0).isEqualTo(standbyHasMount);
+    }
+  }
+}
