@@ -1,4 +1,4 @@
-# An archive script is refused as a cycle (open)
+# An archive script is refused as a cycle
 
 Script: `recheck-22-archive-script-refused-as-cycle`. Found by a model that tested [the order of commits](bug-delete-published-before-archive.md).
 
@@ -8,5 +8,5 @@ Script: `recheck-22-archive-script-refused-as-cycle`. Found by a model that test
 - **Failed attempt.** In a cycle, commit `3aeb3a5c` dropped the reads of all `DELETE` statements, then those of `UPDATE`, and ordered the rest by first write. Another model showed that
   this loses data when the second commit fails: values that an `UPDATE` erased were in neither table (`recheck-51-update-published-before-its-archive`), and a queue was emptied
   before the `DELETE` that it drives (`recheck-52-queue-emptied-before-its-delete`). A refusal is the lesser bug, so the commit was undone.
-- **Not tried.** Dropping only the one dependency that closes the cycle, where a `DELETE` reads the table that received its rows.
-- **Tests.** `SerializableWriteTest.publishesNoRemovalBeforeTheTableThatNeedsItsRows` has both losses. The script and `tableIsPublishedBeforeItsWatermark` are expected failures. [An attempt at the latter](bug-watermark-published-first.md) lost data too.
+- **Fix.** [The order follows the data flow](bug-watermark-published-first.md#the-rule-that-replaced-these). A count or maximum holds no rows. A `DELETE` does not need the archive that received its whole rows, because a rerun archives them again. A queue of keys has the same shape but not the same columns, and stays refused.
+- **Tests.** `CommitOrderTest.acceptsOrdinaryScripts`. `SerializableWriteTest.publishesNoRemovalBeforeTheTableThatNeedsItsRows` has both losses of the failed attempt.

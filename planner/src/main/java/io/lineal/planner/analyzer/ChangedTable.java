@@ -18,8 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param newRows the rows that the script has added; null before its first write of the table
  */
 record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation newRows) {
+  /**
+   * The table after a statement.
+   *
+   * @param changedRows the added rows, whose plan also selects the removed ones from {@code
+   *     targetRows}
+   */
+  record Result(ChangedTable table, Relation targetRows, Relation changedRows) {}
 
-  ChangedTable applyStatement(
+  Result applyStatement(
       Statement.ChangeRows statement,
       TableTarget target,
       @Nullable Relation source,
@@ -32,9 +39,10 @@ record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation ne
     if (addressed != null) {
       parts.add(addressed.createRead(context.registry()));
     }
+    Relation targetRows = RewrittenTable.combineRows(parts, context);
     ChangeAnalyzer.Changes changes =
         new ChangeAnalyzer(
-                statement, target, RewrittenTable.combineRows(parts, context), source, context)
+                statement, target, targetRows, source, context)
             .analyzeChanges();
     List<Relation> added = new ArrayList<>(List.of(changes.addedRows()));
     if (addressed != null) {
@@ -44,9 +52,9 @@ record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation ne
                   .removedRows()
                   .removeFrom(addressed.createRead(context.registry()), false, context)));
     }
-    return new ChangedTable(
+    return new Result(new ChangedTable(
         stored == null ? null : stored.addRemoval(changes.removedRows(), changes.filePredicate()),
-        new SharedRelation(target.name(), RewrittenTable.combineRows(added, context)));
+        new SharedRelation(target.name(), RewrittenTable.combineRows(added, context))), targetRows, changes.addedRows());
   }
 
   Relation readRows(QueryContext context) {

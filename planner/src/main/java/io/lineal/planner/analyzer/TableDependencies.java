@@ -1,70 +1,118 @@
 package io.lineal.planner.analyzer;
 
-import com.google.common.collect.Sets;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
+import io.lineal.planner.analyzer.DataFlow.Content;
+import io.lineal.planner.analyzer.DataFlow.Read;
+import io.lineal.planner.analyzer.DataFlow.Reads;
+import io.lineal.planner.analyzer.DataFlow.Use;
+import io.lineal.planner.analyzer.TableChange.Removal;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives conflicts and the order of commits from the tables that each statement names. The plan
- * cannot tell: it has no scan of a table that the script has created, overwritten or pruned away.
+ * Records what each statement reads, for conflicts and the order of commits. The job's plan cannot
+ * tell: it has no scan of a table that the script has created, overwritten or pruned away.
  */
 final class TableDependencies {
-  /** What a statement does to the rows that its table has before it. */
-  enum Removal {
-    NONE,
-    SOME,
-    ALL
-  }
-
-  /** How many rows a statement can add to its table. */
-  enum Addition {
-    NONE,
-    ONE_ROW,
-    ANY
-  }
-
-  /** {@code writtenKey} is null for a query. */
+  /** {@code change} is null for a query. */
   private record Access(
-      int commitGroup,
-      Set<String> readKeys,
-      @Nullable String writtenKey,
-      Removal removal,
-      Addition addition) {}
+      int commitGroup, Set<String> readKeys, @Nullable TableChange change, Set<Read> reads) {}
+
+  /**
+   * The reads behind a table's content after the statement {@code writeIndex}.
+   *
+   * @param replacingGroup the last commit group that has kept none of the stored rows, or -1
+   */
+  private record Version(
+      String key,
+      int writeIndex,
+      int replacingGroup,
+      Set<Read> rowReads,
+      Map<String, Set<Read>> readsByColumnName) {
+    Content describeContent(Relation relation, Set<Read> rows) {
+      return new Content(
+          relation.getColumns(),
+          new Reads(rows, Lists.map(relation.getNames(), this::getColumnReads)));
+    }
+
+    Set<Read> getColumnReads(String name) {
+      return readsByColumnName.getOrDefault(name.toLowerCase(Locale.ROOT), Set.of());
+    }
+  }
+
+  private record VisibleVersion(Version version, Relation relation) {}
 
   private final Catalog catalog;
   private final List<Access> accesses = new ArrayList<>();
+  private final Map<String, Version> versionsByKey = new HashMap<>();
+  private final IdentityHashMap<LogicalNode, VisibleVersion> versionsByPlan =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<LogicalNode, Content> targetsByPlan = new IdentityHashMap<>();
 
   TableDependencies(Catalog catalog) {
     this.catalog = catalog;
   }
 
   void addQuery(int commitGroup, Set<String> readKeys) {
-    accesses.add(new Access(commitGroup, readKeys, null, Removal.NONE, Addition.NONE));
+    accesses.add(new Access(commitGroup, readKeys, null, Set.of()));
   }
 
+  /** Declares the rows to which the next statement, a DELETE, UPDATE or MERGE, applies. */
+  void addTarget(String key, Relation rows) {
+    targetsByPlan.put(rows.plan(), getVersion(key).describeContent(rows, Set.of()));
+  }
+
+  /** Adds a statement that writes or changes {@code rows}, after which queries see {@code content}. */
   void addWrite(
       int commitGroup,
       Set<String> readKeys,
-      String writtenKey,
-      Removal removal,
-      Addition addition) {
-    accesses.add(new Access(commitGroup, readKeys, writtenKey, removal, addition));
+      TableChange change,
+      Relation rows,
+      @Nullable Relation content) {
+    String key = change.getKey();
+    Set<String> aliases = findKeys(key);
+    boolean replaces = change.removal() == Removal.ALL;
+    Reads reads = new DataFlow(plan -> findContent(plan, commitGroup)).findReads(rows);
+    // What a rerun of the statement skips because of its own table is still in that table.
+    boolean keepsRows = !replaces || reads.rows().stream().anyMatch(read -> aliases.contains(read.key()) && read.use() == Use.ROWS);
+    Set<String> ignoredKeys = keepsRows ? aliases : Set.of();
+    Version previous =
+        replaces ? new Version(key, -1, keepsRows ? -1 : commitGroup, Set.of(), Map.of()) : getVersion(key);
+    Set<Read> allReads = new HashSet<>(reads.rows());
+    Map<String, Set<Read>> readsByColumnName = new HashMap<>();
+    for (int i = 0; i < change.columnNames().size(); i++) {
+      String name = change.columnNames().get(i);
+      allReads.addAll(reads.columns().get(i));
+      readsByColumnName.put(
+          name, mergeReads(previous.getColumnReads(name), reads.columns().get(i), ignoredKeys));
+    }
+    // The more rows a statement selects for removal, the fewer remain.
+    Set<Read> rowReads =
+        change.isRowLevel() && change.removal() != Removal.NONE
+            ? DataFlow.mapUses(reads.rows(), _ -> Use.CONDITION)
+            : reads.rows();
+    Version version =
+        new Version(
+            key,
+            accesses.size(),
+            previous.replacingGroup(),
+            mergeReads(previous.rowReads(), rowReads, ignoredKeys),
+            readsByColumnName);
+    versionsByKey.put(key, version);
+    if (content != null) {
+      versionsByPlan.put(content.plan(), new VisibleVersion(version, content));
+    }
+    accesses.add(new Access(commitGroup, readKeys, change, allReads));
   }
 
   /** Returns whether the script depends on what the table holds before its commit in the group. */
@@ -74,8 +122,10 @@ final class TableDependencies {
       if (!Collections.disjoint(access.readKeys(), keys)) {
         return true;
       }
-      if (key.equals(access.writtenKey())
-          && access.removal() == Removal.ALL
+      TableChange change = access.change();
+      if (change != null
+          && key.equals(change.getKey())
+          && change.removal() == Removal.ALL
           && access.commitGroup() >= commitGroup) {
         // Later statements see only rows of this commit or a later one.
         return false;
@@ -84,127 +134,50 @@ final class TableDependencies {
     return false;
   }
 
-  /**
-   * Returns the group's tables in the order of their last statements, except that a table that
-   * receives rows precedes the one from which the script removes them, and a loaded table precedes
-   * its watermark.
-   */
   List<String> orderCommits(int commitGroup) {
-    List<Access> group = Lists.filter(accesses, access -> access.commitGroup() == commitGroup);
-    SequencedMap<String, Set<String>> laterKeysByTable = findMoves(group);
-    laterKeysByTable.forEach(
-        (key, laterKeys) -> {
-          for (String other : laterKeysByTable.keySet()) {
-            Set<String> movedKeys = Objects.requireNonNull(laterKeysByTable.get(other));
-            if (isWatermark(group, other, key, movedKeys.contains(key))) {
-              laterKeys.add(other);
-              movedKeys.remove(key);
-            }
-          }
-        });
-    SequencedSet<String> order = new LinkedHashSet<>();
-    laterKeysByTable.keySet().forEach(key -> addInOrder(key, laterKeysByTable, List.of(), order));
-    return List.copyOf(order);
+    List<CommitOrder.Write> writes = new ArrayList<>();
+    Map<String, Set<String>> aliasesByKey = new HashMap<>();
+    for (int i = 0; i < accesses.size(); i++) {
+      Access access = accesses.get(i);
+      TableChange change = access.change();
+      if (access.commitGroup() == commitGroup && change != null) {
+        Set<String> aliases = aliasesByKey.computeIfAbsent(change.getKey(), this::findKeys);
+        writes.add(new CommitOrder.Write(i, change, aliases, access.readKeys(), access.reads()));
+      }
+    }
+    return new CommitOrder(writes).sortTables();
   }
 
-  /** Tables move only forward: one that waited would fall behind a log that records its load. */
-  private static void addInOrder(
-      String key,
-      SequencedMap<String, Set<String>> laterKeysByTable,
-      List<String> waitingKeys,
-      SequencedSet<String> order) {
-    if (waitingKeys.contains(key)) {
-      throw createCycleError(waitingKeys.subList(waitingKeys.indexOf(key), waitingKeys.size()));
+  private @Nullable Content findContent(LogicalNode plan, int commitGroup) {
+    VisibleVersion visible = versionsByPlan.get(plan);
+    if (visible == null) {
+      return targetsByPlan.get(plan);
     }
-    if (order.contains(key)) {
-      return;
+    Version version = visible.version();
+    Set<Read> rows = new HashSet<>(version.rowReads());
+    if (version.replacingGroup() != commitGroup) {
+      rows.add(new Read(version.key(), version.writeIndex(), Use.ROWS));
     }
-    laterKeysByTable.forEach(
-        (other, laterKeys) -> {
-          if (laterKeys.contains(key)) {
-            addInOrder(other, laterKeysByTable, Lists.append(waitingKeys, key), order);
-          }
-        });
-    order.add(key);
+    return version.describeContent(visible.relation(), rows);
   }
 
-  /**
-   * Returns whether {@code markKey} gets only single rows, one of them after a statement has read
-   * it to load {@code loadedKey} from a third table. Published first, it would make a repeated job
-   * skip that load. If it {@code holdsRows} of that table, only such loads may remove any.
-   */
-  private boolean isWatermark(
-      List<Access> group, String markKey, String loadedKey, boolean holdsRows) {
-    Set<String> markKeys = findKeys(markKey);
-    Set<String> ownKeys = Sets.union(markKeys, findKeys(loadedKey));
-    boolean isLoaded = false;
-    boolean isAdvanced = false;
-    for (Access access : group) {
-      if (markKey.equals(access.writtenKey())) {
-        if (access.addition() != Addition.ONE_ROW) {
-          return false;
-        }
-        isAdvanced = isLoaded;
-      } else if (loadedKey.equals(access.writtenKey())) {
-        boolean isLoad =
-            access.addition() != Addition.NONE
-                && !Collections.disjoint(access.readKeys(), markKeys)
-                && !ownKeys.containsAll(access.readKeys());
-        if (holdsRows && access.removal() != Removal.NONE && (!isLoad || isAdvanced)) {
-          return false;
-        }
-        isLoaded |= isLoad;
-      }
-    }
-    return isAdvanced;
+  private Version getVersion(String key) {
+    return versionsByKey.getOrDefault(key, new Version(key, -1, -1, Set.of(), Map.of()));
   }
 
-  /** Returns, for each written table, the other tables whose removed rows it may hold. */
-  private SequencedMap<String, Set<String>> findMoves(List<Access> group) {
-    // The tables from whose stored rows the content of a table derives.
-    Map<String, Set<String>> sourcesByName = new HashMap<>();
-    for (Access access : group) {
-      String key = access.writtenKey();
-      if (key != null && !sourcesByName.containsKey(key)) {
-        findKeys(key).forEach(alias -> sourcesByName.put(alias, Set.of(key)));
-      }
+  /** Keeps the earliest read per table and use, which precedes every change that the others do. */
+  private static Set<Read> mergeReads(Set<Read> first, Set<Read> second, Set<String> ignoredKeys) {
+    Map<Map.Entry<String, Use>, Read> earliestReads = new HashMap<>();
+    for (Read read : Lists.concat(first, Lists.filter(second, item -> !ignoredKeys.contains(item.key())))) {
+      earliestReads.merge(
+          Map.entry(read.key(), read.use()),
+          read,
+          (kept, other) -> kept.writeIndex() <= other.writeIndex() ? kept : other);
     }
-    SequencedMap<String, Set<String>> movedKeysByTable = new LinkedHashMap<>();
-    for (Access access : group) {
-      String key = access.writtenKey();
-      if (key == null) {
-        continue;
-      }
-      Set<String> movedKeys = movedKeysByTable.computeIfAbsent(key, _ -> new HashSet<>());
-      movedKeysByTable.putLast(key, movedKeys);
-      if (access.removal() != Removal.NONE) {
-        Set<String> removedKeys = new HashSet<>(Lists.append(movedKeys, key));
-        movedKeysByTable.forEach(
-            (other, keys) ->
-                keys.addAll(
-                    Lists.filter(
-                        sourcesByName.getOrDefault(other, Set.of()),
-                        source -> removedKeys.contains(source) && !source.equals(other))));
-      }
-      Set<String> sources =
-          Lists.concat(access.readKeys(), access.removal() == Removal.ALL ? Set.of() : Set.of(key))
-              .stream()
-              .flatMap(name -> sourcesByName.getOrDefault(name, Set.of()).stream())
-              .collect(Collectors.toSet());
-      sourcesByName.put(key, sources);
-      movedKeys.retainAll(sources);
-    }
-    return movedKeysByTable;
+    return Set.copyOf(earliestReads.values());
   }
 
   private Set<String> findKeys(String key) {
     return new HashSet<>(Lists.append(catalog.findAliases(key), key));
-  }
-
-  private static LinealException createCycleError(List<String> keys) {
-    return new LinealException(
-        ErrorCode.SQL_UNSUPPORTED,
-        "The script moves rows in a cycle among the tables %s, so a failure between their commits could lose rows in any order; split it into several jobs"
-            .formatted(keys));
   }
 }

@@ -11,8 +11,6 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
-import io.lineal.planner.analyzer.TableDependencies.Addition;
-import io.lineal.planner.analyzer.TableDependencies.Removal;
 import io.lineal.planner.draw.UniqueRows;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
@@ -21,7 +19,6 @@ import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
-import io.lineal.planner.parser.RowChange;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
@@ -114,15 +111,11 @@ final class WriteAnalyzer {
         .setWrite(
             new SharedPlan.Write(
                 Namespace.getKey(name), content != null && target.mode().keepsRows(), null));
-    context.namespace().setTableContent(name, findVisibleContent(content, rows, target));
-    dependencies.addWrite(
+    setContent(
         commitGroup,
-        context.namespace().takeReadKeys(),
-        Namespace.getKey(name),
-        target.mode() == WriteMode.APPEND
-            ? Removal.NONE
-            : target.mode().keepsRows() ? Removal.SOME : Removal.ALL,
-        UniqueRows.hasAtMostOneRow(query.plan()) ? Addition.ONE_ROW : Addition.ANY);
+        TableChange.describeWrite(statement, target),
+        Relation.create(rows.source().getPlan(), rows.names(), rows.columns()),
+        findVisibleContent(content, rows, target));
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
@@ -170,28 +163,16 @@ final class WriteAnalyzer {
       context.namespace().checkExists(name, context.registry());
     }
     TableTarget target = planRewrite(name, earlier, stored != null);
-    ChangedTable changed =
+    ChangedTable.Result result =
         new ChangedTable(stored, earlier == null ? null : earlier.rows())
             .applyStatement(statement, target, source, statementContext);
-    context
-        .namespace()
-        .setTableContent(
-            name,
-            hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
-    boolean deletesAllRows =
-        statement.condition() == null && statement.clauses().stream().allMatch(RowChange::deletes);
-    long insertCount =
-        statement.clauses().stream()
-            .filter(clause -> clause.match() == RowChange.Match.SOURCE_ONLY)
-            .count();
-    dependencies.addWrite(
+    ChangedTable changed = result.table();
+    dependencies.addTarget(key, result.targetRows());
+    setContent(
         commitGroup,
-        context.namespace().takeReadKeys(),
-        key,
-        deletesAllRows
-            ? Removal.ALL
-            : insertCount == statement.clauses().size() ? Removal.NONE : Removal.SOME,
-        insertCount == 0 ? Addition.NONE : Addition.ANY);
+        TableChange.describeRowChange(statement, target),
+        result.changedRows(),
+        hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
     writes.remove(earlier);
     writes.add(
         new PendingWrite(
@@ -201,6 +182,12 @@ final class WriteAnalyzer {
             Objects.requireNonNull(changed.newRows()),
             changed.stored(),
             earlier != null && earlier.usesDefinition()));
+  }
+
+  private void setContent(
+      int commitGroup, TableChange change, Relation rows, @Nullable Relation content) {
+    context.namespace().setTableContent(change.name(), content);
+    dependencies.addWrite(commitGroup, context.namespace().takeReadKeys(), change, rows, content);
   }
 
   /**

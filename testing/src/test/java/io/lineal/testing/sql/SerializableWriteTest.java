@@ -35,7 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plans a script, lets another writer commit, and then commits the script's targets without rows.
@@ -240,9 +239,6 @@ class SerializableWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A later removal makes the watermark a possible destination of the table's rows",
-      withExceptions = LinealException.class)
   void tableIsPublishedBeforeItsWatermark() {
     table = "b";
 
@@ -254,9 +250,6 @@ class SerializableWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A watermark follows only the table whose statement reads it",
-      withExceptions = AssertionError.class)
   void tableLoadedThroughStagingIsPublishedBeforeItsWatermark() {
     table = "b";
 
@@ -268,9 +261,6 @@ class SerializableWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log's count(*) counts as rows that move from the table",
-      withExceptions = AssertionError.class)
   void tableIsPublishedBeforeALogThatCountsItsRows() {
     table = "b";
 
@@ -287,7 +277,7 @@ class SerializableWriteTest {
             () ->
                 planTargets(
                     "INSERT INTO a TABLE b; DELETE FROM b WHERE id = 1; INSERT INTO b TABLE a; DELETE FROM a WHERE id = 2"))
-        .hasMessageContaining("moves rows in a cycle");
+        .hasMessageContaining("rows in a cycle");
   }
 
   /** A refusal is safe too. */
@@ -304,7 +294,7 @@ class SerializableWriteTest {
     try {
       assertThat(planTargets(sql)).extracting(TableTarget::name).containsSubsequence("a", "b");
     } catch (LinealException e) {
-      assertThat(e).hasMessageContaining("moves rows in a cycle");
+      assertThat(e).hasMessageContaining("rows in a cycle");
     }
   }
 

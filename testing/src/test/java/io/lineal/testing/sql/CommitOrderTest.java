@@ -1,0 +1,275 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Sets;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.TableTarget;
+import io.lineal.table.WarehouseCatalog;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the planned order of commits, also against a model in which a table is a set of ids. */
+class CommitOrderTest {
+  private static final int SCRIPT_COUNT = Integer.getInteger("lineal.script_count", 400);
+  private static final List<String> DATA_TABLES = List.of("src", "a", "b", "archive");
+
+  private record State(Map<String, Set<Integer>> tables) {
+    Set<Integer> getRows(String table) {
+      return Objects.requireNonNull(tables.get(table));
+    }
+
+    int getMaximum(String table) {
+      return getRows(table).stream().reduce(0, Math::max);
+    }
+  }
+
+  private record Query(String sql, Function<State, Set<Integer>> rows) {}
+
+  private record Condition(String sql, BiPredicate<State, Integer> predicate) {}
+
+  private record Write(String table, String sql, Function<State, Set<Integer>> content) {}
+
+  @TempDir static Path directory;
+  private static LinealWarehouse warehouse;
+
+  @BeforeAll
+  static void startEngine() throws IOException {
+    warehouse = new LinealWarehouse(directory);
+    warehouse.runJob(
+        """
+        CREATE TABLE src (id INT); CREATE TABLE a (id INT); CREATE TABLE b (id INT);
+        CREATE TABLE archive (id INT); CREATE TABLE s (id INT); CREATE TABLE wm (v INT);
+        CREATE TABLE seen (v INT); CREATE TABLE log (v INT, n BIGINT)
+        """);
+  }
+
+  @AfterAll
+  static void stopEngine() throws IOException {
+    warehouse.close();
+  }
+
+  /** {@code $NEW} selects the rows above the watermark. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "==>",
+      textBlock =
+          """
+          INSERT INTO a $NEW; UPDATE wm SET v = (SELECT max(id) FROM a); DELETE FROM a WHERE id < 2 ==> a wm
+          INSERT INTO a $NEW; INSERT OVERWRITE wm SELECT max(id) FROM a; DELETE FROM a WHERE id < (SELECT max(v) - 30 FROM wm) ==> a wm
+          INSERT INTO a $NEW; MERGE INTO wm USING (SELECT max(id) m FROM a) n ON true WHEN MATCHED THEN UPDATE SET v = m WHEN NOT MATCHED THEN INSERT (v) VALUES (m); DELETE FROM a WHERE id < 2 ==> a wm
+          INSERT INTO a SELECT id FROM src JOIN wm ON id > v; INSERT OVERWRITE wm SELECT max(id) FROM a; DELETE FROM a WHERE id < 2 ==> a wm
+          CREATE TEMP VIEW n AS $NEW; INSERT INTO a TABLE n; INSERT INTO b TABLE n; INSERT INTO wm SELECT max(id) FROM n; UPDATE a SET id = 0 ==> b a wm
+          INSERT OVERWRITE s $NEW; INSERT INTO wm SELECT max(id) FROM s; INSERT INTO a TABLE s ==> s a wm
+          INSERT OVERWRITE s $NEW; COMMIT; INSERT INTO a TABLE s; INSERT INTO wm SELECT max(id) FROM a; DELETE FROM a WHERE id < 2 ==> s a wm
+          INSERT INTO s $NEW; MERGE INTO a USING s ON a.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *; INSERT INTO wm SELECT max(id) FROM s; DELETE FROM s ==> a wm s
+          INSERT OVERWRITE s SELECT * FROM src WHERE id > (SELECT max(id) FROM s); INSERT INTO a TABLE s ==> a s
+          INSERT INTO a SELECT id FROM src LEFT JOIN seen ON id = v WHERE v IS NULL; INSERT INTO seen TABLE src; DELETE FROM a WHERE id < 2 ==> a seen
+          INSERT INTO a SELECT * FROM src WHERE NOT EXISTS (SELECT 1 FROM log WHERE v = 7); INSERT INTO log SELECT 7, count(*) FROM a; DELETE FROM a WHERE id < 2 ==> a log
+          INSERT INTO a SELECT * FROM src WHERE id > (SELECT max(v) FROM log); INSERT INTO log SELECT max(id), count(DISTINCT id) FROM a; DELETE FROM a WHERE id < 2 ==> a log
+          INSERT INTO a TABLE src; INSERT INTO log SELECT 1, 1; DELETE FROM a WHERE id < 2 ==> a log
+          INSERT INTO log SELECT 0, count(*) FROM a; INSERT OVERWRITE a TABLE src; INSERT INTO log SELECT 1, count(*) FROM a ==> a log
+          INSERT INTO log SELECT 0, count(*) FROM a; DELETE FROM a; INSERT INTO log SELECT 1, count(*) FROM b; DELETE FROM b ==> log a b
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE a); INSERT OVERWRITE b TABLE a ==> a b
+          INSERT INTO archive SELECT * FROM a WHERE id < 5; DELETE FROM a WHERE id IN (SELECT id FROM archive); DELETE FROM archive WHERE id < 2 ==> archive a
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE b); INSERT INTO b SELECT * FROM a WHERE id < 5; DELETE FROM a WHERE id IN (TABLE b) ==> b a
+          UPDATE a SET id = (SELECT max(v) FROM log); UPDATE log SET n = (SELECT count(*) FROM a); UPDATE a SET id = id + 1 ==> log a
+          INSERT INTO log SELECT 0, 0; INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s; INSERT INTO log SELECT 1, 1 ==> s a b log
+          """)
+  void acceptsOrdinaryScripts(String sql, String expectedOrder) {
+    assertThat(planOrder(sql.replace("$NEW", "SELECT * FROM src WHERE id > (SELECT max(v) FROM wm)")))
+        .as(sql)
+        .containsExactly(expectedOrder.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "|",
+      textBlock =
+          """
+          INSERT INTO a TABLE b; INSERT OVERWRITE b SELECT * FROM a WHERE id < 2 | INSERT OVERWRITE a SELECT * FROM a WHERE id >= 2 | add COMMIT
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE seen); INSERT INTO seen TABLE a | DELETE FROM a WHERE id < 2 | start a separate job
+          INSERT INTO a SELECT * FROM src WHERE id > (SELECT max(v) FROM log); INSERT INTO log SELECT max(id), sum(id) FROM a | DELETE FROM a WHERE id < 2 | start a separate job
+          INSERT INTO seen SELECT * FROM a WHERE id < 2; DELETE FROM a WHERE id IN (TABLE seen) | DELETE FROM seen WHERE v < 9 | start a separate job
+          INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s | INSERT OVERWRITE s SELECT 1 | add COMMIT
+          """)
+  void refusalOfACycleNamesARemedyThatWorks(String first, String second, String remedy) {
+    assertThatThrownBy(() -> planOrder(first + ";\n" + second))
+        .hasMessageContaining(remedy + " before the statement at line 2,");
+
+    (remedy.equals("add COMMIT") ? List.of(first + "; COMMIT; " + second) : List.of(first, second))
+        .forEach(sql -> assertThat(planOrder(sql)).isNotEmpty());
+  }
+
+  @Test
+  void rerunAfterAnyPrefixOfTheCommitsLosesNoRow() {
+    int acceptedCount = 0;
+    List<String> losses = new ArrayList<>();
+    Random random = new Random(23);
+    for (int i = 0; i < SCRIPT_COUNT; i++) {
+      List<Write> script = generateScript(random);
+      String sql = script.stream().map(Write::sql).collect(Collectors.joining("; "));
+      List<State> states = List.of(generateState(random), generateState(random), generateState(random));
+      try {
+        List<String> order = planOrder(sql);
+        acceptedCount++;
+        if (states.stream().anyMatch(state -> losesRows(script, order, state))) {
+          losses.add(sql + " ==> " + order);
+        }
+      } catch (LinealException e) {
+        assertThat(e).as(sql).hasMessageContaining("rows in a cycle");
+      }
+    }
+    assertThat(losses).isEmpty();
+    assertThat(acceptedCount).isGreaterThan(SCRIPT_COUNT * 3 / 4);
+  }
+
+  private static boolean losesRows(List<Write> script, List<String> order, State stored) {
+    State once = runScript(script, stored);
+    // A row that a second successful run removes is not lost by the failure.
+    State twice = runScript(script, once);
+    State published = new State(new HashMap<>(stored.tables()));
+    for (String committed : order) {
+      published.tables().put(committed, once.getRows(committed));
+      State rerun = runScript(script, published);
+      for (String table : DATA_TABLES) {
+        if (!rerun.getRows(table).containsAll(Sets.intersection(once.getRows(table), twice.getRows(table)))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static State runScript(List<Write> script, State stored) {
+    State state = new State(new HashMap<>(stored.tables()));
+    script.forEach(write -> state.tables().put(write.table(), Set.copyOf(write.content().apply(state))));
+    return state;
+  }
+
+  private static State generateState(Random random) {
+    Map<String, Set<Integer>> tables = new HashMap<>();
+    for (String table : List.of("a", "b", "archive", "s", "wm", "seen", "log")) {
+      tables.put(table, random.ints(6, 1, 20).boxed().collect(Collectors.toSet()));
+    }
+    tables.put("src", random.ints(20, 10, 40).boxed().collect(Collectors.toSet()));
+    return new State(tables);
+  }
+
+  /** Returns an incremental load, with other statements at random indexes. */
+  private static List<Write> generateScript(Random random) {
+    String mark = chooseItem(random, List.of("wm", "log", "seen", "src"));
+    Query newRows =
+        switch (mark) {
+          case "src" -> selectAll("src");
+          case "seen" -> selectRows("src", new Condition("id NOT IN (TABLE seen)", (state, id) -> !state.getRows(mark).contains(id)));
+          default -> selectRows("src", new Condition("id > (SELECT coalesce(max(v), 0) FROM " + mark + ")", (state, id) -> id > state.getMaximum(mark)));
+        };
+    List<Write> script = new ArrayList<>();
+    boolean isStaged = random.nextBoolean();
+    if (isStaged) {
+      script.add(insertRows("s", newRows, random.nextBoolean()));
+    }
+    for (String table : random.nextBoolean() ? List.of("a") : List.of("a", "b")) {
+      script.add(insertRows(table, isStaged ? selectAll("s") : newRows, false));
+    }
+    String loaded = chooseItem(random, List.of("a", isStaged ? "s" : "src"));
+    script.add(
+        isStaged ? random.nextInt(1, script.size() + 1) : script.size(),
+        switch (mark) {
+          case "src" -> new Write(mark, "DELETE FROM src", _ -> Set.of());
+          case "seen" -> insertRows(mark, selectAll(loaded), false);
+          default ->
+              insertRows(
+                  mark,
+                  new Query(
+                      "SELECT max(id)%s FROM %s".formatted(mark.equals("log") ? ", count(*)" : "", loaded),
+                      state -> Set.of(state.getMaximum(loaded))),
+                  random.nextBoolean());
+        });
+    for (int count = random.nextInt(4); count > 0; count--) {
+      script.addAll(
+          random.nextBoolean() ? script.size() : random.nextInt(script.size()),
+          generateMaintenance(random));
+    }
+    return script;
+  }
+
+  private static List<Write> generateMaintenance(Random random) {
+    String table = chooseItem(random, List.of("a", "a", "b", "s"));
+    int remainder = random.nextInt(5);
+    Condition expired = new Condition("id % 5 = " + remainder, (_, id) -> id % 5 == remainder);
+    Condition archived =
+        new Condition("id IN (SELECT id FROM archive)", (state, id) -> state.getRows("archive").contains(id));
+    Write copy = insertRows("archive", selectRows(table, expired), false);
+    return switch (random.nextInt(8)) {
+      case 0 -> List.of(deleteRows(table, expired));
+      case 1 -> List.of(deleteRows("archive", expired));
+      case 2 -> List.of(copy, deleteRows(table, expired));
+      case 3 -> List.of(copy, deleteRows(table, archived));
+      case 4 -> List.of(insertRows(table.equals("a") ? "b" : "a", selectRows(table, expired), false), deleteRows(table, expired));
+      case 5 -> List.of(insertRows(table, selectAll(table), true));
+      case 6 -> List.of(new Write("s", "DELETE FROM s", _ -> Set.of()));
+      default -> List.of(insertRows("log", new Query("SELECT 0, count(*) FROM " + table, _ -> Set.of(0)), false));
+    };
+  }
+
+  private static String chooseItem(Random random, List<String> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  private static Query selectAll(String table) {
+    return new Query("SELECT DISTINCT id FROM " + table, state -> state.getRows(table));
+  }
+
+  private static Query selectRows(String table, Condition condition) {
+    return new Query(
+        "SELECT id FROM %s WHERE %s".formatted(table, condition.sql()),
+        state -> Sets.filter(state.getRows(table), id -> condition.predicate().test(state, id)));
+  }
+
+  private static Write insertRows(String table, Query query, boolean overwrites) {
+    return new Write(
+        table,
+        "INSERT %s %s %s".formatted(overwrites ? "OVERWRITE" : "INTO", table, query.sql()),
+        state -> Sets.union(overwrites ? Set.of() : state.getRows(table), query.rows().apply(state)));
+  }
+
+  private static Write deleteRows(String table, Condition condition) {
+    return new Write(
+        table,
+        "DELETE FROM %s WHERE %s".formatted(table, condition.sql()),
+        state -> Sets.filter(state.getRows(table), id -> !condition.predicate().test(state, id)));
+  }
+
+  private static List<String> planOrder(String sql) {
+    var catalog = new WarehouseCatalog(PlanRunner.STORE, Map.of(), warehouse.getUri(), Settings.DEFAULT);
+    List<String> names = new ArrayList<>();
+    for (var stage : PlanRunner.planQuery(sql, catalog, Map.of()).stages()) {
+      if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
+        names.add(target.name());
+      }
+    }
+    return names;
+  }
+}
