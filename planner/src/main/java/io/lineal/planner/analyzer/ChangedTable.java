@@ -41,9 +41,7 @@ record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation ne
     }
     Relation targetRows = RewrittenTable.combineRows(parts, context);
     ChangeAnalyzer.Changes changes =
-        new ChangeAnalyzer(
-                statement, target, targetRows, source, context)
-            .analyzeChanges();
+        new ChangeAnalyzer(statement, target, targetRows, source, context).analyzeChanges();
     List<Relation> added = new ArrayList<>(List.of(changes.addedRows()));
     if (addressed != null) {
       added.add(
@@ -52,9 +50,14 @@ record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation ne
                   .removedRows()
                   .removeFrom(addressed.createRead(context.registry()), false, context)));
     }
-    return new Result(new ChangedTable(
-        stored == null ? null : stored.addRemoval(changes.removedRows(), changes.filePredicate()),
-        new SharedRelation(target.name(), RewrittenTable.combineRows(added, context))), targetRows, changes.addedRows());
+    return new Result(
+        new ChangedTable(
+            stored == null
+                ? null
+                : stored.addRemoval(changes.removedRows(), changes.filePredicate()),
+            new SharedRelation(target.name(), RewrittenTable.combineRows(added, context))),
+        targetRows,
+        changes.addedRows());
   }
 
   Relation readRows(QueryContext context) {

@@ -80,7 +80,9 @@ final class CommitOrder {
   List<String> sortTables() {
     for (List<Write> tableWrites : writesByKey.values()) {
       for (Write write : tableWrites.reversed()) {
-        write.reads().stream().sorted(Comparator.comparing(Read::key)).forEach(read -> collectReadEdges(write, read));
+        write.reads().stream()
+            .sorted(Comparator.comparing(Read::key))
+            .forEach(read -> collectReadEdges(write, read));
         collectLoadEdges(write);
         if (write.change().removal() == Removal.ALL) {
           // The commit has nothing else of the earlier statements.
@@ -129,7 +131,9 @@ final class CommitOrder {
   /** Any later statement may record a load for a reader outside the script. */
   private void collectLoadEdges(Write write) {
     if (write.change().addition() == Addition.NEW_ROWS
-        && write.reads().stream().anyMatch(read -> read.use() != Use.STATISTIC && !write.aliases().contains(read.key()))) {
+        && write.reads().stream()
+            .anyMatch(
+                read -> read.use() != Use.STATISTIC && !write.aliases().contains(read.key()))) {
       for (String key : writesByKey.keySet()) {
         if (getLastIndex(key) > write.index() && !key.equals(write.getKey())) {
           edges.add(new Edge(write.getKey(), key, Risk.LOG_ENTRY));

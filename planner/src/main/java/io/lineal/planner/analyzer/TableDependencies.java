@@ -72,7 +72,9 @@ final class TableDependencies {
     targetsByPlan.put(rows.plan(), getVersion(key).describeContent(rows, Set.of()));
   }
 
-  /** Adds a statement that writes or changes {@code rows}, after which queries see {@code content}. */
+  /**
+   * Adds a statement that writes or changes {@code rows}, after which queries see {@code content}.
+   */
   void addWrite(
       int commitGroup,
       Set<String> readKeys,
@@ -84,10 +86,15 @@ final class TableDependencies {
     boolean replaces = change.removal() == Removal.ALL;
     Reads reads = new DataFlow(plan -> findContent(plan, commitGroup)).findReads(rows);
     // What a rerun of the statement skips because of its own table is still in that table.
-    boolean keepsRows = !replaces || reads.rows().stream().anyMatch(read -> aliases.contains(read.key()) && read.use() == Use.ROWS);
+    boolean keepsRows =
+        !replaces
+            || reads.rows().stream()
+                .anyMatch(read -> aliases.contains(read.key()) && read.use() == Use.ROWS);
     Set<String> ignoredKeys = keepsRows ? aliases : Set.of();
     Version previous =
-        replaces ? new Version(key, -1, keepsRows ? -1 : commitGroup, Set.of(), Map.of()) : getVersion(key);
+        replaces
+            ? new Version(key, -1, keepsRows ? -1 : commitGroup, Set.of(), Map.of())
+            : getVersion(key);
     Set<Read> allReads = new HashSet<>(reads.rows());
     Map<String, Set<Read>> readsByColumnName = new HashMap<>();
     for (int i = 0; i < change.columnNames().size(); i++) {
@@ -168,7 +175,8 @@ final class TableDependencies {
   /** Keeps the earliest read per table and use, which precedes every change that the others do. */
   private static Set<Read> mergeReads(Set<Read> first, Set<Read> second, Set<String> ignoredKeys) {
     Map<Map.Entry<String, Use>, Read> earliestReads = new HashMap<>();
-    for (Read read : Lists.concat(first, Lists.filter(second, item -> !ignoredKeys.contains(item.key())))) {
+    for (Read read :
+        Lists.concat(first, Lists.filter(second, item -> !ignoredKeys.contains(item.key())))) {
       earliestReads.merge(
           Map.entry(read.key(), read.use()),
           read,

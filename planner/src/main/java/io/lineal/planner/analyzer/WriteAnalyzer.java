@@ -11,7 +11,6 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
-import io.lineal.planner.draw.UniqueRows;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;

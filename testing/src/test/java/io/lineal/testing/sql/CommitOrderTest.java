@@ -97,7 +97,8 @@ class CommitOrderTest {
           INSERT INTO log SELECT 0, 0; INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s; INSERT INTO log SELECT 1, 1 ==> s a b log
           """)
   void acceptsOrdinaryScripts(String sql, String expectedOrder) {
-    assertThat(planOrder(sql.replace("$NEW", "SELECT * FROM src WHERE id > (SELECT max(v) FROM wm)")))
+    assertThat(
+            planOrder(sql.replace("$NEW", "SELECT * FROM src WHERE id > (SELECT max(v) FROM wm)")))
         .as(sql)
         .containsExactly(expectedOrder.split(" ", -1));
   }
@@ -129,7 +130,8 @@ class CommitOrderTest {
     for (int i = 0; i < SCRIPT_COUNT; i++) {
       List<Write> script = generateScript(random);
       String sql = script.stream().map(Write::sql).collect(Collectors.joining("; "));
-      List<State> states = List.of(generateState(random), generateState(random), generateState(random));
+      List<State> states =
+          List.of(generateState(random), generateState(random), generateState(random));
       try {
         List<String> order = planOrder(sql);
         acceptedCount++;
@@ -153,7 +155,9 @@ class CommitOrderTest {
       published.tables().put(committed, once.getRows(committed));
       State rerun = runScript(script, published);
       for (String table : DATA_TABLES) {
-        if (!rerun.getRows(table).containsAll(Sets.intersection(once.getRows(table), twice.getRows(table)))) {
+        if (!rerun
+            .getRows(table)
+            .containsAll(Sets.intersection(once.getRows(table), twice.getRows(table)))) {
           return true;
         }
       }
@@ -163,7 +167,8 @@ class CommitOrderTest {
 
   private static State runScript(List<Write> script, State stored) {
     State state = new State(new HashMap<>(stored.tables()));
-    script.forEach(write -> state.tables().put(write.table(), Set.copyOf(write.content().apply(state))));
+    script.forEach(
+        write -> state.tables().put(write.table(), Set.copyOf(write.content().apply(state))));
     return state;
   }
 
@@ -182,8 +187,17 @@ class CommitOrderTest {
     Query newRows =
         switch (mark) {
           case "src" -> selectAll("src");
-          case "seen" -> selectRows("src", new Condition("id NOT IN (TABLE seen)", (state, id) -> !state.getRows(mark).contains(id)));
-          default -> selectRows("src", new Condition("id > (SELECT coalesce(max(v), 0) FROM " + mark + ")", (state, id) -> id > state.getMaximum(mark)));
+          case "seen" ->
+              selectRows(
+                  "src",
+                  new Condition(
+                      "id NOT IN (TABLE seen)", (state, id) -> !state.getRows(mark).contains(id)));
+          default ->
+              selectRows(
+                  "src",
+                  new Condition(
+                      "id > (SELECT coalesce(max(v), 0) FROM " + mark + ")",
+                      (state, id) -> id > state.getMaximum(mark)));
         };
     List<Write> script = new ArrayList<>();
     boolean isStaged = random.nextBoolean();
@@ -203,7 +217,8 @@ class CommitOrderTest {
               insertRows(
                   mark,
                   new Query(
-                      "SELECT max(id)%s FROM %s".formatted(mark.equals("log") ? ", count(*)" : "", loaded),
+                      "SELECT max(id)%s FROM %s"
+                          .formatted(mark.equals("log") ? ", count(*)" : "", loaded),
                       state -> Set.of(state.getMaximum(loaded))),
                   random.nextBoolean());
         });
@@ -220,17 +235,24 @@ class CommitOrderTest {
     int remainder = random.nextInt(5);
     Condition expired = new Condition("id % 5 = " + remainder, (_, id) -> id % 5 == remainder);
     Condition archived =
-        new Condition("id IN (SELECT id FROM archive)", (state, id) -> state.getRows("archive").contains(id));
+        new Condition(
+            "id IN (SELECT id FROM archive)", (state, id) -> state.getRows("archive").contains(id));
     Write copy = insertRows("archive", selectRows(table, expired), false);
     return switch (random.nextInt(8)) {
       case 0 -> List.of(deleteRows(table, expired));
       case 1 -> List.of(deleteRows("archive", expired));
       case 2 -> List.of(copy, deleteRows(table, expired));
       case 3 -> List.of(copy, deleteRows(table, archived));
-      case 4 -> List.of(insertRows(table.equals("a") ? "b" : "a", selectRows(table, expired), false), deleteRows(table, expired));
+      case 4 ->
+          List.of(
+              insertRows(table.equals("a") ? "b" : "a", selectRows(table, expired), false),
+              deleteRows(table, expired));
       case 5 -> List.of(insertRows(table, selectAll(table), true));
       case 6 -> List.of(new Write("s", "DELETE FROM s", _ -> Set.of()));
-      default -> List.of(insertRows("log", new Query("SELECT 0, count(*) FROM " + table, _ -> Set.of(0)), false));
+      default ->
+          List.of(
+              insertRows(
+                  "log", new Query("SELECT 0, count(*) FROM " + table, _ -> Set.of(0)), false));
     };
   }
 
@@ -252,7 +274,8 @@ class CommitOrderTest {
     return new Write(
         table,
         "INSERT %s %s %s".formatted(overwrites ? "OVERWRITE" : "INTO", table, query.sql()),
-        state -> Sets.union(overwrites ? Set.of() : state.getRows(table), query.rows().apply(state)));
+        state ->
+            Sets.union(overwrites ? Set.of() : state.getRows(table), query.rows().apply(state)));
   }
 
   private static Write deleteRows(String table, Condition condition) {
@@ -263,7 +286,8 @@ class CommitOrderTest {
   }
 
   private static List<String> planOrder(String sql) {
-    var catalog = new WarehouseCatalog(PlanRunner.STORE, Map.of(), warehouse.getUri(), Settings.DEFAULT);
+    var catalog =
+        new WarehouseCatalog(PlanRunner.STORE, Map.of(), warehouse.getUri(), Settings.DEFAULT);
     List<String> names = new ArrayList<>();
     for (var stage : PlanRunner.planQuery(sql, catalog, Map.of()).stages()) {
       if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
