@@ -1,10 +1,22 @@
-# Six simulated schedules fail (open)
+# Six simulated schedules failed
 
-Found by the simulator on the seeds 63,000,000 to 63,999,999, at commit `0d4c1590`. Only the ends of their traces were read, and no fix was tried.
+Found by the simulator on the seeds 63,000,000 to 63,999,999, at commit `0d4c1590`.
 
-| Seeds | Symptom | Probable cause |
-| --- | --- | --- |
-| 63242003, 63318524, 63606017, 63814514, 63996095 | `NO_PROGRESS` after 30 s, although the job's batch advanced | The task repeats work that a lost execution had done, which does not count as progress. The checker may miss that repetition |
-| 63644989 | Invariant 8: the only copy of a needed segment is freed | The job was already stopping with `CONSUMER_ALREADY_COMMITTED`, and searched for its commits |
+## A stopping job freed a segment (63644989)
 
-Tests: `ScenarioTest.jobWhoseLongTaskIsRepeatedDoesNotTimeOut` and `stoppingJobKeepsItsNeededSegments`, expected failures.
+- **Symptom.** Invariant 8: the only copy of a segment was freed although its consumer was incomplete.
+- **Cause.** After a restore of the log, a stopping job searched its tables and adopted the consumer's commit. The input then counted as unneeded. No task would have read it.
+- **Fix.** A stopping job frees only checkpointed segments. The checker is unchanged.
+- **Cost.** Those segments stay until the search ends.
+- **Test.** `ScenarioTest.stoppingJobKeepsItsNeededSegments`.
+
+## `NO_PROGRESS` without a cause (five seeds)
+
+The checker was wrong. In each schedule a long task loses its worker, and its repetition does not reach the earlier position within the timeout of 30 s,
+because for much of that time every worker is dead, paused or draining. In 63242003, for example, the only worker dies at 21.7 s, and its replacement is paused twice.
+No task processes new rows, so the documented result is `NO_PROGRESS`. The checker accepted that only after 15 s of repeated computation.
+
+- **Fix.** The checker adds the time without any usable worker since the job's last new computation, which it samples from the simulated processes.
+  Time in which any worker could run a task still excuses nothing.
+- **Not chosen.** Stopping the timeout while no worker is registered: a job on a cluster without workers would never end.
+- **Test.** `ScenarioTest.timeWithoutWorkersCountsTowardTheProgressTimeout`.

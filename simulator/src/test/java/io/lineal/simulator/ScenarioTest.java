@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed quick subset of the schedules with commit faults or with competing jobs. */
 class ScenarioTest {
@@ -33,21 +32,17 @@ class ScenarioTest {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Tasks that are repeated after losses do not count as progress",
-      withExceptions = AssertionError.class)
-  void jobWhoseLongTaskIsRepeatedDoesNotTimeOut() {
+  /** Every worker is dead, paused or draining for much of the progress timeout. */
+  @ParameterizedTest
+  @ValueSource(longs = {63_242_003, 63_318_524, 63_606_017, 63_814_514, 63_996_095})
+  void timeWithoutWorkersCountsTowardTheProgressTimeout(long seed) {
     assertThat(
-            ScheduleSummary.runSchedules(63_318_524, 1, 1, RemovedProtection.NONE, true)
+            ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true)
                 .getFailures())
         .isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A job that is stopping frees a segment that the checker takes for needed",
-      withExceptions = AssertionError.class)
   void stoppingJobKeepsItsNeededSegments() {
     assertThat(
             ScheduleSummary.runSchedules(63_644_989, 1, 1, RemovedProtection.NONE, true)

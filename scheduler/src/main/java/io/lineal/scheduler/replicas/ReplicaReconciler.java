@@ -107,7 +107,9 @@ public final class ReplicaReconciler {
   /** The one place where an intact replica is given up, which never is the last needed copy. */
   private void freeUnlessNeeded(StageRun run, Segment segment, Worker holder) {
     // No stage counts as needed during a commit, although later statements may read it.
-    if (segment.checkpointed() || (!run.isNeeded() && !run.job.state.isPublishing())) {
+    // A stopping job adopts commits of incomplete stages, and keeps their inputs until it ends.
+    boolean keepsAll = run.job.state.isPublishing() || run.job.state.findStopRequest() != null;
+    if (segment.checkpointed() || (!run.isNeeded() && !keepsAll)) {
       replicas.getStage(run).freeReplica(segment, holder);
     }
   }

@@ -47,6 +47,10 @@ public final class SimulatedClient {
   private long undecidedSnapshotId;
   private long taskMillis;
   private long repeatedMillis;
+
+  /** The time without any usable worker since the job last computed something new. */
+  private long outageMillis;
+
   private long startedBatchCount;
   private boolean cancelRequested;
   private int injectedFailureCount;
@@ -227,7 +231,7 @@ public final class SimulatedClient {
               status.rollbackCount() >= plan.plan().settings().getValue(Settings.ROLLBACK_LIMIT);
           case TASK_RETRY_LIMIT_EXCEEDED, OUT_OF_MEMORY -> injectedFailureCount >= 4;
           case ACCESS_DENIED -> deniedWorkerIds.size() >= getMinQuorum();
-          case NO_PROGRESS -> hasRepeatedWork();
+          case NO_PROGRESS -> hasCauseOfTimeout();
           default -> commitFailureCodes.contains(code);
         };
     Violation.checkThat(
@@ -284,14 +288,20 @@ public final class SimulatedClient {
       repeatedMillis += stepMillis;
     } else {
       maxComputedMillisByTask.put(task, computedMillis);
+      outageMillis = 0;
     }
   }
 
+  /** Records time in which every worker was dead, paused or draining. */
+  void recordOutage(long millis) {
+    outageMillis += millis;
+  }
+
   /**
-   * Waiting is no cause of NO_PROGRESS. Losses also take time to detect, hence half the timeout.
+   * Waiting for a running worker is no cause of NO_PROGRESS. Losses also take time to detect, hence half the timeout.
    */
-  private boolean hasRepeatedWork() {
-    return repeatedMillis >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
+  private boolean hasCauseOfTimeout() {
+    return repeatedMillis + outageMillis >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
   }
 
   /** Returns the number of the job's batches that have started since the last call. */
