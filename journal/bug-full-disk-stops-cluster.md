@@ -7,7 +7,7 @@ Scripts: `operator-10-small-files-fill-the-log-reserve`, `leads-4-shuffle-files-
 - **Fix.** Data files and checkpoints of any size, segments and spill files all leave the reserve (`DiskSpace`). A job fails with `DISK_FULL` after 30 s if neither a checkpoint nor another job's end can free space.
   Other write errors are `DISK_FAILED`. A lack of descriptors is the new `TOO_MANY_OPEN_FILES`, which is retried without a count and evicts nothing.
 - **Cost.** Up to three `statvfs` calls per write of a segment or spill file; not timed. A sole job with `checkpoint=never` no longer waits for an operator to add space.
-- **Tests.** `DiskSpaceTest`, `FileStoreTest`, `FailureAgreementTest.fullDisksFailAJobOnlyIfNothingCanFreeThem`.
+- **Tests.** `DiskSpaceTest`, `FileStoreTest`, `FailureAgreementTest.aJobResumesAfterTenMinutesOfFullDisks`.
 - **Follow-up.** A model that tested this fix found two regressions.
   `recheck-45-brief-write-error-fails-job`: a short outage of a shared volume used up the count of `DISK_FAILED` in 0.5 s. That limit now also needs 30 s (`JobLifecycleTest`); a longer outage fails the job.
   `recheck-43-reserve-stalls-small-shuffle`: disks within the reserve stalled a job with default settings. The 30 s limit now also covers a job without a finished task, and jobs that all wait for space.
@@ -18,3 +18,7 @@ Scripts: `operator-10-small-files-fill-the-log-reserve`, `leads-4-shuffle-files-
   The reserve applies only on the log's disk, which `Registered` now names (protocol 3). That is decided by equal sizes, since subvolumes and overlays have their own device numbers.
   Free space, not the message, tells `DISK_FULL` from the new `DISK_WRITE_FAILED`, which replaces `TOO_MANY_OPEN_FILES` and covers ELOOP and EMFILE. Both evict segments, because a quota looks like the latter.
   Not chosen: deciding from heartbeats, which count a running batch's files as foreign and can predate an outage.
+- **Third follow-up.** Both new codes are removed, because each narrowed a promise of the release. `DISK_TOO_SMALL` failed a job that a larger disk or a new worker would have resumed.
+  Every failed write is again `DISK_FULL`, and free space only selects the remedy in its message.
+- **Open.** `stress-K21-full-disks-retry-until-timeout` fails again (`FailureAgreementTest.disksThatAreTooSmallFailAJobWithinAMinute`). No rule satisfies it and the promise:
+  for the first 60 s, its run equals one in which a larger worker joins at 61 s. A lower `progress.timeout_seconds` ends such a job sooner, with the full disk in the message.

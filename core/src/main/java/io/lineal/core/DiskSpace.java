@@ -4,10 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskSpace {
   public static final long RESERVED_BYTES = 32L << 20;
-
-  /** An empty file system already uses about this part of its size for metadata. */
-  private static final int METADATA_DIVISOR = 50;
 
   private static final class ReserveException extends IOException {
     ReserveException(long minFreeBytes) {
@@ -75,18 +69,6 @@ public final class DiskSpace {
     return Math.min(RESERVED_BYTES, directory.getTotalSpace() / 2);
   }
 
-  /** Returns whether deleting files outside {@code directory} could free no space for it. */
-  public static boolean isSoleUser(File directory) {
-    long totalBytes = directory.getTotalSpace();
-    long usedBytes = totalBytes - directory.getFreeSpace();
-    try (Stream<Path> paths = Files.walk(directory.toPath())) {
-      long ownBytes = paths.map(Path::toFile).filter(File::isFile).mapToLong(File::length).sum();
-      return totalBytes > 0 && usedBytes - ownBytes < totalBytes / METADATA_DIVISOR;
-    } catch (IOException | UncheckedIOException _) {
-      return false;
-    }
-  }
-
   /** Returns the failure of a batch that cannot write to its worker's disk. */
   public static LinealException createWriteFailure(Path path, IOException cause) {
     return createWriteFailure(path, path.resolveSibling(".").toFile(), cause);
@@ -94,14 +76,12 @@ public final class DiskSpace {
 
   /** The JDK reports no error number, so the free space tells a full disk from other causes. */
   static LinealException createWriteFailure(Path path, File directory, IOException cause) {
-    String message = "Cannot write %s: %s. ".formatted(path, cause);
-    return cause instanceof ReserveException
-            || hasLessFreeSpace(directory, getReservedBytes(directory))
-        ? new LinealException(
-            ErrorCode.DISK_FULL, message + "Add space to the worker's data directory", cause)
-        : new LinealException(
-            ErrorCode.DISK_WRITE_FAILED,
-            message + "Check the worker's data directory, its quota and its limit of open files",
-            cause);
+    String remedy =
+        cause instanceof ReserveException
+                || hasLessFreeSpace(directory, getReservedBytes(directory))
+            ? "Add space to the worker's data directory"
+            : "Check the worker's data directory, its quota and its limit of open files";
+    return new LinealException(
+        ErrorCode.DISK_FULL, "Cannot write %s: %s. %s".formatted(path, cause, remedy), cause);
   }
 }

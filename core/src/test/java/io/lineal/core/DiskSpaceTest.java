@@ -7,10 +7,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,29 +60,20 @@ class DiskSpaceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1000, 0, Kein Speicherplatz, DISK_FULL",
-    "1000, 500, Disk quota exceeded, DISK_WRITE_FAILED",
-    "1000, 500, Too many open files, DISK_WRITE_FAILED",
-    "0, 0, Too many levels of symbolic links, DISK_WRITE_FAILED",
-    "1000, 500, Input/output error, DISK_WRITE_FAILED"
+    "1000, 0, Kein Speicherplatz, Add space",
+    "1000, 500, Disk quota exceeded, its quota and its limit of open files",
+    "1000, 500, Too many open files, its quota and its limit of open files",
+    "0, 0, Too many levels of symbolic links, its quota and its limit of open files",
+    "1000, 500, Input/output error, its quota and its limit of open files"
   })
   void namesTheCauseOfAFailedWrite(
-      long totalMebibytes, long freeMebibytes, String reason, ErrorCode expectedCode) {
+      long totalMebibytes, long freeMebibytes, String reason, String expectedRemedy) {
     Path path = Path.of("data");
     File disk = createDisk(path, totalMebibytes, freeMebibytes);
 
     assertThat(DiskSpace.createWriteFailure(path, disk, new IOException(reason)))
         .hasMessageContaining(reason)
-        .returns(expectedCode, LinealException::getCode);
-  }
-
-  @Test
-  void aDirectoryIsTheSoleUserOnlyOfADiskWithoutOtherFiles(@TempDir Path directory)
-      throws IOException {
-    Files.write(directory.resolve("segment"), new byte[4 << 20]);
-
-    assertThat(DiskSpace.isSoleUser(createDisk(directory, 4, 0))).isTrue();
-    assertThat(DiskSpace.isSoleUser(createDisk(directory, 5, 0))).isFalse();
-    assertThat(DiskSpace.isSoleUser(createDisk(directory, 0, 0))).isFalse();
+        .hasMessageContaining(expectedRemedy)
+        .returns(ErrorCode.DISK_FULL, LinealException::getCode);
   }
 }

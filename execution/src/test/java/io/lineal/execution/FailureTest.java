@@ -66,8 +66,7 @@ class FailureTest {
     assertThatThrownBy(() -> stage.run(SORT))
         .hasMessageContaining("Cannot write")
         .isInstanceOfSatisfying(
-            LinealException.class,
-            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
   }
 
   enum Damage {
@@ -97,8 +96,7 @@ class FailureTest {
 
     assertThatThrownBy(() -> stage.run(SORT))
         .isInstanceOfSatisfying(
-            LinealException.class,
-            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
   }
 
   private void replaceFirstRunByALink() {

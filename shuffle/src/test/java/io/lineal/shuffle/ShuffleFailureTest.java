@@ -261,8 +261,7 @@ class ShuffleFailureTest {
     Files.createFile(node.segments.getDirectory());
     assertThatThrownBy(() -> checkRows(node, ALL_COLUMNS))
         .isInstanceOfSatisfying(
-            LinealException.class,
-            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_WRITE_FAILED));
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL));
     assertThat(node.failures).isEmpty();
   }
 
@@ -384,7 +383,7 @@ class ShuffleFailureTest {
         .addRequest(segment.getId(), fixture.checkpoints, () -> {}, true, reports::add);
 
     assertThat(((WorkerMessage.CheckpointFailed) reports.take()).code())
-        .isEqualTo(ErrorCode.DISK_WRITE_FAILED);
+        .isEqualTo(ErrorCode.DISK_FULL);
   }
 
   @Test

@@ -36,9 +36,7 @@ class ScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {63_242_003, 63_318_524, 63_606_017, 63_814_514, 63_996_095})
   void timeWithoutWorkersCountsTowardTheProgressTimeout(long seed) {
-    assertThat(
-            ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true)
-                .getFailures())
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
         .isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package io.lineal.worker;
 
-import io.lineal.core.DiskSpace;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -11,7 +10,6 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableScan;
@@ -56,7 +54,6 @@ final class BatchExecution {
   private final CoordinatorMessage.RunBatch command;
   private final StageState stage;
   private final MountCheck mountCheck;
-  private final Settings.CheckpointMode checkpointMode;
   private final JobExchange exchange;
   private final WorkerResources resources;
   private final BatchInputs inputs;
@@ -89,7 +86,6 @@ final class BatchExecution {
             resources.memory().getFetchBudget());
     inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
     mountCheck = job.getMountCheck();
-    checkpointMode = job.getPlan().settings().getValue(Settings.CHECKPOINT);
     stage = job.acquireStage(command.batch().stage(), command.attemptStartMillis());
   }
 
@@ -307,11 +303,6 @@ final class BatchExecution {
           case OutOfMemoryError _ -> ErrorCode.OUT_OF_MEMORY;
           default -> ErrorCode.INTERNAL;
         };
-    if (code == ErrorCode.DISK_FULL
-        && checkpointMode == Settings.CheckpointMode.NEVER
-        && DiskSpace.isSoleUser(resources.directory().getPath().toFile())) {
-      code = ErrorCode.DISK_TOO_SMALL;
-    }
     if (code == ErrorCode.INTERNAL || code == ErrorCode.OUT_OF_MEMORY) {
       LOG.log(Level.ERROR, "Batch failed: " + getId(), failure);
     }

@@ -39,9 +39,7 @@ public enum ErrorCode {
   DISK_FULL(Category.TRANSIENT),
   DISK_FAILED(Category.TRANSIENT),
   OUT_OF_MEMORY(Category.TRANSIENT),
-  INTERNAL(Category.TRANSIENT),
-  DISK_WRITE_FAILED(Category.TRANSIENT),
-  DISK_TOO_SMALL(Category.TRANSIENT);
+  INTERNAL(Category.TRANSIENT);
 
   /** Only a TRANSIENT failure of a batch is retried. */
   public enum Category {

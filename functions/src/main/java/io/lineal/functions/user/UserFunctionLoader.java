@@ -48,7 +48,7 @@ public final class UserFunctionLoader {
       // The JDK reports any failure to open an existing file as FileNotFoundException.
       throw e instanceof FileNotFoundException
           ? new LinealException(
-              ErrorCode.DISK_WRITE_FAILED,
+              ErrorCode.DISK_FULL,
               "Cannot open a jar of user functions: %s. Check the process's limit of open files"
                   .formatted(e.getMessage()),
               e)

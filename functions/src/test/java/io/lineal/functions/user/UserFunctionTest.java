@@ -238,7 +238,7 @@ class UserFunctionTest {
             .start();
 
     assertThat(process.inputReader().lines())
-        .containsExactly("call: fee=3", "load: DISK_WRITE_FAILED", "retry: fee=3");
+        .containsExactly("call: fee=3", "load: DISK_FULL", "retry: fee=3");
     assertThat(process.waitFor()).isZero();
   }
 

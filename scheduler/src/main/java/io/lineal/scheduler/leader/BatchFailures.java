@@ -7,7 +7,6 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
-import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
@@ -118,9 +117,7 @@ final class BatchFailures {
     }
     run.recordFailureTime(code, timers.getNowMillis());
     switch (code) {
-      // An exceeded quota is a write failure, which moving segments also ends.
-      case DISK_FULL, DISK_WRITE_FAILED -> replicas.markDiskFull(worker);
-      case DISK_TOO_SMALL -> handleSmallDisk(run, worker, batch.tasks(), description);
+      case DISK_FULL -> replicas.markDiskFull(worker);
       case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE -> {}
       default -> {
         if (transientFailure) {
@@ -128,28 +125,6 @@ final class BatchFailures {
         }
       }
     }
-  }
-
-  /**
-   * Fails the job only if no space can return: the disks hold nothing but the workers' files, no
-   * segment may move to the store, and no other job can end.
-   */
-  private void handleSmallDisk(StageRun run, Worker worker, TaskRange tasks, String description) {
-    replicas.markDiskFull(worker);
-    if (hasDiskTimeoutExpired(run, ErrorCode.DISK_TOO_SMALL)
-        && run.failures.hasQuorum(tasks, ErrorCode.DISK_TOO_SMALL)
-        && jobs.getJobs().stream().allMatch(this::isBlockedBySmallDisks)) {
-      lifecycle.stopJob(
-          run.job,
-          ErrorCode.DISK_TOO_SMALL,
-          "The workers' own files fill their disks, and checkpoint=never keeps segments from moving to the store; the last time, "
-              + description);
-    }
-  }
-
-  private boolean isBlockedBySmallDisks(JobRun job) {
-    return job.getRuns().stream()
-        .anyMatch(run -> hasDiskTimeoutExpired(run, ErrorCode.DISK_TOO_SMALL));
   }
 
   private boolean hasDiskTimeoutExpired(StageRun run, ErrorCode code) {

@@ -47,7 +47,8 @@ final class ProgressChecker {
   }
 
   void checkJobs() {
-    if (world.workers.stream().allMatch(worker -> worker.isDraining() || !worker.process.isRunning())) {
+    if (world.workers.stream()
+        .allMatch(worker -> worker.isDraining() || !worker.process.isRunning())) {
       clients.forEach(client -> client.recordOutage(INTERVAL_MILLIS));
     }
     List<JobStatus> jobs =

@@ -298,10 +298,12 @@ public final class SimulatedClient {
   }
 
   /**
-   * Waiting for a running worker is no cause of NO_PROGRESS. Losses also take time to detect, hence half the timeout.
+   * Waiting for a running worker is no cause of NO_PROGRESS. Losses also take time to detect, hence
+   * half the timeout.
    */
   private boolean hasCauseOfTimeout() {
-    return repeatedMillis + outageMillis >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
+    return repeatedMillis + outageMillis
+        >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
   }
 
   /** Returns the number of the job's batches that have started since the last call. */

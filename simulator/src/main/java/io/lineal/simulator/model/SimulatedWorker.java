@@ -250,7 +250,7 @@ public final class SimulatedWorker {
   @Nullable ErrorCode findLocalFailure(BatchId id, boolean usesStore) {
     ErrorCode code = null;
     if (areDescriptorsExhausted()) {
-      code = usesStore ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.DISK_WRITE_FAILED;
+      code = usesStore ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.DISK_FULL;
     } else if (usesStore && world.loop.getNowMillis() < storeFailureUntilMillis) {
       code = storeFailureCode;
     }

@@ -66,8 +66,8 @@ public final class Checkpoints {
    * Makes a durable copy of a segment. After an exception the copy must not be used. It uploads
    * only verified bytes, because another holder may already have written the same objects.
    *
-   * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt,
-   *     DISK_WRITE_FAILED if it cannot be opened, and DISK_FAILED if it cannot be read
+   * @throws LinealException SEGMENT_UNAVAILABLE if the local file is missing or corrupt, DISK_FULL
+   *     if it cannot be opened, and DISK_FAILED if it cannot be read
    */
   public void writeCheckpoint(LocalSegment segment, UploadListener listener) {
     listener.beforeDiskRead();
@@ -108,9 +108,7 @@ public final class Checkpoints {
     if (LocalSegment.isDamage(failure)) {
       return ErrorCode.SEGMENT_UNAVAILABLE;
     }
-    return failure instanceof FileSystemException
-        ? ErrorCode.DISK_WRITE_FAILED
-        : ErrorCode.DISK_FAILED;
+    return failure instanceof FileSystemException ? ErrorCode.DISK_FULL : ErrorCode.DISK_FAILED;
   }
 
   /** Fills {@code part} with the content of one object, and returns its checksum. */
