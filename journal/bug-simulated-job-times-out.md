@@ -20,3 +20,12 @@ No task processes new rows, so the documented result is `NO_PROGRESS`. The check
   Time in which any worker could run a task still excuses nothing.
 - **Not chosen.** Stopping the timeout while no worker is registered: a job on a cluster without workers would never end.
 - **Test.** `ScenarioTest.timeWithoutWorkersCountsTowardTheProgressTimeout`.
+
+## Invariant 9 after the loss of an owner (90457202)
+
+The only failure among the next 1,000,000 schedules, from seed 90,000,000. A task of 18 s had been queued for 15 s behind its job's running batches, within its limit of 15 s plus three task durations.
+Then their worker lost power. One second later the checker applied the limit of a job without running batches, 15 s, to the whole wait.
+
+- **Fix.** The checker counts the wait without a running batch separately. Both limits are the documented ones, and the longer still covers the whole wait.
+- **Test.** `ScenarioTest.lossOfAnOwnerDoesNotShortenTheEarlierWaitsLimit`.
+- **Lead.** The queued task was a retry, without prefetched input, so an idle worker could have taken it at once. In a stage with owners it is treated as an owned task.

@@ -41,6 +41,14 @@ class ScenarioTest {
   }
 
   @Test
+  void lossOfAnOwnerDoesNotShortenTheEarlierWaitsLimit() {
+    assertThat(
+            ScheduleSummary.runSchedules(90_457_202, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
+  @Test
   void stoppingJobKeepsItsNeededSegments() {
     assertThat(
             ScheduleSummary.runSchedules(63_644_989, 1, 1, RemovedProtection.NONE, true)

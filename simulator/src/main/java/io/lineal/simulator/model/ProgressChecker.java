@@ -29,6 +29,10 @@ final class ProgressChecker {
 
   private static final class Wait {
     long idleSlotMillis;
+
+    /** The part of {@link #idleSlotMillis} since the job last had a running batch. */
+    long starvedIdleSlotMillis;
+
     long starvedMillis;
     long startedBatchCount;
   }
@@ -77,10 +81,12 @@ final class ProgressChecker {
           hasWaitingTask && hasUsableSlot && ownBatchCount == 0
               ? wait.idleSlotMillis + INTERVAL_MILLIS
               : 0;
-      long stealMillis =
-          isStarved ? 0 : STEAL_FACTOR * world.getClient(job.jobId()).getTaskMillis();
+      wait.starvedIdleSlotMillis =
+          isStarved && wait.idleSlotMillis > 0 ? wait.starvedIdleSlotMillis + INTERVAL_MILLIS : 0;
+      long stealMillis = STEAL_FACTOR * world.getClient(job.jobId()).getTaskMillis();
       Violation.checkThat(
-          wait.idleSlotMillis <= MAX_WAIT_MILLIS + stealMillis,
+          wait.starvedIdleSlotMillis <= MAX_WAIT_MILLIS
+              && wait.idleSlotMillis <= MAX_WAIT_MILLIS + stealMillis,
           "Invariant 9: a task of %s has waited for %d ms beside a usable slot",
           job.jobId(),
           wait.idleSlotMillis);
