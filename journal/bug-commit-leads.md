@@ -14,3 +14,4 @@ Noted without a script by models that tested commits and tables, or read the cod
 | A lost reply to an expiry leaves its files | The command fails, and the next one deletes them | `RestCommitTest.nextExpiryDeletes*` |
 | Concurrent `table expire` fails | Gone with [the expiry's intent](bug-expiry-chose-files-before-commit.md) | `TableMaintenanceTest.expirySucceedsBesideAnotherExpiry` |
 | Two first runs that overwrite different partitions conflict | Not reproduced | `CommitContract.twoFirstJobsOverwriteDifferentPartitions` |
+| A connection breaks inside the body of an S3 404 | Confirmed: the SDK ignored the failure, and the error without its code gave `INVALID_ARGUMENT`. The HTTP client now reads an error's body itself, so the request is retried | `S3ResponseTest.errorResponseThatEndsInItsBodyIsRetried` |

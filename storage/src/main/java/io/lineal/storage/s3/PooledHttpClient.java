@@ -18,6 +18,7 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
@@ -38,6 +39,7 @@ import software.amazon.awssdk.http.SdkHttpResponse;
 final class PooledHttpClient implements SdkHttpClient {
   private static final int MAX_CONNECTION_COUNT = 2048;
   private static final int WRITE_BYTES = 128 << 10;
+  private static final int MAX_ERROR_BYTES = 1 << 20;
 
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
@@ -153,6 +155,12 @@ final class PooledHttpClient implements SdkHttpClient {
             .statusText(response.getReasonPhrase());
     for (Header header : response.getHeaders()) {
       head.appendHeader(header.getName(), header.getValue());
+    }
+    if (response.getCode() >= 400 && response.getEntity() != null) {
+      // The SDK ignores a failure to read an error's body, and so loses a code such as NoSuchKey.
+      try (InputStream body = response.getEntity().getContent()) {
+        response.setEntity(new ByteArrayEntity(body.readNBytes(MAX_ERROR_BYTES), null));
+      }
     }
     return HttpExecuteResponse.builder()
         .response(head.build())

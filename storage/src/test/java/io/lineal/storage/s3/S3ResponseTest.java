@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,18 @@ class S3ResponseTest {
     assertThat(findObject(responses).size()).isEqualTo(1234);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n\r\n", "<Code>NoSuch"})
+  void errorResponseThatEndsInItsBodyIsRetried(String lastPart) throws IOException {
+    String error = formatError("404 Not Found", "NoSuchKey");
+    String truncated = error.substring(0, error.indexOf(lastPart) + lastPart.length());
+
+    boolean isMissing =
+        callStore(List.of(truncated, error), store -> store.readObject("s3://bucket/object") == null);
+
+    assertThat(isMissing).isTrue();
+  }
+
   private static String formatError(String status, String code) {
     String body = code.isEmpty() ? "" : "<Error><Code>" + code + "</Code></Error>";
     return "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
@@ -55,6 +68,10 @@ class S3ResponseTest {
   }
 
   private static Store.ObjectInfo findObject(List<String> responses) throws IOException {
+    return callStore(responses, store -> store.findObject("s3://bucket/object"));
+  }
+
+  private static <T> T callStore(List<String> responses, Function<Store, T> request) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         S3Store store =
             new S3Store(
@@ -66,7 +83,7 @@ class S3ResponseTest {
                 new StoreMetrics(),
                 S3Store.Timeouts.DEFAULT)) {
       Thread.ofPlatform().daemon().start(() -> serveRequests(server, new ArrayDeque<>(responses)));
-      return store.findObject("s3://bucket/object");
+      return request.apply(store);
     }
   }
 
