@@ -69,8 +69,8 @@ public final class TableResolver {
   }
 
   /**
-   * Returns the address of a warehouse table that has the name of the new table at {@code address}
-   * in another letter case, or that of one of its namespaces.
+   * Returns the address of a warehouse table or namespace that has the name of the new table at {@code address}
+   * in another letter case, or of a table with the name of one of its namespaces.
    *
    * @param includesPending whether a directory counts whose first commit is being published
    */
@@ -90,13 +90,20 @@ public final class TableResolver {
       for (String other : uris) {
         if (!other.equals(address)
             && !TableLocations.isSameDirectory(other, address)
-            && (isIcebergTable(other)
-                || (includesPending && RecordCopies.hasSentCommit(store, other)))) {
+            && containsTable(other, uri.equals(address), includesPending)) {
           return other;
         }
       }
     }
     return null;
+  }
+
+  private boolean containsTable(String uri, boolean isRecursive, boolean includesPending) {
+    return isIcebergTable(uri)
+        || (includesPending && RecordCopies.hasSentCommit(store, uri))
+        || (isRecursive
+            && store.listDirectory(uri).directoryUris().stream()
+                .anyMatch(child -> containsTable(child, true, includesPending)));
   }
 
   /** Returns whether a table has this very name, whose last part is then no {@link TableSuffix}. */

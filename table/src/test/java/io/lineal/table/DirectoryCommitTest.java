@@ -287,6 +287,23 @@ class DirectoryCommitTest extends RestoredStateContract {
     assertThat(warehouse.committer.publishCommit(otherIntent)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Sales.daily sales", "Sales.eu.daily sales", "sales Sales.daily"})
+  void tableAndNamespaceInTwoLetterCasesAreNotBothCreated(String names) {
+    List<TableTarget> targets =
+        Stream.of(names.split(" ", -1))
+            .map(name -> warehouse.createCatalog().planWrite(name, APPEND, TestWarehouse.SCHEMA, null, false))
+            .toList();
+    TableTarget first = targets.getFirst();
+    TableTarget second = targets.getLast();
+    DataFile file = warehouse.stageFile(second, "b", 2);
+    CommitIntent intent = warehouse.prepareCommit(second, "b", file);
+    warehouse.commitFiles(first, "a", warehouse.stageFile(first, "a", 1));
+
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertFailure(ErrorCode.COMMIT_CONFLICT, "namespace", () -> warehouse.prepareCommit(second, "b", file));
+  }
+
   @Test
   void tableThatWasCreatedThroughALinkExpiresByItsRealPath() throws IOException {
     Path link =
