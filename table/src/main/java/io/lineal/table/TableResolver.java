@@ -69,8 +69,8 @@ public final class TableResolver {
   }
 
   /**
-   * Returns the address of a warehouse table or namespace that has the name of the new table at {@code address}
-   * in another letter case, or of a table with the name of one of its namespaces.
+   * Returns the address of a warehouse table or namespace that has the name of the new table at
+   * {@code address} in another letter case, or of a table with the name of one of its namespaces.
    *
    * @param includesPending whether a directory counts whose first commit is being published
    */

@@ -292,7 +292,11 @@ class DirectoryCommitTest extends RestoredStateContract {
   void tableAndNamespaceInTwoLetterCasesAreNotBothCreated(String names) {
     List<TableTarget> targets =
         Stream.of(names.split(" ", -1))
-            .map(name -> warehouse.createCatalog().planWrite(name, APPEND, TestWarehouse.SCHEMA, null, false))
+            .map(
+                name ->
+                    warehouse
+                        .createCatalog()
+                        .planWrite(name, APPEND, TestWarehouse.SCHEMA, null, false))
             .toList();
     TableTarget first = targets.getFirst();
     TableTarget second = targets.getLast();
@@ -301,7 +305,8 @@ class DirectoryCommitTest extends RestoredStateContract {
     warehouse.commitFiles(first, "a", warehouse.stageFile(first, "a", 1));
 
     assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-    assertFailure(ErrorCode.COMMIT_CONFLICT, "namespace", () -> warehouse.prepareCommit(second, "b", file));
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT, "namespace", () -> warehouse.prepareCommit(second, "b", file));
   }
 
   @Test

@@ -56,7 +56,8 @@ class S3ResponseTest {
     String truncated = error.substring(0, error.indexOf(lastPart) + lastPart.length());
 
     boolean isMissing =
-        callStore(List.of(truncated, error), store -> store.readObject("s3://bucket/object") == null);
+        callStore(
+            List.of(truncated, error), store -> store.readObject("s3://bucket/object") == null);
 
     assertThat(isMissing).isTrue();
   }
@@ -71,7 +72,8 @@ class S3ResponseTest {
     return callStore(responses, store -> store.findObject("s3://bucket/object"));
   }
 
-  private static <T> T callStore(List<String> responses, Function<Store, T> request) throws IOException {
+  private static <T> T callStore(List<String> responses, Function<Store, T> request)
+      throws IOException {
     try (ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         S3Store store =
             new S3Store(
