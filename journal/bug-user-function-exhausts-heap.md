@@ -15,3 +15,6 @@ Scripts: `stress-K4-unreserved-memory-kills-worker` (third case) and `stress-K5-
 - **Open.** One call into the JDK that allocates more than the free heap still ends the process. Surviving that needs a JVM that exits on an `OutOfMemoryError` of some threads only.
   A task that crashes after its stage's trial can still kill several workers.
 - **Tests.** `HeapExhaustionTest`, `CrashIsolationTest`, `FailureAgreementTest.aJobThatKillsWorkersCostsAnotherJobNoRollback`. That test's fatal job now has a jar, as in the script.
+- **Jobs without a jar.** Giving every job's stages a trial passes `FailureAgreementTest.aJobWithoutAJarThatKillsWorkersCostsAnotherJobNoRollback`.
+  Two concurrent main jobs then took 1.37, 1.04 and 1.25 times as long (three alternating runs on a machine whose load rose meanwhile; outputs not checked).
+  That change is not applied, because it has not run under the fault tests on real processes.
