@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,14 @@ final class PlanningRun {
   static final Duration MAX_CPU_TIME = Duration.ofSeconds(15);
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
   private static final long MIN_AVAILABLE_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
   /** Bounds the heap that concurrent submits use. */
   private static final Semaphore PERMITS = new Semaphore(8, true);
 
   private final Duration maxCpuTime;
+  private final AtomicBoolean hasPermit = new AtomicBoolean();
   private volatile boolean isCancelled;
   private volatile boolean isReadingCatalog;
 
@@ -53,11 +56,12 @@ final class PlanningRun {
         new FutureTask<>(
             () -> {
               PERMITS.acquireUninterruptibly();
+              hasPermit.set(true);
               try {
                 checkNotCancelled();
                 return Cancellation.runWithCheck(this::checkNotCancelled, planning::call);
               } finally {
-                PERMITS.release();
+                releasePermit();
               }
             });
     Thread thread = Thread.ofPlatform().name("planner").daemon().stackSize(STACK_SIZE).start(task);
@@ -66,7 +70,7 @@ final class PlanningRun {
       long chargedNanos = 0;
       while (!Futures.awaitCompletion(task, CHECK_INTERVAL)) {
         Cancellation.checkCancelled();
-        long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+        long cpuNanos = getCpuNanos(thread);
         if (!isReadingCatalog && cpuNanos > previousNanos) {
           chargedNanos += cpuNanos - previousNanos;
           checkLimits(Duration.ofNanos(chargedNanos));
@@ -76,7 +80,29 @@ final class PlanningRun {
       return Futures.awaitResult(task);
     } finally {
       isCancelled = true;
+      if (!task.isDone()) {
+        Thread.ofVirtual().name("planner-permit").start(() -> releasePermitWhenIdle(task, thread));
+      }
     }
+  }
+
+  /** A call to a hung mount cannot be interrupted, and must not keep other jobs from planning. */
+  private void releasePermitWhenIdle(FutureTask<JobPlan> task, Thread thread) {
+    long cpuNanos;
+    do {
+      cpuNanos = getCpuNanos(thread);
+    } while (!Futures.awaitCompletion(task, IDLE_TIMEOUT) && getCpuNanos(thread) != cpuNanos);
+    releasePermit();
+  }
+
+  private void releasePermit() {
+    if (hasPermit.getAndSet(false)) {
+      PERMITS.release();
+    }
+  }
+
+  private static long getCpuNanos(Thread thread) {
+    return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
   }
 
   /** Exempts listing and pruning, whose time grows with the tables and not with the SQL text. */

@@ -158,7 +158,7 @@ public final class TableCommitter {
   private CommitIntent prepareIntent(CommitRequest request) {
     TableTarget target = request.target();
     MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
-    TableMetadata base = catalog.loadMetadata();
+    TableMetadata base = loadBase(catalog);
     if (base == null
         && (target.existedAtSubmit() || !request.listEarlierCommitsToTarget().isEmpty())) {
       throw CommitBlockedException.createForMissingTable(catalog.getAddress());
@@ -184,6 +184,14 @@ public final class TableCommitter {
     rejectionsByCommit.put(intent.commit(), false);
     ownCommits.add(intent.commit());
     return intent;
+  }
+
+  private static @Nullable TableMetadata loadBase(MetadataCatalog catalog) {
+    try {
+      return catalog.loadMetadata();
+    } catch (LinealException e) {
+      throw catalog instanceof RestCatalog ? CommitBlockedException.translateReadFailure(e) : e;
+    }
   }
 
   /**

@@ -9,11 +9,13 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.table.files.FileLister;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,36 @@ class LocalListingTest {
     assertThat(new FileLister(store).listFiles("s3://bucket/t"))
         .extracting(FileLister.ListedFile::relativePath)
         .containsExactly("1.jsonl");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unmountDuringTheListingOmitsNoFile(boolean isBrief) throws IOException {
+    writeFiles("t/day=1/1.jsonl", "t/day=2/2.jsonl");
+    AtomicBoolean hasUnmounted = new AtomicBoolean();
+    try (Stores files = Stores.create()) {
+      Store store =
+          (Store)
+              Proxy.newProxyInstance(
+                  Store.class.getClassLoader(),
+                  new Class<?>[] {Store.class},
+                  (_, method, arguments) -> {
+                    String uri = (String) arguments[0];
+                    boolean isUnmounted =
+                        uri.endsWith("day=2")
+                            ? !hasUnmounted.getAndSet(true)
+                            : uri.endsWith("/t/") && hasUnmounted.get() && !isBrief;
+                    return method.invoke(files, isUnmounted ? uri + "missing" : uri);
+                  });
+      String pattern = "file://" + directory + "/t/day=*";
+
+      if (isBrief) {
+        assertThat(new FileLister(store).listFiles(pattern)).hasSize(2);
+      } else {
+        assertThatThrownBy(() -> new FileLister(store).listFiles(pattern))
+            .hasMessageContaining("no longer exists");
+      }
+    }
   }
 
   private List<String> listFiles(String path) {

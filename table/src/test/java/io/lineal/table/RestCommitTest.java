@@ -224,7 +224,34 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {401, 405, 413, 422})
+  @ValueSource(ints = {400, 404, 405, 409, 413, 422})
+  void rejectionByAGatewayRequiresARevocation(int status) {
+    warehouse.commitRow(CREATE, "a", 1);
+    CommitIntent intent = prepareAppend("b", 2);
+
+    server.setGate(request -> request.method().equals("POST") ? status : 0);
+    assertBlocked(intent, Evidence.NONE);
+    server.setGate(_ -> 0);
+    assertThat(warehouse.committer.revokeCommit(intent)).isFalse();
+
+    MetadataCatalog.Proposal delayed = new MetadataCatalog.Proposal(intent.key(), intent.content());
+    assertThat(new RestCatalog(warehouse.store, intent.key()).applyProposal(delayed)).isFalse();
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/t, 200", "/t, 400", "/t, 404", "/analytics, 404"})
+  void replyOfAGatewayOnlyBlocksAPreparation(String pathSuffix, int status) {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    server.setGate(request -> request.path().endsWith(pathSuffix) ? status : 0);
+
+    assertThatThrownBy(() -> warehouse.prepareCommit(target, "a", file))
+        .isInstanceOf(CommitBlockedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 403, 419})
   void rejectionCountsOnlyIfTheTableConfirmsIt(int status) {
     warehouse.commitRow(CREATE, "a", 1);
     CommitIntent intent = prepareAppend("b", 2);

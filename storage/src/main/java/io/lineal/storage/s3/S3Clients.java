@@ -56,7 +56,10 @@ final class S3Clients implements AutoCloseable {
             .putAuthScheme(new UnsignedPayloadScheme())
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
             .overrideConfiguration(
-                configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));
+                configuration ->
+                    configuration
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .addExecutionInterceptor(new GatewayPageInterceptor()));
     return endpoint.equals(S3Endpoints.AMAZON)
         ? builder.crossRegionAccessEnabled(true).build()
         : builder.endpointOverride(endpoint).forcePathStyle(true).build();

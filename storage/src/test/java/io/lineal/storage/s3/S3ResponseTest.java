@@ -62,6 +62,23 @@ class S3ResponseTest {
     assertThat(isMissing).isTrue();
   }
 
+  @Test
+  void pageOfAGatewayIsNeitherAConfirmationNorAnObject() throws IOException {
+    String page = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 4\r\n\r\npage";
+
+    boolean isCreated =
+        callStore(
+            List.of(page, formatError("412 Failed", "PreconditionFailed")),
+            store -> store.putIfAbsent("s3://bucket/object", new byte[0]));
+    byte[] content =
+        callStore(
+            List.of(page, formatError("404 Not Found", "NoSuchKey")),
+            store -> store.readObject("s3://bucket/object"));
+
+    assertThat(isCreated).isFalse();
+    assertThat(content).isNull();
+  }
+
   private static String formatError(String status, String code) {
     String body = code.isEmpty() ? "" : "<Error><Code>" + code + "</Code></Error>";
     return "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"

@@ -3,16 +3,20 @@ package io.lineal.table.files;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Expands a file, directory or glob to the data files that it denotes. */
 public final class FileLister {
@@ -47,7 +51,25 @@ public final class FileLister {
     int literalCount =
         (int) segments.stream().takeWhile(segment -> !Globs.hasWildcard(segment)).count();
     String rootUri = Globs.unescapeText(String.join("/", segments.subList(0, literalCount))) + "/";
-    return expandSegments(rootUri, segments.subList(literalCount, segments.size())).stream()
+    List<String> globSegments = segments.subList(literalCount, segments.size());
+    List<ListedFile> files = listDataFiles(rootUri, globSegments);
+    if (files.isEmpty() || !rootUri.startsWith(Uris.FILE_PREFIX)) {
+      return files;
+    }
+    // A directory looks empty while its mount is missing. An outage that began during the first
+    // listing either has ended before a second one, or leaves that empty.
+    List<ListedFile> laterFiles = listDataFiles(rootUri, globSegments);
+    if (laterFiles.isEmpty()) {
+      throw ObjectChangedException.createForMissingObject(files.getFirst().object().uri());
+    }
+    Map<String, ListedFile> filesByUri = new TreeMap<>();
+    Stream.concat(files.stream(), laterFiles.stream())
+        .forEach(listed -> filesByUri.put(listed.object().uri(), listed));
+    return List.copyOf(filesByUri.values());
+  }
+
+  private List<ListedFile> listDataFiles(String rootUri, List<String> segments) {
+    return expandSegments(rootUri, segments).stream()
         .distinct()
         .sorted(Comparator.comparing(Store.ObjectInfo::uri))
         .map(object -> new ListedFile(object, object.uri().substring(rootUri.length())))

@@ -40,6 +40,13 @@ public final class CommitBlockedException extends LinealException {
         Evidence.UNSENT);
   }
 
+  /** Any failed read of a REST catalog can be a gateway's passing reply. */
+  public static LinealException translateReadFailure(LinealException failure) {
+    return failure.getCode() == ErrorCode.STORE_UNAVAILABLE
+        ? failure
+        : new CommitBlockedException(failure, Evidence.UNSENT);
+  }
+
   /** Reports the outcome {@link CommitOutcome#UNDECIDED}. */
   public static CommitBlockedException createForUndecidedCommit(String address, Evidence evidence) {
     return new CommitBlockedException(

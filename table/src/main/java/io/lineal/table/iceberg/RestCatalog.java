@@ -162,7 +162,7 @@ public final class RestCatalog implements MetadataCatalog {
       return true;
     }
     // No reply proves a failure: another copy of the request may have succeeded (F30, F31).
-    Evidence evidence = response.isRejection() ? Evidence.REJECTED : Evidence.NONE;
+    Evidence evidence = response.isAuthoritativeRejection() ? Evidence.REJECTED : Evidence.NONE;
     TableMetadata table;
     CommitOutcome outcome;
     try {
@@ -187,11 +187,13 @@ public final class RestCatalog implements MetadataCatalog {
     }
     if (table == null && response.status() == 404) {
       // Whatever hides the table from this request can also hide one that it has created.
-      throw new CommitBlockedException(response.createException(), Evidence.REJECTED);
+      throw new CommitBlockedException(response.createException(), evidence);
     }
     throw response.isRefusal()
         ? new CommitRefusedException(response.createException())
-        : new CommitBlockedException(response.createException(), Evidence.UNAPPLIED);
+        : new CommitBlockedException(
+            response.createException(),
+            evidence == Evidence.REJECTED ? Evidence.UNAPPLIED : evidence);
   }
 
   @Override
@@ -285,7 +287,7 @@ public final class RestCatalog implements MetadataCatalog {
     Response response =
         RestClient.fetchResource(tableUrl.substring(0, tableUrl.lastIndexOf("/tables/")));
     if (!response.isSuccess()) {
-      throw response.createException();
+      throw CommitBlockedException.translateReadFailure(response.createException());
     }
   }
 

@@ -57,6 +57,11 @@ final class RestClient {
       return status / 100 == 4 && status != 408 && status != 429;
     }
 
+    /** A gateway can reject a request that it has also forwarded, but it authorizes before that. */
+    boolean isAuthoritativeRejection() {
+      return isDenial() || (isRejection() && isCatalogError(status));
+    }
+
     /** Returns whether the catalog itself rejected the request, for a cause that will not pass. */
     boolean isRefusal() {
       return isRejection()
