@@ -17,7 +17,7 @@ The exception is a job whose tables are all new and whose first write has failed
 A standby that lacks the mount of a still empty warehouse cannot be told from one that has it. The heartbeat gains two optional fields. A kill during a probe can leave a hidden file of 1 KiB.
 A read-only mount, which is `ACCESS_DENIED`, was at first not counted (`recheck-77-leader-with-read-only-warehouse-stays`, found by a model that checked the fix;
 `JobLogTest.standbyReplacesALeaderWhoseWarehouseIsReadOnly`). The jobs before the takeover still fail.
-Not covered: a separate `data_directory`, a write that hangs, and a write failure that begins after the intent.
+Not covered: a separate `data_directory`. Hung writes and failed publications were [fixed later](bug-failing-or-hung-warehouse.md).
 
 **Tests.** `JobLogTest.standbyReplacesALeaderWhoseLogWritesFail`, `failedSnapshotDoesNotBlockTheLog`, `standbyReplacesALeaderThatAloneCannotWriteTheWarehouse`,
 `standbyReplacesALeaderThatAloneCannotWriteAnEmptyWarehouse`, `warehouseThatNoCoordinatorCanWriteCausesNoTakeover`, `WriteProbeTest`.

@@ -1,5 +1,10 @@
 package io.lineal.coordinator;
 
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.storage.KnownMounts;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.service.UserJars;
@@ -36,11 +41,16 @@ public final class JobPlanner {
   private final Store store;
   private final @Nullable String defaultWarehouse;
   private final boolean hasRemoteWorkers;
+  private final KnownMounts mounts = new KnownMounts();
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.hasRemoteWorkers = hasRemoteWorkers;
     this.store = store;
     this.defaultWarehouse = defaultWarehouse;
+    if (defaultWarehouse != null) {
+      // A hung mount must not block the coordinator's start.
+      Threads.startThread("mounts", () -> mounts.recordMounts(defaultWarehouse.startsWith("/") ? Uris.convertToUri(Path.of(defaultWarehouse)) : defaultWarehouse));
+    }
   }
 
   /** Explains a job without a coordinator. */
@@ -86,11 +96,26 @@ public final class JobPlanner {
         }
       }
       try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
-        return checkLoadable(Planner.planJob(request.sql(), catalog, functions, settings, context));
+        JobPlan plan = Planner.planJob(request.sql(), catalog, functions, settings, context);
+checkMounts(plan);
+return checkLoadable(plan);
       }
     } finally {
       for (Path jar : jars) {
         Files.delete(jar);
+      }
+    }
+  }
+
+  /** A table that only an unmount hides must not be created again below the mount point. */
+  private void checkMounts(JobPlan plan) {
+    for (StagePlan stage : plan.stages()) {
+      if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
+        String location = target.location();
+        if (!target.existedAtSubmit()) {
+          mounts.checkMounted(location);
+        }
+        mounts.recordMounts(location.substring(0, location.lastIndexOf('/') + 1));
       }
     }
   }

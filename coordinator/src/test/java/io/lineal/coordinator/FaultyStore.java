@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import java.util.stream.Stream;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -83,8 +84,8 @@ final class FaultyStore {
     crashUris = uri -> uri.contains(uriPart);
   }
 
-  void failWritesTo(String uriPart) {
-    failingUris = uri -> uri.contains(uriPart);
+  void failWritesTo(String... uriParts) {
+    failingUris = uri -> Stream.of(uriParts).anyMatch(uri::contains);
   }
 
   void denyWritesTo(String uriPart) {

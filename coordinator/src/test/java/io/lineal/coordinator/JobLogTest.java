@@ -212,6 +212,32 @@ class JobLogTest {
     assertJobSucceedsAfterWarehouseWritesFail();
   }
 
+  @Test
+  void standbyReplacesALeaderWhosePublicationFails() {
+    // The manifests of the preparation are still written.
+    leaderStore.failWritesTo(".metadata.json", ".lineal-write-probe-");
+
+    assertStandbyFinishesJob();
+  }
+
+  @Test
+  void standbyReplacesALeaderWhoseWarehouseHangs() throws IOException {
+    Files.createDirectories(cluster.directory.resolve("warehouse/t/data"));
+    leaderStore.blockWritesTo("/warehouse/");
+
+    assertStandbyFinishesJob();
+  }
+
+  private void assertStandbyFinishesJob() {
+    Coordinator standby = cluster.startCoordinator(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), leader, standby);
+    service = cluster.createClient(leader, standby);
+
+    runJob(KEYED_APPEND);
+
+    assertThat(standby.isLeader()).isTrue();
+  }
+
   private void assertJobSucceedsAfterWarehouseWritesFail() {
     Coordinator standby = cluster.startCoordinator(cluster.createStore());
     cluster.startWorker(cluster.createStore(), leader, standby);

@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import java.util.ArrayList;
 import static io.lineal.coordinator.TestCluster.WRITE_SQL;
 import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.waitUntil;
@@ -78,6 +79,22 @@ class StrayFileTest {
   @Test
   void newLeaderCleansAJobBesideManySlowPasses() throws Exception {
     cleanBesideSlowPasses(16, TestCluster.TIMEOUT);
+  }
+
+  @Test
+  void cleansAJobBesideHungFirstPasses() throws Exception {
+    FaultyStore leaderStore = cluster.createStore();
+    JobService service = cluster.startLeader(leaderStore).getJobService();
+    List<String> jobIds = new ArrayList<>();
+    for (String table : List.of("hung_1", "hung_2", "hung_3", "hung_4", "t")) {
+      jobIds.add(service.submitJob(createRequest("INSERT INTO " + table + " SELECT 1 a")).jobId());
+      waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse/" + table).isEmpty());
+    }
+    leaderStore.blockWritesTo("/warehouse/hung_");
+
+    jobIds.forEach(service::cancelJob);
+
+    waitUntil("the last job is cleaned", () -> cluster.listFiles("warehouse/t").isEmpty());
   }
 
   @Test

@@ -34,7 +34,16 @@ final class MountSnapshot {
     return !readMountIds().equals(mountIds);
   }
 
+  /** Unlike its id, the path of a mount is the same after a remount. */
+  List<String> readMountPoints() {
+    return readMountField(MOUNT_POINT_FIELD);
+  }
+
   private List<String> readMountIds() {
+    return readMountField(0);
+  }
+
+  private List<String> readMountField(int fieldIndex) {
     try {
       return new String(Files.readAllBytes(mountTable), StandardCharsets.UTF_8)
           .lines()
@@ -43,7 +52,7 @@ final class MountSnapshot {
               fields ->
                   fields.length > MOUNT_POINT_FIELD
                       && escapedDirectory.startsWith(fields[MOUNT_POINT_FIELD] + "/"))
-          .map(fields -> fields[0])
+          .map(fields -> fields[fieldIndex])
           .toList();
     } catch (IOException _) {
       return List.of();

@@ -1,5 +1,7 @@
 package io.lineal.coordinator.election;
 
+import java.util.stream.Stream;
+import java.time.Duration;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteProbe {
   record UnwritableDirectory(String uri, boolean mayBeEmpty) {}
 
+  private record RunningProbe(String tableUri, long startNanos) {}
+
   private enum Result {
     WRITTEN,
     FAILED,
@@ -28,10 +32,12 @@ final class WriteProbe {
   private static final int MIN_SUCCESS_COUNT = 10;
 
   private static final int PROBE_BYTES = 1024;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Store store;
   private final String fileName;
   private volatile @Nullable UnwritableDirectory unwritableDirectory;
+  private volatile @Nullable RunningProbe runningProbe;
   private volatile int successCount;
 
   WriteProbe(Store store, String coordinatorId) {
@@ -45,8 +51,7 @@ final class WriteProbe {
         failure == null
             ? null
             : failure.tableUris().stream()
-                .map(uri -> new UnwritableDirectory(selectDirectory(uri), failure.isFirstWrite()))
-                .filter(directory -> writeProbe(directory) == Result.FAILED)
+.flatMap(uri -> Stream.ofNullable(probeTable(uri, failure.isFirstWrite())))
                 .findFirst()
                 .orElse(null);
   }
@@ -58,11 +63,24 @@ final class WriteProbe {
   }
 
   @Nullable UnwritableDirectory findUnwritableDirectory() {
-    return unwritableDirectory;
+    RunningProbe probe = runningProbe;
+    return probe != null && System.nanoTime() - probe.startNanos() > PROBE_TIMEOUT.toNanos()
+        ? new UnwritableDirectory(probe.tableUri(), false)
+        : unwritableDirectory;
   }
 
   boolean isBetterThanLeader() {
     return successCount >= MIN_SUCCESS_COUNT;
+  }
+
+  private @Nullable UnwritableDirectory probeTable(String tableUri, boolean mayBeEmpty) {
+    runningProbe = new RunningProbe(tableUri, System.nanoTime());
+    try {
+      UnwritableDirectory directory = new UnwritableDirectory(selectDirectory(tableUri), mayBeEmpty);
+      return writeProbe(directory) == Result.FAILED ? directory : null;
+    } finally {
+      runningProbe = null;
+    }
   }
 
   /** A local table that a job creates may have no directory yet. */

@@ -57,6 +57,9 @@ public final class Leader implements AutoCloseable {
   /** Longer than a store retries one request. */
   private static final Duration WRITE_FAILURE_RETENTION = Duration.ofMinutes(2);
 
+  /** A call to a hung mount never fails, so the tables of a longer commit step are probed. */
+  private static final Duration SLOW_STEP_DURATION = Duration.ofSeconds(10);
+
   private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
 
   /** Less than the silence after which a standby replaces a paused leader. */
@@ -86,10 +89,12 @@ public final class Leader implements AutoCloseable {
   private final Map<List<String>, ExecutorService> commitExecutors = new HashMap<>();
 
   private final ExecutorService historyExecutor = createExecutor("history", 4);
-  private final ExecutorService cleanupExecutor = createExecutor("cleanup", 4);
+  private final ExecutorService cleanupExecutor = createExecutor("cleanup", PassLimiter.MAX_PASS_COUNT);
   private final ExecutorService repeatedCleanupExecutor =
       createExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
   private final PassLimiter passLimiter = new PassLimiter();
+  private final PassLimiter firstPassLimiter = new PassLimiter();
+  private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
   private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
 
@@ -162,7 +167,10 @@ public final class Leader implements AutoCloseable {
     return failure != null
             && System.nanoTime() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
         ? failure
-        : null;
+        : runningSteps.values().stream()
+            .filter(step -> System.nanoTime() - step.timeNanos() > SLOW_STEP_DURATION.toNanos())
+            .findAny()
+            .orElse(null);
   }
 
   /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
@@ -337,12 +345,12 @@ public final class Leader implements AutoCloseable {
           executeCommitTask(
               "probe",
               Uris.FILE_PREFIX,
-              () -> recordWriteResult(write.job(), true, storeTasks.writeMountProbes(write)));
+              () -> runWriteStep(write.job(), true, () -> storeTasks.writeMountProbes(write)));
       case Command.PrepareCommit prepare ->
           executeCommitTask(
               "commit",
               prepare.target().getAddress(),
-              () -> recordWriteResult(prepare.job(), false, storeTasks.prepareCommit(prepare)));
+              () -> runWriteStep(prepare.job(), false, () -> storeTasks.prepareCommit(prepare)));
       case Command.FindCommit find ->
           executeCommitTask(
               "commit", find.target().getAddress(), () -> storeTasks.findCommit(find));
@@ -350,7 +358,7 @@ public final class Leader implements AutoCloseable {
           executeCommitTask(
               "publish",
               publish.intent().key(),
-              () -> recordWriteResult(publish.job(), false, commitResolver.apply(publish)));
+              () -> runWriteStep(publish.job(), false, () -> commitResolver.apply(publish)));
       case Command.CleanJob clean -> startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->
@@ -358,25 +366,27 @@ public final class Leader implements AutoCloseable {
     }
   }
 
-  /** Returns {@code event}. */
-  private Event recordWriteResult(JobSubmission job, boolean isFirstStep, Event event) {
-    boolean hasFailed =
-        (event instanceof Event.CommitOutcomeUnknown && storeTasks.isUnmounted(job))
-            || (event instanceof Event.PrepareFailed failure
-                && (failure.code() == ErrorCode.STORE_UNAVAILABLE
-                    || failure.code() == ErrorCode.ACCESS_DENIED));
+  /** Runs a step that writes to the job's tables, and records whether it hangs or fails. */
+  private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
     List<TableTarget> targets = StoreTasks.listTargets(job);
     List<String> tableUris = targets.stream().map(TableTarget::location).toList();
-    if (hasFailed) {
-      boolean isFirstWrite =
-          isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
+    runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
+    Event event;
+    try {
+      event = step.get();
+    } finally {
+      runningSteps.remove(Thread.currentThread());
+    }
+    if (event instanceof Event.CommitOutcomeUnknown
+        || (event instanceof Event.PrepareFailed failure
+            && (failure.code() == ErrorCode.STORE_UNAVAILABLE
+                || failure.code() == ErrorCode.ACCESS_DENIED))) {
+      boolean isFirstWrite = isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
       lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
-    } else if (event instanceof Event.MountProbesWritten) {
+    } else if (event instanceof Event.MountProbesWritten || event instanceof Event.CommitResolved) {
       lastWriteFailure.updateAndGet(
           last ->
-              last != null && last.isFirstWrite() && last.tableUris().equals(tableUris)
-                  ? null
-                  : last);
+              last != null && (last.isFirstWrite() || !isFirstStep) && last.tableUris().equals(tableUris) ? null : last);
     }
     return event;
   }
@@ -384,7 +394,7 @@ public final class Leader implements AutoCloseable {
   private void startPass(Command.CleanJob command) {
     Runnable pass = () -> events.postEvent(storeTasks.finishJob(command));
     if (command.urgent()) {
-      executeTask(cleanupExecutor, pass);
+      executeBlockingTask(cleanupExecutor, () -> firstPassLimiter.runPass(pass));
     } else {
       executeBlockingTask(repeatedCleanupExecutor, () -> passLimiter.runPass(pass));
     }

@@ -129,6 +129,28 @@ class BackupTest {
     assertThat(runBackupWithFailingFind(0).exitCode()).isEqualTo(2);
   }
 
+  @Test
+  void commitsDuringTheTraversalAreNotBackedUpOutOfOrder() throws IOException {
+    Path version = createVersionFile();
+    // Version 2 appears after the backup has begun, and before the listing reaches its table.
+    String script =
+        """
+        find() {
+          command find "$@"
+          echo {} >"$WAREHOUSE/t/metadata/v2.metadata.json"
+          [[ $* != *versions.list* ]] || command find "$@"
+        }
+        """;
+
+    runShell(script + String.join("\n", backupCommands)).getCheckedOutput();
+
+    Files.move(warehouse, directory.resolve("moved-warehouse"));
+    Files.move(state, directory.resolve("moved-state"));
+    runShell(restoreScript).getCheckedOutput();
+    assertThat(version).exists();
+    assertThat(version.resolveSibling("v2.metadata.json")).doesNotExist();
+  }
+
   private Path createVersionFile() throws IOException {
     Files.createDirectories(state.resolve("log"));
     Path metadataDirectory = Files.createDirectories(warehouse.resolve("t/metadata"));
