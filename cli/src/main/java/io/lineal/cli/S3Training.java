@@ -57,6 +57,7 @@ final class S3Training {
       boolean isMissing =
           exchange.getRequestMethod().equals("HEAD")
               || exchange.getRequestURI().getPath().contains("/_");
+      exchange.getResponseHeaders().set("ETag", "\"training\"");
       exchange.sendResponseHeaders(isMissing ? 404 : 200, isMissing ? -1 : REPLY.length);
       if (!isMissing) {
         exchange.getResponseBody().write(REPLY);

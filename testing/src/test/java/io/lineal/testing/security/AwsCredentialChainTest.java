@@ -226,6 +226,7 @@ class AwsCredentialChainTest {
   private static void sendReply(HttpExchange exchange, int statusCode, String body)
       throws IOException {
     try (exchange) {
+      exchange.getResponseHeaders().set("ETag", "\"1\"");
       if (exchange.getRequestMethod().equals("HEAD")) {
         exchange.getResponseHeaders().set("Content-Length", Integer.toString(body.length()));
         exchange.sendResponseHeaders(statusCode, -1);
