@@ -21,6 +21,18 @@ public final class Uris {
 
   private Uris() {}
 
+  /** Resolves links and mounts. A local directory that cannot be examined equals no other. */
+  public static boolean isSameDirectory(String uri, String otherUri) {
+    if (!uri.startsWith(FILE_PREFIX) || !otherUri.startsWith(FILE_PREFIX)) {
+      return uri.equals(otherUri);
+    }
+    try {
+      return Files.isSameFile(convertToPath(uri), convertToPath(otherUri));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns the canonical URI of a URI or a local path, without a trailing slash. */
   public static String normalizeUri(String location) {
     if (location.isBlank() || location.indexOf('\0') >= 0) {

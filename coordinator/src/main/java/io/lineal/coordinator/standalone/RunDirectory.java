@@ -2,7 +2,6 @@ package io.lineal.coordinator.standalone;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.List;
@@ -26,18 +25,7 @@ record RunDirectory(Store store, String uri) {
     byte[] heartbeat = store.readObject(getHeartbeatUri());
     String text = heartbeat == null ? "" : new String(heartbeat, StandardCharsets.UTF_8);
     return text.startsWith(HEARTBEAT_PREFIX)
-        && !isSameDirectory(text.substring(HEARTBEAT_PREFIX.length()));
-  }
-
-  private boolean isSameDirectory(String otherUri) {
-    if (!uri.startsWith(Uris.FILE_PREFIX) || !otherUri.startsWith(Uris.FILE_PREFIX)) {
-      return uri.equals(otherUri);
-    }
-    try {
-      return Files.isSameFile(Uris.convertToPath(uri), Uris.convertToPath(otherUri));
-    } catch (IOException _) {
-      return false;
-    }
+        && !Uris.isSameDirectory(uri, text.substring(HEARTBEAT_PREFIX.length()));
   }
 
   Store.@Nullable ObjectInfo findHeartbeat() {

@@ -9,6 +9,7 @@ import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.ExtendedTable;
 import io.lineal.planner.logical.Lists;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose schema ends with the two columns of {@link RowAddresses}. */
-final class AddressedTable implements Catalog.Table {
+final class AddressedTable implements ExtendedTable {
   private final Catalog.Table table;
   private final Map<String, Integer> fileKeysByUri;
   private final @Nullable Expression filePredicate;
@@ -40,20 +41,13 @@ final class AddressedTable implements Catalog.Table {
   }
 
   @Override
+  public Catalog.Table table() {
+    return table;
+  }
+
+  @Override
   public List<Field> getSchema() {
     return Lists.concat(table.getSchema(), List.of(RowAddresses.FILE_KEY, RowAddresses.ADDRESS));
-  }
-
-  @Override
-  public long estimateRowCount() {
-    return table.estimateRowCount();
-  }
-
-  @Override
-  public Catalog.ColumnStatistics estimateStatistics(int column) {
-    return column < table.getSchema().size()
-        ? table.estimateStatistics(column)
-        : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
   }
 
   @Override

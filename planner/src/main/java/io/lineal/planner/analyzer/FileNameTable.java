@@ -7,6 +7,7 @@ import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.planner.logical.ExtendedTable;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.SqlErrors;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A table with a further column, for {@code input_file_name()}, that is constant in each file. */
 record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
-    implements Catalog.Table {
+    implements ExtendedTable {
   static final String FUNCTION_NAME = "input_file_name";
 
   /**
@@ -72,18 +73,6 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
   @Override
   public List<Field> getSchema() {
     return Lists.append(table.getSchema(), InputFile.NAME_COLUMN);
-  }
-
-  @Override
-  public long estimateRowCount() {
-    return table.estimateRowCount();
-  }
-
-  @Override
-  public Catalog.ColumnStatistics estimateStatistics(int column) {
-    return column < table.getSchema().size()
-        ? table.estimateStatistics(column)
-        : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
   }
 
   @Override

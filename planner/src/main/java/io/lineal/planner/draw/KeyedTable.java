@@ -7,6 +7,7 @@ import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.ExtendedTable;
 import io.lineal.planner.logical.Lists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * segment of the table's location and by its path from there, or from the first path of a list, so
  * a copy has the same keys.
  */
-record KeyedTable(Catalog.Table table) implements Catalog.Table {
+record KeyedTable(Catalog.Table table) implements ExtendedTable {
   /** Returns a number that differs between two tables only if their row keys are unrelated. */
   long getSourceId() {
     return computeSourceId(table.planScan(List.of(), Expressions.FALSE).location());
@@ -25,18 +26,6 @@ record KeyedTable(Catalog.Table table) implements Catalog.Table {
   @Override
   public List<Field> getSchema() {
     return Lists.append(table.getSchema(), InputFile.ROW_KEY_COLUMN);
-  }
-
-  @Override
-  public long estimateRowCount() {
-    return table.estimateRowCount();
-  }
-
-  @Override
-  public Catalog.ColumnStatistics estimateStatistics(int column) {
-    return column < table.getSchema().size()
-        ? table.estimateStatistics(column)
-        : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
   }
 
   /** Only volatile calls read the key, so {@code pruningPredicate} never does. */

@@ -2,7 +2,6 @@ package io.lineal.table.iceberg;
 
 import io.lineal.storage.Uris;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Compares directories, which symbolic links and mounts give several paths. */
@@ -39,17 +38,6 @@ public final class TableLocations {
 
   /** {@code location} is spelled as in Iceberg metadata, and may be in an unsupported store. */
   public static boolean isSameDirectory(String uri, String location) {
-    if (!isSupported(location)) {
-      return false;
-    }
-    String otherUri = Uris.normalizeUri(location);
-    if (!uri.startsWith(Uris.FILE_PREFIX) || !otherUri.startsWith(Uris.FILE_PREFIX)) {
-      return uri.equals(otherUri);
-    }
-    try {
-      return Files.isSameFile(Uris.convertToPath(uri), Uris.convertToPath(otherUri));
-    } catch (IOException _) {
-      return false;
-    }
+    return isSupported(location) && Uris.isSameDirectory(uri, Uris.normalizeUri(location));
   }
 }

@@ -1,0 +1,20 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.table.Catalog;
+
+/** The rows of {@link #table}, with computed columns after its own. */
+public interface ExtendedTable extends Catalog.Table {
+  Catalog.Table table();
+
+  @Override
+  default long estimateRowCount() {
+    return table().estimateRowCount();
+  }
+
+  @Override
+  default Catalog.ColumnStatistics estimateStatistics(int column) {
+    return column < table().getSchema().size()
+        ? table().estimateStatistics(column)
+        : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
+  }
+}
