@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Submission, cancellation, commit, cleanup and the division of work. */
 class JobLifecycleTest {
@@ -377,6 +378,26 @@ class JobLifecycleTest {
 
     assertThat(cluster.getAssignmentOn(workerId).getBatch().tasks().getTaskCount())
         .isLessThan(usualTaskCount / 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A duplicate needs reports of a slow processor, or the straggler delay",
+      withExceptions = AssertionError.class)
+  void aReplacementWorkersLastBatchIsDuplicatedWithoutTheStragglerDelay() {
+    cluster.advanceTime(5000);
+    long workerId = cluster.addWorker();
+    cluster.submitJob(createWrite(6000, 3L << 30));
+    Assignment old = cluster.getAssignmentOn(1);
+    Assignment recent = cluster.getAssignmentOn(workerId);
+    cluster.completeBatches(assignment -> !assignment.equals(old) && !assignment.equals(recent));
+
+    cluster.advanceTime(250);
+
+    assertThat(cluster.assignments)
+        .extracting(assignment -> assignment.getBatch().tasks())
+        .containsExactly(
+            old.getBatch().tasks(), recent.getBatch().tasks(), recent.getBatch().tasks());
   }
 
   @Test

@@ -88,6 +88,25 @@ class UserFunctionTest {
   }
 
   @Test
+  void repeatsAStaticInitializerWhoseAllocationWasRefused() throws IOException {
+    Path marker = directory.resolve("fits");
+    Functions functions =
+        loadMethods(
+            """
+        static final long[] VALUES = new long[new java.io.File("%s").exists() ? 7 : 2000000000];
+        @UserFunction public static long measure(int offset) { return VALUES.length + offset; }
+        """
+                .formatted(marker));
+
+    // Reflection does not wrap the error of an initializer. The worker reports OUT_OF_MEMORY.
+    assertThatThrownBy(() -> evaluateCall(functions, "measure(0)"))
+        .isInstanceOf(OutOfMemoryError.class)
+        .hasMessageContaining("do not fit in the heap");
+    Files.createFile(marker);
+    assertThat(evaluateCall(functions, "measure(0)")).isEqualTo(7L);
+  }
+
+  @Test
   void failsAFunctionThatCatchesARefusalOnAnotherThread() throws IOException {
     Functions functions =
         loadMethods(

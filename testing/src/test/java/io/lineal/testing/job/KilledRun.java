@@ -18,6 +18,10 @@ record KilledRun(JobStatus statusAtKill, JobStatus finalStatus) {
   /** A short stage can end between the status request and the signal; the job then runs again. */
   private static final int MAX_RUN_COUNT = 10;
 
+  static final Comparator<Long> OLDEST_FIRST =
+      Comparator.comparing(
+          id -> ProcessHandle.of(id).orElseThrow().info().startInstant().orElseThrow());
+
   /**
    * Kills a worker once half of the selected stage's tasks are complete, so that it holds some
    * output. The worker is stopped first, so that the status shows the stage in which the kill
@@ -26,9 +30,20 @@ record KilledRun(JobStatus statusAtKill, JobStatus finalStatus) {
   static KilledRun runWithKill(
       ProcessCluster cluster, JobRequest request, Function<JobStatus, StageStatus> stageSelector)
       throws Exception {
+    // A worker that an earlier test killed is still cold, and may have finished no batch.
+    return runWithKill(cluster, request, stageSelector, OLDEST_FIRST);
+  }
+
+  /** Kills the worker whose process id is first in {@code workerOrder}. */
+  static KilledRun runWithKill(
+      ProcessCluster cluster,
+      JobRequest request,
+      Function<JobStatus, StageStatus> stageSelector,
+      Comparator<Long> workerOrder)
+      throws Exception {
     JobService client = cluster.createClient();
     for (int run = 0; run < MAX_RUN_COUNT; run++) {
-      List<Long> workerIds = List.of(findOldestProcess(cluster.waitForWorkers()));
+      List<Long> workerIds = List.of(Collections.min(cluster.waitForWorkers(), workerOrder));
       JobStatus status = client.submitJob(request);
       while (!status.state().isTerminal() && !isHalfComplete(stageSelector.apply(status))) {
         status = client.waitForJob(status.jobId(), Duration.ofMillis(1));
@@ -47,14 +62,6 @@ record KilledRun(JobStatus statusAtKill, JobStatus finalStatus) {
 
   long sumOverStages(ToLongFunction<StageStatus> counter) {
     return finalStatus.stages().stream().mapToLong(counter).sum();
-  }
-
-  /** A worker that an earlier test killed is still cold, and may have finished no batch. */
-  private static long findOldestProcess(List<Long> processIds) {
-    return Collections.min(
-        processIds,
-        Comparator.comparing(
-            id -> ProcessHandle.of(id).orElseThrow().info().startInstant().orElseThrow()));
   }
 
   private static boolean isHalfComplete(StageStatus stage) {

@@ -10,6 +10,7 @@ import io.lineal.testing.process.AttributionData;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -88,6 +90,16 @@ class WorkerLossTest {
     }
   }
 
+  /** The newest worker may hold no output yet, so its loss need not cause a rollback. */
+  @ParameterizedTest
+  @CsvSource({"never, 1", "always, 0"})
+  void survivesTheLossOfTheNewestWorker(String checkpoint, int maxRollbackCount) throws Exception {
+    KilledRun run =
+        checkOutput(runWithKill(cluster, JOIN, checkpoint, KilledRun.OLDEST_FIRST.reversed()));
+
+    assertThat(run.finalStatus().rollbackCount()).isLessThanOrEqualTo(maxRollbackCount);
+  }
+
   /** Proves that the tests above can fail: a partial rerun draws new salts, as Spark 3.5 does. */
   @Test
   void checkerRejectsNullsWhenRollbackIsDisabled() throws Exception {
@@ -100,7 +112,10 @@ class WorkerLossTest {
                 "off"));
     try (ProcessCluster unsafeCluster =
         new ProcessCluster(command, directory.resolve("unsafe-cluster"), CLUSTER_OPTIONS)) {
-      assertThat(runWithKill(unsafeCluster, WRITE, "never").finalStatus().state())
+      assertThat(
+              runWithKill(unsafeCluster, WRITE, "never", KilledRun.OLDEST_FIRST)
+                  .finalStatus()
+                  .state())
           .isEqualTo(JobState.SUCCEEDED);
       LinealCommand.Result check = data.checkOutput(warehouse);
       assertThat(check.exitCode()).isEqualTo(1);
@@ -109,7 +124,10 @@ class WorkerLossTest {
   }
 
   private KilledRun runAndCheckOutput(int stageNumber, String checkpoint) throws Exception {
-    KilledRun run = runWithKill(cluster, stageNumber, checkpoint);
+    return checkOutput(runWithKill(cluster, stageNumber, checkpoint, KilledRun.OLDEST_FIRST));
+  }
+
+  private KilledRun checkOutput(KilledRun run) {
     assertThat(run.finalStatus().state())
         .as(run.finalStatus().errorMessage())
         .isEqualTo(JobState.SUCCEEDED);
@@ -118,13 +136,14 @@ class WorkerLossTest {
     return run;
   }
 
-  private KilledRun runWithKill(ProcessCluster target, int stageNumber, String checkpoint)
+  private KilledRun runWithKill(
+      ProcessCluster target, int stageNumber, String checkpoint, Comparator<Long> workerOrder)
       throws Exception {
     JobRequest request =
         data.createRequest(
             warehouse, Map.of("checkpoint", checkpoint, "join.broadcast_threshold", "4m"));
     return KilledRun.runWithKill(
-        target, request, status -> getMainStages(status).get(stageNumber - 1));
+        target, request, status -> getMainStages(status).get(stageNumber - 1), workerOrder);
   }
 
   /** Returns the six stages, without the single-task broadcasts. */
