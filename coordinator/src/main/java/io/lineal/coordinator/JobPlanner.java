@@ -1,24 +1,24 @@
 package io.lineal.coordinator;
 
-import io.lineal.core.table.TableTarget;
-import io.lineal.core.plan.StageOutput;
-import io.lineal.core.plan.StagePlan;
-import io.lineal.coordinator.common.Threads;
-import io.lineal.storage.KnownMounts;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
+import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.service.UserJars;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableTarget;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.stage.PlanLimits;
+import io.lineal.storage.KnownMounts;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
@@ -49,7 +49,13 @@ public final class JobPlanner {
     this.defaultWarehouse = defaultWarehouse;
     if (defaultWarehouse != null) {
       // A hung mount must not block the coordinator's start.
-      Threads.startThread("mounts", () -> mounts.recordMounts(defaultWarehouse.startsWith("/") ? Uris.convertToUri(Path.of(defaultWarehouse)) : defaultWarehouse));
+      Threads.startThread(
+          "mounts",
+          () ->
+              mounts.recordMounts(
+                  defaultWarehouse.startsWith("/")
+                      ? Uris.convertToUri(Path.of(defaultWarehouse))
+                      : defaultWarehouse));
     }
   }
 
@@ -97,8 +103,8 @@ public final class JobPlanner {
       }
       try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
         JobPlan plan = Planner.planJob(request.sql(), catalog, functions, settings, context);
-checkMounts(plan);
-return checkLoadable(plan);
+        checkMounts(plan);
+        return checkLoadable(plan);
       }
     } finally {
       for (Path jar : jars) {

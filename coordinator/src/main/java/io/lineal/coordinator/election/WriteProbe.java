@@ -1,7 +1,5 @@
 package io.lineal.coordinator.election;
 
-import java.util.stream.Stream;
-import java.time.Duration;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -9,7 +7,9 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ final class WriteProbe {
         failure == null
             ? null
             : failure.tableUris().stream()
-.flatMap(uri -> Stream.ofNullable(probeTable(uri, failure.isFirstWrite())))
+                .flatMap(uri -> Stream.ofNullable(probeTable(uri, failure.isFirstWrite())))
                 .findFirst()
                 .orElse(null);
   }
@@ -76,7 +76,8 @@ final class WriteProbe {
   private @Nullable UnwritableDirectory probeTable(String tableUri, boolean mayBeEmpty) {
     runningProbe = new RunningProbe(tableUri, System.nanoTime());
     try {
-      UnwritableDirectory directory = new UnwritableDirectory(selectDirectory(tableUri), mayBeEmpty);
+      UnwritableDirectory directory =
+          new UnwritableDirectory(selectDirectory(tableUri), mayBeEmpty);
       return writeProbe(directory) == Result.FAILED ? directory : null;
     } finally {
       runningProbe = null;

@@ -89,7 +89,8 @@ public final class Leader implements AutoCloseable {
   private final Map<List<String>, ExecutorService> commitExecutors = new HashMap<>();
 
   private final ExecutorService historyExecutor = createExecutor("history", 4);
-  private final ExecutorService cleanupExecutor = createExecutor("cleanup", PassLimiter.MAX_PASS_COUNT);
+  private final ExecutorService cleanupExecutor =
+      createExecutor("cleanup", PassLimiter.MAX_PASS_COUNT);
   private final ExecutorService repeatedCleanupExecutor =
       createExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
   private final PassLimiter passLimiter = new PassLimiter();
@@ -381,12 +382,17 @@ public final class Leader implements AutoCloseable {
         || (event instanceof Event.PrepareFailed failure
             && (failure.code() == ErrorCode.STORE_UNAVAILABLE
                 || failure.code() == ErrorCode.ACCESS_DENIED))) {
-      boolean isFirstWrite = isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
+      boolean isFirstWrite =
+          isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
       lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
     } else if (event instanceof Event.MountProbesWritten || event instanceof Event.CommitResolved) {
       lastWriteFailure.updateAndGet(
           last ->
-              last != null && (last.isFirstWrite() || !isFirstStep) && last.tableUris().equals(tableUris) ? null : last);
+              last != null
+                      && (last.isFirstWrite() || !isFirstStep)
+                      && last.tableUris().equals(tableUris)
+                  ? null
+                  : last);
     }
     return event;
   }

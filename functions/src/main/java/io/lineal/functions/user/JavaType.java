@@ -10,9 +10,11 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +50,11 @@ record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
           ? null
           : new JavaType(
               DataType.createArray(element.sqlType()),
-              values -> ((List<?>) values).stream().map(element::convertArgument).toList());
+              values ->
+                  ((List<?>) values)
+                      .stream()
+                          .map(element::convertArgument)
+                          .collect(Collectors.toCollection(ArrayList::new)));
     }
     return type instanceof Class<?> javaClass
         ? TYPES.get(MethodType.methodType(javaClass).wrap().returnType())

@@ -33,7 +33,7 @@ public final class UserFunctionLoader {
 
   /** Returns a loader that keeps a descriptor per jar until it is closed. */
   public static URLClassLoader openClassLoader(List<Path> jars) {
-    VerifyingClassLoader loader = new VerifyingClassLoader(UserFunction.class.getClassLoader());
+    VerifyingClassLoader loader = new VerifyingClassLoader();
     try {
       for (Path jar : jars) {
         loader.addJar(jar);

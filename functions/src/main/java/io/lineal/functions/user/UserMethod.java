@@ -67,6 +67,10 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
       values[i] = parameterTypes.get(i).convertArgument(row.getValue(i));
     }
     checkRefusal(row);
+    // ServiceLoader and many libraries find classes and resources through the context loader.
+    Thread thread = Thread.currentThread();
+    ClassLoader engineLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(method.getDeclaringClass().getClassLoader());
     try {
       Object result = method.invoke(null, values);
       checkRefusal(row);
@@ -85,11 +89,16 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
       if (cause instanceof OutOfMemoryError error) {
         throw error;
       }
+      String hint =
+          cause != null && cause.getCause() instanceof ClassNotFoundException
+              ? ". Pass each dependency with --jar"
+              : "";
       throw new LinealException(
           ErrorCode.USER_FUNCTION_FAILED,
-          "User function " + RowErrors.formatCall(row) + " threw " + cause,
+          "User function " + RowErrors.formatCall(row) + " threw " + cause + hint,
           cause);
     } finally {
+      thread.setContextClassLoader(engineLoader);
       // An interrupt flag that the method leaves set would close the batch's next file channel.
       Thread.interrupted();
     }

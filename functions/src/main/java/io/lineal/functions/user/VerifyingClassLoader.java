@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the CRC32 of each class and resource that it finds in a jar, which the JDK does not, and
- * adds {@link AllocationChecks} to each class.
+ * adds {@link AllocationChecks} to each class. It shares only the JDK and Lineal's own classes with
+ * the engine, whose libraries would otherwise replace the versions in the jars or mix with them.
  */
 final class VerifyingClassLoader extends URLClassLoader {
   static {
@@ -43,8 +44,8 @@ final class VerifyingClassLoader extends URLClassLoader {
 
   private volatile boolean hasRefusal;
 
-  VerifyingClassLoader(ClassLoader parent) {
-    super(new URL[0], parent);
+  VerifyingClassLoader() {
+    super(new URL[0], ClassLoader.getPlatformClassLoader());
   }
 
   void addJar(Path jar) throws IOException {
@@ -86,6 +87,13 @@ final class VerifyingClassLoader extends URLClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (name.startsWith("io.lineal.")) {
+      try {
+        return UserFunction.class.getClassLoader().loadClass(name);
+      } catch (ClassNotFoundException _) {
+        // A user's class may have the same prefix.
+      }
+    }
     URL url = findResource(name.replace('.', '/') + ".class");
     try {
       if (url == null || !(url.openConnection() instanceof JarURLConnection connection)) {

@@ -67,6 +67,75 @@ class UserFunctionTest {
   }
 
   @Test
+  void findsTheServiceProvidersOfTheJars() throws IOException {
+    Path services = Files.createDirectories(directory.resolve("classes/META-INF/services"));
+    Files.writeString(services.resolve("java.lang.Runnable"), "sample.Sample$Provider");
+    Functions functions =
+        loadMethods(
+            """
+        public static class Provider implements Runnable { public void run() {} }
+        static final long INITIAL_COUNT = providers();
+        @UserFunction public static long providers() { return java.util.ServiceLoader.load(Runnable.class).stream().count(); }
+        @UserFunction public static long initial() { return INITIAL_COUNT; }
+        @UserFunction public static long fail() { throw new IllegalStateException(); }
+        """);
+    ClassLoader engineLoader = Thread.currentThread().getContextClassLoader();
+
+    assertThat(evaluateCall(functions, "initial()")).isEqualTo(1L);
+    assertThat(evaluateCall(functions, "providers()")).isEqualTo(1L);
+    assertThatThrownBy(() -> evaluateCall(functions, "fail()")).isInstanceOf(LinealException.class);
+    assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(engineLoader);
+  }
+
+  @Test
+  void hidesTheLibrariesOfTheEngine() throws IOException {
+    Path library =
+        Files.writeString(
+            directory.resolve("Ascii.java"),
+            "package com.google.common.base; public class Ascii { public static int version = 7; }");
+    runTool("javac", "-d", directory.resolve("classes").toString(), library.toString());
+    Functions functions =
+        loadMethods(
+            """
+        @UserFunction public static int library() throws Exception { return Class.forName("com.google.common.base.Ascii").getField("version").getInt(null); }
+        @UserFunction public static String missing() { return com.google.common.base.Strings.nullToEmpty(null); }
+        @UserFunction public static long manifests() { return Sample.class.getClassLoader().resources("META-INF/MANIFEST.MF").count(); }
+        """);
+
+    assertThat(evaluateCall(functions, "library()")).isEqualTo(7L);
+    assertThat(evaluateCall(functions, "manifests()")).isEqualTo(1L);
+    assertThatThrownBy(() -> evaluateCall(functions, "missing()"))
+        .hasMessageContainingAll("com/google/common/base/Strings", "--jar");
+  }
+
+  @Test
+  void ignoresACopyOfTheAnnotationInAJar() throws IOException {
+    for (Class<?> type : List.of(UserFunction.class, Determinism.class)) {
+      String name = type.getName().replace('.', '/') + ".class";
+      Path copy = directory.resolve("classes").resolve(name);
+      Files.createDirectories(copy.getParent());
+      try (InputStream input = type.getClassLoader().getResourceAsStream(name)) {
+        Files.copy(input, copy);
+      }
+    }
+    Functions functions =
+        loadMethods(
+            "@UserFunction(determinism = Determinism.DETERMINISTIC) public static int one() { return 1; }");
+
+    assertThat(functions.resolveFunction("one", List.of()).determinism())
+        .isEqualTo(Determinism.DETERMINISTIC);
+  }
+
+  @Test
+  void passesListsThatAMethodMayChange() throws IOException {
+    Functions functions =
+        loadMethods(
+            "@UserFunction public static List<Long> sorted(List<Long> x) { x.sort(null); return x; }");
+
+    assertThat(evaluateCall(functions, "sorted(array(2, 1))")).isEqualTo(List.of(1L, 2L));
+  }
+
+  @Test
   void discardsTheStaticStateOfAFunctionWhoseAllocationWasRefused() throws IOException {
     Functions functions =
         loadMethods(
