@@ -96,6 +96,7 @@ class HeapExhaustionTest {
   @Test
   @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
   void aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds() throws Exception {
+    assertThat(runAllocation("presized_list", 100)).isNull();
     assertThat(runAllocation("small_arrays", 104)).isNull();
   }
 
