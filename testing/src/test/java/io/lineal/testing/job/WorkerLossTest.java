@@ -56,6 +56,10 @@ class WorkerLossTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void recomputesOrRollsBackWithoutCheckpoints(int stageNumber) throws Exception {
     KilledRun run = runAndCheckOutput(stageNumber, "never");
+    // The other workers may have drawn the first half of the salts, so that the kill loses none.
+    for (int count = 1; count < 3 && stageNumber == SALT && !hasRepeatedSaltTasks(run); count++) {
+      run = runAndCheckOutput(stageNumber, "never");
+    }
 
     List<StageStatus> stages = getMainStages(run.finalStatus());
     List<Integer> attemptCounts = stages.stream().map(StageStatus::attemptCount).toList();
@@ -121,6 +125,12 @@ class WorkerLossTest {
       assertThat(check.exitCode()).isEqualTo(1);
       assertThat(check.output()).contains("credited_click_count: expected");
     }
+  }
+
+  /** Also true after a partial rerun, which must reach the assertions. */
+  private static boolean hasRepeatedSaltTasks(KilledRun run) {
+    StageStatus stage = getMainStages(run.finalStatus()).get(SALT - 1);
+    return stage.attemptCount() > 1 || stage.recomputedTaskCount() > 0;
   }
 
   private KilledRun runAndCheckOutput(int stageNumber, String checkpoint) throws Exception {
