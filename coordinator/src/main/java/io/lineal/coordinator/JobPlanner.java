@@ -1,5 +1,8 @@
 package io.lineal.coordinator;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import io.lineal.storage.ExpectedMount;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.common.Threads;
@@ -47,16 +50,6 @@ public final class JobPlanner {
     this.hasRemoteWorkers = hasRemoteWorkers;
     this.store = store;
     this.defaultWarehouse = defaultWarehouse;
-    if (defaultWarehouse != null) {
-      // A hung mount must not block the coordinator's start.
-      Threads.startThread(
-          "mounts",
-          () ->
-              mounts.recordMounts(
-                  defaultWarehouse.startsWith("/")
-                      ? Uris.convertToUri(Path.of(defaultWarehouse))
-                      : defaultWarehouse));
-    }
   }
 
   /** Explains a job without a coordinator. */
@@ -103,7 +96,6 @@ public final class JobPlanner {
       }
       try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
         JobPlan plan = Planner.planJob(request.sql(), catalog, functions, settings, context);
-        checkMounts(plan);
         return checkLoadable(plan);
       }
     } finally {
@@ -113,17 +105,22 @@ public final class JobPlanner {
     }
   }
 
-  /** A table that only an unmount hides must not be created again below the mount point. */
-  private void checkMounts(JobPlan plan) {
-    for (StagePlan stage : plan.stages()) {
-      if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
-        String location = target.location();
-        if (!target.existedAtSubmit()) {
-          mounts.checkMounted(location);
-        }
-        mounts.recordMounts(location.substring(0, location.lastIndexOf('/') + 1));
-      }
-    }
+  /** Returns the mounts of the plan's output, and refuses it while a known one is missing. */
+  public List<ExpectedMount> identifyMounts(JobPlan plan) {
+    List<String> directoryUris =
+        plan.stages().stream()
+            .flatMap(
+                stage ->
+                    stage.output() instanceof StageOutput.TableWrite(TableTarget target)
+                        ? Stream.of(target.location(), target.dataLocation())
+                        : Stream.<String>empty())
+            .distinct()
+            .toList();
+    List<ExpectedMount> expected =
+        directoryUris.stream().map(ExpectedMount::findMount).filter(Objects::nonNull).distinct().toList();
+    // Checked afterwards, so that the result does not describe an empty mount point.
+    directoryUris.forEach(mounts::checkMounted);
+    return expected;
   }
 
   /** A logged plan that cannot be decoded would stop every worker and every later leader. */

@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import java.util.Map;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.waitUntil;
@@ -226,6 +227,57 @@ class JobLogTest {
     leaderStore.blockWritesTo("/warehouse/");
 
     assertStandbyFinishesJob();
+  }
+
+  @Test
+  void replacedLeaderWithAHungThreadCanLeadAgain() throws Exception {
+    Files.createDirectories(cluster.directory.resolve("warehouse/t/data"));
+    leaderStore.blockWritesTo("/warehouse/");
+    service.submitJob(KEYED_APPEND);
+    leaderStore.awaitBlockedWrite();
+
+    FencedLog successor = new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "successor");
+    do {
+      var _ = successor.readUpdate();
+    } while (!successor.takeOver(new byte[0]));
+    waitUntil("the term has ended", () -> !leader.isLeader());
+
+    waitUntil("the coordinator leads again", leader::isLeader);
+    assertThat(service.getClusterStatus().epoch()).isEqualTo(3);
+  }
+
+  @Test
+  void standbyReplacesALeaderThatAloneCannotWriteADataDirectory() {
+    Coordinator standby = cluster.startCoordinator(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), leader, standby);
+    leaderStore.failWritesTo("/external/");
+    service = cluster.createClient(leader, standby);
+    String definition = cluster.getUri("warehouse/t") + "?data_directory=" + cluster.getUri("external/t");
+
+    runJob(new JobRequest(KEYED_APPEND.sql(), Map.of("t", definition), null));
+
+    assertThat(standby.isLeader()).isTrue();
+  }
+
+  @Test
+  void copyOfTheStateCleansACancelledJobOnlyAfterTheOriginalHasStopped(@TempDir Path copyDirectory) throws Exception {
+    String jobId = service.submitJob(KEYED_APPEND).jobId();
+    waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse").isEmpty());
+    try (TestCluster copy = new TestCluster(copyDirectory)) {
+      Store store = copy.createStore().asStore();
+      for (String uri : cluster.listFiles("state/log")) {
+        store.putIfAbsent(uri.replace(cluster.getUri("state"), copy.getUri("state")), store.readObject(uri));
+      }
+      JobService copyService = copy.startLeader(copy.createStore()).getJobService();
+
+      copyService.cancelJob(jobId);
+
+      assertThat(copyService.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.CANCELLED);
+      assertThat(service.waitForJob(jobId, Duration.ofSeconds(1)).errorCode()).isNull();
+      assertThat(cluster.listFiles("warehouse")).isNotEmpty();
+      leader.close();
+      waitUntil("the copy has cleaned the job", () -> cluster.listFiles("warehouse").isEmpty());
+    }
   }
 
   private void assertStandbyFinishesJob() {

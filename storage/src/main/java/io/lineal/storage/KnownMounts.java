@@ -9,12 +9,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The mount points that this process has seen at and above some directories. Without them, an empty
- * mount point looks like a warehouse that has no table yet. Thread-safe.
+ * The mount points that this process had at its start, or has seen above a checked directory.
+ * Without them, an empty mount point looks like a warehouse that has no table yet. Thread-safe.
  */
 public final class KnownMounts {
   private final Path mountTable;
-  private final Map<Path, Set<String>> mountPointsByDirectory = new ConcurrentHashMap<>();
+  private final Set<String> mountPoints = ConcurrentHashMap.newKeySet();
 
   public KnownMounts() {
     this(MountSnapshot.PROCESS_MOUNT_TABLE);
@@ -22,32 +22,23 @@ public final class KnownMounts {
 
   KnownMounts(Path mountTable) {
     this.mountTable = mountTable;
+    mountPoints.addAll(MountSnapshot.readAllMountPoints(mountTable));
   }
 
-  public void recordMounts(String directoryUri) {
-    if (directoryUri.startsWith(Uris.FILE_PREFIX)) {
-      Path directory = Uris.convertToPath(directoryUri);
-      for (String mountPoint : new MountSnapshot(directory, mountTable).readMountPoints()) {
-        mountPointsByDirectory
-            .computeIfAbsent(directory, _ -> ConcurrentHashMap.newKeySet())
-            .add(mountPoint);
-      }
+  /** Throws STORE_UNAVAILABLE if a known mount at or above the directory is missing. */
+  public void checkMounted(String directoryUri) {
+    if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
+      return;
     }
-  }
-
-  /** Throws STORE_UNAVAILABLE if a recorded directory at or above {@code uri} has lost a mount. */
-  public void checkMounted(String uri) {
-    Path path = uri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(uri) : null;
-    for (; path != null; path = path.getParent()) {
-      Set<String> expected = mountPointsByDirectory.get(path);
-      if (expected != null) {
-        List<String> actual = new MountSnapshot(path, mountTable).readMountPoints();
-        if (!actual.containsAll(expected)) {
-          throw new LinealException(
-              ErrorCode.STORE_UNAVAILABLE,
-              "%s is below the mount points %s, expected %s. Mount it, or restart the coordinators if it was moved"
-                  .formatted(path, actual, expected));
-        }
+    MountSnapshot snapshot = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
+    List<String> current = snapshot.readMountPoints();
+    mountPoints.addAll(current);
+    for (String mountPoint : mountPoints) {
+      if (snapshot.isAtOrBelow(mountPoint) && !current.contains(mountPoint)) {
+        throw new LinealException(
+            ErrorCode.STORE_UNAVAILABLE,
+            "The file system of %s is no longer mounted at %s. Mount it, or restart the coordinators if it was moved"
+                .formatted(directoryUri, mountPoint));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -39,31 +40,44 @@ final class MountSnapshot {
     return readMountField(MOUNT_POINT_FIELD);
   }
 
+  /** {@code mountPoint} has the escapes of the mount table. */
+  boolean isAtOrBelow(String mountPoint) {
+    return escapedDirectory.startsWith(mountPoint + "/");
+  }
+
+  static List<String> readAllMountPoints(Path mountTable) {
+    return readMounts(mountTable).map(fields -> fields[MOUNT_POINT_FIELD]).toList();
+  }
+
   private List<String> readMountIds() {
     return readMountField(0);
   }
 
   private List<String> readMountField(int fieldIndex) {
+    return readMounts(mountTable)
+        .filter(fields -> isAtOrBelow(fields[MOUNT_POINT_FIELD]))
+        .map(fields -> fields[fieldIndex])
+        .toList();
+  }
+
+  private static Stream<String[]> readMounts(Path mountTable) {
     try {
       return new String(Files.readAllBytes(mountTable), StandardCharsets.UTF_8)
           .lines()
           .map(line -> line.split(" ", -1))
-          .filter(
-              fields ->
-                  fields.length > MOUNT_POINT_FIELD
-                      && escapedDirectory.startsWith(fields[MOUNT_POINT_FIELD] + "/"))
-          .map(fields -> fields[fieldIndex])
-          .toList();
+          .filter(fields -> fields.length > MOUNT_POINT_FIELD);
     } catch (IOException _) {
-      return List.of();
+      return Stream.empty();
     }
   }
 
   private static Path resolveLinks(Path directory) {
     try {
-      return directory.toRealPath();
+      // A lookup inside the directory triggers its automount.
+      return directory.resolve(".").toRealPath();
     } catch (IOException _) {
-      return directory;
+      Path parent = directory.getParent();
+      return parent == null ? directory : resolveLinks(parent).resolve(directory.getFileName());
     }
   }
 }

@@ -28,12 +28,14 @@ public final class MountedStore implements Store {
   private final String uriPrefix;
   private final byte[] probeContent;
   private final Duration timeout;
-  private final MountSnapshot mounts;
+  private final Path mountTable;
+  private volatile MountSnapshot mounts;
   private final AtomicReference<@Nullable Outage> outage = new AtomicReference<>();
 
   private MountedStore(
       Store delegate, String directoryUri, byte[] probeContent, Duration timeout, Path mountTable) {
     this.timeout = timeout;
+    this.mountTable = mountTable;
     this.mounts = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
     this.delegate = delegate;
     this.directoryUri = directoryUri;
@@ -159,9 +161,19 @@ public final class MountedStore implements Store {
     return result;
   }
 
+  private boolean hasProbe() {
+    return Arrays.equals(ConditionalWrites.readProbe(delegate, directoryUri), probeContent);
+  }
+
   private void checkMount() {
-    if (Arrays.equals(ConditionalWrites.readProbe(delegate, directoryUri), probeContent)) {
-      outage.set(null);
+    if (hasProbe()) {
+      if (outage.getAndSet(null) != null) {
+        // A remount has a new id. The second probe shows that the snapshot has it.
+        MountSnapshot remounted = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
+        if (hasProbe()) {
+          mounts = remounted;
+        }
+      }
       return;
     }
     long nowNanos = System.nanoTime();

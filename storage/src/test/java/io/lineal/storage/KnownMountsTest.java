@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,13 +19,16 @@ class KnownMountsTest {
     String mountLine = " 1 0:1 / " + warehouse + " rw - tmpfs none rw\n";
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "20" + mountLine);
     KnownMounts mounts = new KnownMounts(mountTable);
-    mounts.recordMounts(Uris.convertToUri(warehouse));
+    
 
     Files.writeString(mountTable, "");
-    mounts.recordMounts(Uris.convertToUri(warehouse));
+    
 
-    assertThatThrownBy(() -> mounts.checkMounted(tableUri))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    Path link = Files.createSymbolicLink(directory.resolve("link"), warehouse);
+    for (Path table : List.of(warehouse.resolve("t"), warehouse, link.resolve("sales/daily"))) {
+      assertThatThrownBy(() -> mounts.checkMounted(Uris.convertToUri(table)))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    }
     assertThatCode(() -> mounts.checkMounted(Uris.convertToUri(directory.resolve("other/t"))))
         .doesNotThrowAnyException();
     Files.writeString(mountTable, "21" + mountLine);

@@ -72,6 +72,27 @@ class MountedStoreTest {
         directory, ROOT_MOUNT + formatMount(directory), ErrorCode.STORE_UNSUPPORTED);
   }
 
+  @Test
+  void deletionAfterARemountIsNoUnmount(@TempDir Path directory) throws IOException {
+    String mount = " 1 0:1 / /state rw - tmpfs none rw\n";
+    Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2" + mount);
+    Store store = MountedStore.guardDirectory(disk, DIRECTORY, Duration.ZERO, mountTable);
+    byte[] probe = disk.readObject(PROBE);
+    disk.deleteObjects(List.of(PROBE));
+    Files.writeString(mountTable, "");
+    assertThatThrownBy(() -> store.readObject(PROBE))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    disk.putIfAbsent(PROBE, probe);
+    Files.writeString(mountTable, "3" + mount);
+    assertThat(store.readObject(PROBE)).isEqualTo(probe);
+
+    disk.deleteObjects(List.of(PROBE));
+
+    for (ErrorCode code : List.of(ErrorCode.STORE_UNAVAILABLE, ErrorCode.STORE_UNSUPPORTED)) {
+      assertThatThrownBy(() -> store.readObject(PROBE)).hasFieldOrPropertyWithValue("code", code);
+    }
+  }
+
   /** Replaces a mount point by an empty directory, and the mount table by {@code laterMounts}. */
   private static void assertSecondFailure(
       Path directory, String laterMounts, ErrorCode expectedCode) throws IOException {

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.table.iceberg.Manifests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -115,6 +116,7 @@ public final class TableCommitter {
     if (target.catalogUrl() == null && target.existedAtSubmit()) {
       checkDirectoryExists(target.location() + "/metadata");
     }
+    checkExternalDataMounted(target);
     // Once the job has files, an earlier leader has written this probe, maybe on another disk.
     if (needsMetadataProbe(target)
         && (!isResumed || store.listObjects(JobLayout.getDataDirectory(target, jobId)).isEmpty())) {
@@ -457,6 +459,32 @@ public final class TableCommitter {
 
   private static Stream<String> streamDirectoryUris(ConsistencyRecord record) {
     return record.listUris().stream().map(TableCommitter::getParentUri).distinct();
+  }
+
+  /** A data directory that is empty although the table has files there is a mount point. */
+  private void checkExternalDataMounted(TableTarget target) {
+    String directoryUri = target.dataLocation();
+    if (target.baseSnapshotId() == null
+        || !RecordCopies.hasExternalData(target)
+        || !directoryUri.startsWith(Uris.FILE_PREFIX)) {
+      return;
+    }
+    Store.DirectoryListing listing = store.listDirectory(directoryUri);
+    if (!listing.objects().isEmpty() || !listing.directoryUris().isEmpty()) {
+      return;
+    }
+    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
+    TableMetadata table = loadBase(catalog);
+    if (table != null
+        && table.currentSnapshot() != null
+        && readSnapshots(catalog, table, () -> new Manifests(store, table).collectReachableUris(List.of(table.currentSnapshot()))).stream()
+            .anyMatch(uri -> uri.startsWith(directoryUri + "/"))) {
+      throw new CommitBlockedException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "%s is empty or missing, although table %s has files there. Mount it; if the files are lost, create any file there and overwrite the table"
+              .formatted(directoryUri, target.name()),
+          Evidence.UNSENT);
+    }
   }
 
   /** Nothing else shows the mount of a new table whose data files are elsewhere. */

@@ -516,6 +516,21 @@ class DirectoryCommitTest extends RestoredStateContract {
     }
   }
 
+  @Test
+  void appendIsNotWrittenBelowTheMountPointOfItsDataDirectory() throws IOException {
+    Path bulk = directory.resolveSibling("bulk");
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget first = planWriteWithDataDirectory(bulk.toString());
+    warehouse.committer.writeMountProbe("b", first);
+    warehouse.commitFiles(first, "b", warehouse.stageFile(first, "b", 2));
+    Files.move(bulk, directory.resolveSibling("disk"));
+    Files.createDirectory(bulk);
+    TableTarget second = planWriteWithDataDirectory(bulk.toString());
+
+    assertFailure(ErrorCode.TABLE_NOT_FOUND, "Mount it", () -> warehouse.committer.writeMountProbe("c", second));
+    assertThat(bulk).isEmptyDirectory();
+  }
+
   private TableTarget planWriteWithDataDirectory(String dataDirectory) {
     return planWriteWithDataDirectory("t", dataDirectory);
   }

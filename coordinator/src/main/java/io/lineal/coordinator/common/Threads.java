@@ -1,5 +1,7 @@
 package io.lineal.coordinator.common;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.List;
 import io.lineal.core.error.LinealException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -13,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 /** Named daemon threads. */
 public final class Threads {
   private static final System.Logger LOG = System.getLogger(Threads.class.getName());
+
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
   private Threads() {}
 
@@ -40,6 +44,18 @@ public final class Threads {
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name(name).daemon().factory());
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     return executor;
+  }
+
+  /** Shuts the executors down, and waits for them up to SHUTDOWN_TIMEOUT in total. */
+  public static void awaitShutdown(List<? extends ExecutorService> executors) {
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    for (ExecutorService executor : executors) {
+      executor.shutdown();
+      if (!Uninterruptibles.awaitTerminationUninterruptibly(
+          executor, Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+        LOG.log(Level.WARNING, "Continuing without the blocked threads of " + executor);
+      }
+    }
   }
 
   /** Repeats a task until shutdown. A failure is logged, and does not end the repetition. */

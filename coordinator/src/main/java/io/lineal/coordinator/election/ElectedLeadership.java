@@ -112,7 +112,7 @@ public final class ElectedLeadership implements Leadership {
     electionExecutor.close();
     expiryExecutor.close();
     probeExecutor.shutdownNow();
-    probeExecutor.close();
+    Threads.awaitShutdown(List.of(probeExecutor));
     publisher.close();
   }
 
@@ -174,8 +174,7 @@ public final class ElectedLeadership implements Leadership {
 
   private void leadUntilEnd(Leader term) throws InterruptedException {
     Throwable cause;
-    try (term) {
-      try {
+    try {
         term.startTerm(controlServer);
         leaderId = context.coordinatorId();
         leader = term;
@@ -185,8 +184,8 @@ public final class ElectedLeadership implements Leadership {
       } finally {
         leader = null;
         controlServer.endTerm();
-      }
-    }
+ term.stopTerm();
+}
     if (cause instanceof FencedException) {
       LOG.log(Level.WARNING, cause.getMessage());
     } else {

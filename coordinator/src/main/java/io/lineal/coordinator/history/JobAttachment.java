@@ -1,5 +1,8 @@
 package io.lineal.coordinator.history;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.lineal.storage.ExpectedMount;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.planner.explain.Explainer;
@@ -12,21 +15,31 @@ import java.util.List;
  *
  * @param requestDigest detects the reuse of a submission key for another request
  * @param stagePlans the text of each stage's plan, in stage order
+ * @param stateUri the state directory to which the job was submitted; null before release 0.3.0
+ * @param mounts those of the job's output directories at its submit
  */
-public record JobAttachment(String requestDigest, List<String> stagePlans) {
+public record JobAttachment(String requestDigest, List<String> stagePlans, @Nullable String stateUri, List<ExpectedMount> mounts) {
   /** Long IN lists and VALUES make long plans, and the scheduler retains many ended jobs. */
   private static final int MAX_TOTAL_PLAN_LENGTH = 256 << 10;
 
-  public static JobAttachment describePlan(String requestDigest, JobPlan plan) {
+  public JobAttachment {
+    mounts = Objects.requireNonNullElse(mounts, List.of());
+  }
+
+  public static JobAttachment describePlan(String requestDigest, JobPlan plan, String stateUri, List<ExpectedMount> mounts) {
     int maxLength = MAX_TOTAL_PLAN_LENGTH / Math.max(plan.stages().size(), 1);
     return new JobAttachment(
         requestDigest,
         plan.stages().stream()
             .map(stage -> Texts.abbreviateText(Explainer.formatStage(stage), maxLength))
-            .toList());
+            .toList(), stateUri, mounts);
   }
 
+  /** The text of an archived job is empty. */
   public static JobAttachment decodeText(String text) {
+    if (text.isEmpty()) {
+      return new JobAttachment("", List.of(), null, List.of());
+    }
     try {
       return Serialization.JSON.readValue(text, JobAttachment.class);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
@@ -274,8 +275,17 @@ public final class Leader implements AutoCloseable {
   /** Ends the term, and waits until its threads have stopped using the store. */
   @Override
   public void close() {
-    endTerm(new IllegalStateException("The coordinator was closed"));
+    stopTerm();
     executors.forEach(ExecutorService::close);
+  }
+
+  /**
+   * Ends the term, and abandons the threads that a hung store holds. They are as harmless as those
+   * of a paused leader.
+   */
+  public void stopTerm() {
+    endTerm(new IllegalStateException("The coordinator was closed"));
+    Threads.awaitShutdown(executors);
   }
 
   private ExecutorService createExecutor(String name, int threadCount) {
@@ -370,7 +380,11 @@ public final class Leader implements AutoCloseable {
   /** Runs a step that writes to the job's tables, and records whether it hangs or fails. */
   private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
     List<TableTarget> targets = StoreTasks.listTargets(job);
-    List<String> tableUris = targets.stream().map(TableTarget::location).toList();
+    List<String> tableUris =
+        Stream.concat(
+                targets.stream().map(TableTarget::location),
+                targets.stream().filter(RecordCopies::hasExternalData).map(TableTarget::dataLocation))
+            .toList();
     runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
     Event event;
     try {

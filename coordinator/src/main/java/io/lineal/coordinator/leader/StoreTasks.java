@@ -1,5 +1,9 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.table.commit.RecordCopies;
+import java.util.Optional;
+import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.storage.ExpectedMount;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
@@ -31,19 +35,21 @@ import java.util.stream.Stream;
 final class StoreTasks {
   private final TableCommitter committer;
   private final JobCleaner cleaner;
+  private final OriginalState originalState;
   private final CoordinatorMetrics metrics;
   private final CommitTimeouts timeouts;
   private final boolean isAbandonedRun;
   private final ObservedJobs observedJobs = new ObservedJobs();
 
   StoreTasks(LeaderContext context) {
-    this(context.store(), context.metrics(), new CommitTimeouts(), context.isAbandonedRun());
+    this(context.store(), context.layout().rootUri(), context.metrics(), new CommitTimeouts(), context.isAbandonedRun());
   }
 
   StoreTasks(
-      Store store, CoordinatorMetrics metrics, CommitTimeouts timeouts, boolean isAbandonedRun) {
+      Store store, String stateUri, CoordinatorMetrics metrics, CommitTimeouts timeouts, boolean isAbandonedRun) {
     this.committer = new TableCommitter(store);
     this.cleaner = new JobCleaner(store);
+    this.originalState = new OriginalState(store, stateUri);
     this.metrics = metrics;
     this.timeouts = timeouts;
     this.isAbandonedRun = isAbandonedRun;
@@ -58,8 +64,17 @@ final class StoreTasks {
     String jobId = command.job().jobId();
     try {
       List<TableTarget> targets = listTargets(command.job());
+      // An existing table shows the mount of its own directory.
+      boolean needsCheck =
+          targets.stream().anyMatch(target -> !target.existedAtSubmit() || target.catalogUrl() != null || RecordCopies.hasExternalData(target));
+      if (needsCheck) {
+        checkMounts(command.job().attachment());
+      }
       targets.forEach(
           target -> committer.writeMountProbe(jobId, target, observedJobs.isResumed(jobId)));
+      if (needsCheck) {
+        checkMounts(command.job().attachment());
+      }
       observedJobs.addJob(jobId, targets, true);
       timeouts.removeJob(jobId);
       return new Event.MountProbesWritten(jobId, command.requestId());
@@ -140,7 +155,20 @@ final class StoreTasks {
   /** The job of an abandoned run does not wait, because that would delay each later run. */
   boolean isUnmounted(JobSubmission job) {
     return observedJobs.isUnmounted(job.jobId())
-        || (!isAbandonedRun && observedJobs.mayLackMount(job.jobId(), listTargets(job)));
+        || (!isAbandonedRun && (findMissingMount(job.attachment()).isPresent() || observedJobs.mayLackMount(job.jobId(), listTargets(job))));
+  }
+
+  private static Optional<ExpectedMount> findMissingMount(String attachment) {
+    return JobAttachment.decodeText(attachment).mounts().stream().filter(ExpectedMount::isMissing).findFirst();
+  }
+
+  private static void checkMounts(String attachment) {
+    Optional<ExpectedMount> missing = findMissingMount(attachment);
+    if (missing.isPresent()) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "The leader lacks the mount that %s had at the job's submit".formatted(missing.get().path()));
+    }
   }
 
   Event publishCommit(Command.PublishCommit command) {
@@ -212,7 +240,10 @@ final class StoreTasks {
     String jobId = command.job().status().jobId();
     timeouts.removeJob(jobId);
     try {
+      originalState.checkInactive(command.job());
       deleteJobFiles(command.job(), command.deleteResult());
+      // An empty mount point looks like a cleaned table.
+      checkMounts(command.job().attachment());
       return new Event.CleanupFinished(jobId, true);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);

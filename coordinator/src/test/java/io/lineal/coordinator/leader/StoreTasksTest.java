@@ -1,5 +1,8 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.storage.Uris;
+import io.lineal.storage.ExpectedMount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
@@ -107,20 +110,54 @@ class StoreTasksTest {
   void jobWaitsForAMountThatItsNewLeaderHasNeverSeen() throws IOException {
     Files.createDirectory(warehouse);
 
-    assertNewLeaderWaitsForMount();
+    assertNewLeaderWaitsForMount("");
+  }
+
+  @Test
+  void newLeaderWaitsForAMountWhoseMountPointHasEntries() throws IOException {
+    Files.createDirectories(warehouse.resolve("other"));
+
+    assertNewLeaderWaitsForMount(encodeMount(1));
   }
 
   @Test
   @ExpectedToFail(
-      value = "A mount point with entries looks like a warehouse whose table was dropped",
+      value = "Another file system looks like a restored warehouse that lacks the table",
       withExceptions = AssertionError.class)
-  void newLeaderWaitsForAMountWhoseMountPointHasEntries() throws IOException {
+  void newLeaderWaitsForAMountWhoseMountPointHasAnotherFileSystem() throws IOException {
     Files.createDirectories(warehouse.resolve("other"));
 
-    assertNewLeaderWaitsForMount();
+    assertNewLeaderWaitsForMount(encodeMount(0));
   }
 
-  private void assertNewLeaderWaitsForMount() throws IOException {
+  @Test
+  void newTableIsNotCreatedBelowAMountPoint() throws IOException {
+    Files.createDirectory(warehouse);
+    Command.WriteMountProbes probes = new Command.WriteMountProbes(createJob(planAppend(), encodeMount(1)), 1);
+    StoreTasks newTasks = createTasks(Duration.ZERO);
+
+    assertThat(newTasks.writeMountProbes(probes))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThat(warehouse).isEmptyDirectory();
+
+    Files.delete(warehouse);
+    Files.move(warehouse.resolveSibling("disk"), warehouse);
+    assertThat(newTasks.writeMountProbes(probes)).isInstanceOf(Event.MountProbesWritten.class);
+  }
+
+  /** Returns the attachment of a leader that had {@code extraMountCount} more mounts than this JVM. */
+  private String encodeMount(int extraMountCount) throws IOException {
+    Path disk = warehouse.resolveSibling("disk");
+    ExpectedMount actual = ExpectedMount.findMount(Uris.convertToUri(disk));
+    ExpectedMount expected =
+        new ExpectedMount(
+            warehouse.toString(),
+            (Long) Files.getAttribute(disk, "unix:ino"),
+            (actual == null ? 0 : actual.mountCount()) + extraMountCount);
+    return new JobAttachment("", List.of(), null, List.of(expected)).encodeText();
+  }
+
+  private static JobSubmission createJob(TableTarget target, String attachment) {
     StagePlan stage =
         new StagePlan(
             1,
@@ -128,21 +165,18 @@ class StoreTasksTest {
             new PlanNode.Values(List.of(), List.of()),
             1,
             List.of(),
-            new StageOutput.TableWrite(preparation.target()),
+            new StageOutput.TableWrite(target),
             0,
             Determinism.DETERMINISTIC,
             Determinism.DETERMINISTIC,
             List.of(),
             List.of(),
             0);
-    JobSubmission job =
-        new JobSubmission(
-            "job",
-            null,
-            new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()),
-            "",
-            0,
-            "");
+    return new JobSubmission("job", null, new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()), "", 0, attachment);
+  }
+
+  private void assertNewLeaderWaitsForMount(String attachment) throws IOException {
+    JobSubmission job = createJob(preparation.target(), attachment);
     Command.PublishCommit resumed = new Command.PublishCommit(job, 2, publication.intent());
     StoreTasks newTasks = createTasks(Duration.ZERO);
 
@@ -186,7 +220,7 @@ class StoreTasksTest {
 
   private StoreTasks createTasks(Duration blockedTimeout) {
     return new StoreTasks(
-        store, new CoordinatorMetrics(), new CommitTimeouts(blockedTimeout), false);
+        store, "", new CoordinatorMetrics(), new CommitTimeouts(blockedTimeout), false);
   }
 
   private TableTarget planAppend() {
