@@ -90,7 +90,7 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
-    if (arguments.length > 0 && JOB_COMMAND_NAMES.contains(arguments[0])) {
+    if (JOB_COMMAND_NAMES.contains(getCommandName(arguments))) {
       BlockedSignals.unblockSignals(Termination::catchSignals);
     }
     ClientOptions.preloadClient(arguments);
@@ -104,9 +104,7 @@ public final class Main {
     List<Class<?>> named =
         COMMANDS.stream()
             .filter(
-                type ->
-                    arguments.length > 0
-                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                type -> type.getAnnotation(Command.class).name().equals(getCommandName(arguments)))
             .toList();
     CommandLine commandLine = createCommandLine(named.isEmpty() ? COMMANDS : named);
     Logging.configureLogging(Level.WARNING);
@@ -120,6 +118,13 @@ public final class Main {
     } catch (LinealException | Error e) {
       return ExitCodes.reportFailure(e);
     }
+  }
+
+  /** Must agree with {@code bin/lineal}, which blocks the signals of a job command. */
+  private static String getCommandName(String[] arguments) {
+    String first = arguments.length == 0 ? "" : arguments[0];
+    int index = first.equals("--config") ? 2 : first.startsWith("--config=") ? 1 : 0;
+    return index < arguments.length ? arguments[index] : "";
   }
 
   private static int handleUsageError(CommandLine.ParameterException error, String[] arguments) {

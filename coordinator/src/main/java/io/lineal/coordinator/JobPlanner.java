@@ -1,11 +1,7 @@
 package io.lineal.coordinator;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import io.lineal.storage.ExpectedMount;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
-import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.service.UserJars;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
@@ -13,7 +9,6 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
-import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableTarget;
 import io.lineal.functions.FunctionRegistry;
@@ -21,6 +16,7 @@ import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.stage.PlanLimits;
+import io.lineal.storage.ExpectedMount;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
@@ -34,6 +30,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request into a plan, which pins its inputs. */
@@ -117,7 +115,11 @@ public final class JobPlanner {
             .distinct()
             .toList();
     List<ExpectedMount> expected =
-        directoryUris.stream().map(ExpectedMount::findMount).filter(Objects::nonNull).distinct().toList();
+        directoryUris.stream()
+            .map(ExpectedMount::findMount)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     // Checked afterwards, so that the result does not describe an empty mount point.
     directoryUris.forEach(mounts::checkMounted);
     return expected;

@@ -1,6 +1,5 @@
 package io.lineal.coordinator;
 
-import java.util.Map;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.waitUntil;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -236,7 +236,8 @@ class JobLogTest {
     service.submitJob(KEYED_APPEND);
     leaderStore.awaitBlockedWrite();
 
-    FencedLog successor = new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "successor");
+    FencedLog successor =
+        new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "successor");
     do {
       var _ = successor.readUpdate();
     } while (!successor.takeOver(new byte[0]));
@@ -252,7 +253,8 @@ class JobLogTest {
     cluster.startWorker(cluster.createStore(), leader, standby);
     leaderStore.failWritesTo("/external/");
     service = cluster.createClient(leader, standby);
-    String definition = cluster.getUri("warehouse/t") + "?data_directory=" + cluster.getUri("external/t");
+    String definition =
+        cluster.getUri("warehouse/t") + "?data_directory=" + cluster.getUri("external/t");
 
     runJob(new JobRequest(KEYED_APPEND.sql(), Map.of("t", definition), null));
 
@@ -260,13 +262,15 @@ class JobLogTest {
   }
 
   @Test
-  void copyOfTheStateCleansACancelledJobOnlyAfterTheOriginalHasStopped(@TempDir Path copyDirectory) throws Exception {
+  void copyOfTheStateCleansACancelledJobOnlyAfterTheOriginalHasStopped(@TempDir Path copyDirectory)
+      throws Exception {
     String jobId = service.submitJob(KEYED_APPEND).jobId();
     waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse").isEmpty());
     try (TestCluster copy = new TestCluster(copyDirectory)) {
       Store store = copy.createStore().asStore();
       for (String uri : cluster.listFiles("state/log")) {
-        store.putIfAbsent(uri.replace(cluster.getUri("state"), copy.getUri("state")), store.readObject(uri));
+        store.putIfAbsent(
+            uri.replace(cluster.getUri("state"), copy.getUri("state")), store.readObject(uri));
       }
       JobService copyService = copy.startLeader(copy.createStore()).getJobService();
 

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param mountCount the number of mounts at and above {@code path}, other than the root
  */
 public record ExpectedMount(String path, long inode, int mountCount) {
-  /** Describes the directory or its nearest existing ancestor. Returns null if it needs no mount. */
+  /**
+   * Describes the directory or its nearest existing ancestor. Returns null if it needs no mount.
+   */
   public static @Nullable ExpectedMount findMount(String directoryUri) {
     Path path = directoryUri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(directoryUri) : null;
     for (; path != null; path = path.getParent()) {

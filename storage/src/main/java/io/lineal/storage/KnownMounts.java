@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 

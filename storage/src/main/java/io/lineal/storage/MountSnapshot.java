@@ -1,11 +1,11 @@
 package io.lineal.storage;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The mounts at and above a directory. They tell an unmount from a directory that was deleted and

@@ -1,6 +1,5 @@
 package io.lineal.storage;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.lineal.core.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,10 +19,8 @@ class KnownMountsTest {
     String mountLine = " 1 0:1 / " + warehouse + " rw - tmpfs none rw\n";
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "20" + mountLine);
     KnownMounts mounts = new KnownMounts(mountTable);
-    
 
     Files.writeString(mountTable, "");
-    
 
     Path link = Files.createSymbolicLink(directory.resolve("link"), warehouse);
     for (Path table : List.of(warehouse.resolve("t"), warehouse, link.resolve("sales/daily"))) {

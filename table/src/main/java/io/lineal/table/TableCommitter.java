@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.table.iceberg.Manifests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -24,6 +23,7 @@ import io.lineal.table.iceberg.CommitOutcome;
 import io.lineal.table.iceberg.CommitRefusedException;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import java.nio.ByteBuffer;
@@ -477,7 +477,13 @@ public final class TableCommitter {
     TableMetadata table = loadBase(catalog);
     if (table != null
         && table.currentSnapshot() != null
-        && readSnapshots(catalog, table, () -> new Manifests(store, table).collectReachableUris(List.of(table.currentSnapshot()))).stream()
+        && readSnapshots(
+                catalog,
+                table,
+                () ->
+                    new Manifests(store, table)
+                        .collectReachableUris(List.of(table.currentSnapshot())))
+            .stream()
             .anyMatch(uri -> uri.startsWith(directoryUri + "/"))) {
       throw new CommitBlockedException(
           ErrorCode.TABLE_NOT_FOUND,

@@ -527,7 +527,10 @@ class DirectoryCommitTest extends RestoredStateContract {
     Files.createDirectory(bulk);
     TableTarget second = planWriteWithDataDirectory(bulk.toString());
 
-    assertFailure(ErrorCode.TABLE_NOT_FOUND, "Mount it", () -> warehouse.committer.writeMountProbe("c", second));
+    assertFailure(
+        ErrorCode.TABLE_NOT_FOUND,
+        "Mount it",
+        () -> warehouse.committer.writeMountProbe("c", second));
     assertThat(bulk).isEmptyDirectory();
   }
 

@@ -16,13 +16,17 @@ import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -42,6 +46,7 @@ public final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    checkReportFile();
     ReportFile report = new ReportFile(reportFile);
     Termination.setAbortListener(report::writeFailure);
     try {
@@ -60,6 +65,45 @@ public final class RunCommand implements Callable<Integer> {
       LinealException failure = ExitCodes.translateFailure(e);
       report.writeFailure(failure);
       throw failure;
+    }
+  }
+
+  /** The report is truncated first, which must not destroy a file that the run reads. */
+  private void checkReportFile() {
+    Path file = reportFile;
+    if (file == null
+        || !Files.isRegularFile(file)
+        || file.toFile().length() == 0
+        || ReportFile.isReport(file)) {
+      return;
+    }
+    List<Path> inputs = new ArrayList<>(job.listLocalPaths());
+    inputs.add(sqlFile.toString().equals("-") ? Path.of("/dev/stdin") : sqlFile);
+    Stream.ofNullable(System.getenv(ConfigurationFile.FILE_VARIABLE))
+        .map(Path::of)
+        .forEach(inputs::add);
+    for (OptionSpec option : command.options()) {
+      if (!option.longestName().equals("--report")
+          && option.getValue() instanceof Path path
+          && Files.isRegularFile(path)) {
+        inputs.add(path);
+      }
+    }
+    for (Path input : inputs) {
+      if (isAtOrBelow(file, input)) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "--report %s is no earlier report, and belongs to the input %s; choose another file"
+                .formatted(file, input));
+      }
+    }
+  }
+
+  private static boolean isAtOrBelow(Path file, Path input) {
+    try {
+      return Files.isSameFile(file, input) || file.toRealPath().startsWith(input.toRealPath());
+    } catch (IOException _) {
+      return false;
     }
   }
 

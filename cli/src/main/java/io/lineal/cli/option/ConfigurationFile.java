@@ -28,6 +28,8 @@ import picocli.CommandLine.Model.OptionSpec;
  * after a command's name and a dot; {@code set.NAME} is a job setting.
  */
 public final class ConfigurationFile implements CommandLine.IDefaultValueProvider {
+  public static final String FILE_VARIABLE = "LINEAL_CONFIG";
+
   private static final String SETTING_PREFIX = "set.";
 
   /** The options that {@link Assignments} merges. Only their keys can be repeated. */
@@ -77,7 +79,7 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
   private Map<String, List<String>> getValues() {
     if (values == null) {
       Path file = fileOption.get();
-      String variable = System.getenv("LINEAL_CONFIG");
+      String variable = System.getenv(FILE_VARIABLE);
       if (file == null && variable == null) {
         return Map.of();
       }

@@ -5,10 +5,14 @@ import io.lineal.core.plan.Settings;
 import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
+import io.lineal.table.files.Globs;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -71,5 +75,30 @@ public final class JobOptions {
         parameterValues,
         jars.stream().map(Uris::normalizeUri).toList(),
         submissionKey);
+  }
+
+  /**
+   * Returns the local jars, tables and warehouse. A glob gives the directory above its wildcards.
+   */
+  public List<Path> listLocalPaths() {
+    List<String> locations = new ArrayList<>(jars);
+    if (warehouse != null && !TableDefinition.isCatalogUrl(warehouse)) {
+      locations.add(warehouse);
+    }
+    Assignments.mergeValues(command, "--table", tables).values().stream()
+        .filter(definition -> !TableDefinition.isCatalogUrl(definition))
+        .flatMap(definition -> TableDefinition.parseDefinition(definition).getUris().stream())
+        .map(
+            uri ->
+                Stream.of(uri.split("/", -1))
+                    .takeWhile(segment -> !Globs.hasWildcard(segment))
+                    .collect(Collectors.joining("/", "", "/")))
+        .map(Globs::unescapeText)
+        .forEach(locations::add);
+    return locations.stream()
+        .map(Uris::normalizeUri)
+        .filter(uri -> uri.startsWith(Uris.FILE_PREFIX))
+        .map(Uris::convertToPath)
+        .toList();
   }
 }

@@ -6,15 +6,24 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The file of {@code run --report}. It gets the first outcome, from any thread. */
 public final class ReportFile {
   private static final String UNKNOWN_STATE = "UNKNOWN";
+
+  /** Also matches a report that a full disk has truncated, but no row of JSON Lines. */
+  private static final Pattern REPORT_START =
+      Pattern.compile("(?s)\\{.*\n  \"state\" : \"(SUCCEEDED|FAILED|CANCELLED|UNKNOWN)\"");
+
+  private static final int MAX_START_BYTES = 1 << 20;
 
   private final @Nullable Path file;
   private @Nullable OutputStream output;
@@ -31,8 +40,13 @@ public final class ReportFile {
 
   /** Returns whether {@code file} is an earlier report, and not a script named by mistake. */
   public static boolean isReport(Path file) {
-    try {
-      return Files.isRegularFile(file) && Serialization.JSON.readTree(file.toFile()).has("state");
+    if (!Files.isRegularFile(file)) {
+      return false;
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      return REPORT_START
+          .matcher(new String(input.readNBytes(MAX_START_BYTES), StandardCharsets.UTF_8))
+          .lookingAt();
     } catch (IOException _) {
       return false;
     }

@@ -1,10 +1,10 @@
 package io.lineal.coordinator.common;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.List;
 import io.lineal.core.error.LinealException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;

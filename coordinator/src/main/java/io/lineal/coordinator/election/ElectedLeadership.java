@@ -175,17 +175,17 @@ public final class ElectedLeadership implements Leadership {
   private void leadUntilEnd(Leader term) throws InterruptedException {
     Throwable cause;
     try {
-        term.startTerm(controlServer);
-        leaderId = context.coordinatorId();
-        leader = term;
-        while ((cause = term.awaitEnd(PeerDirectory.POLL_INTERVAL)) == null) {
-          Threads.runLoggingFailure(peers::pollPeers);
-        }
-      } finally {
-        leader = null;
-        controlServer.endTerm();
- term.stopTerm();
-}
+      term.startTerm(controlServer);
+      leaderId = context.coordinatorId();
+      leader = term;
+      while ((cause = term.awaitEnd(PeerDirectory.POLL_INTERVAL)) == null) {
+        Threads.runLoggingFailure(peers::pollPeers);
+      }
+    } finally {
+      leader = null;
+      controlServer.endTerm();
+      term.stopTerm();
+    }
     if (cause instanceof FencedException) {
       LOG.log(Level.WARNING, cause.getMessage());
     } else {

@@ -1,14 +1,14 @@
 package io.lineal.coordinator.history;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.lineal.storage.ExpectedMount;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.planner.explain.Explainer;
+import io.lineal.storage.ExpectedMount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the coordinator keeps with a job in the log and in history.
@@ -18,7 +18,11 @@ import java.util.List;
  * @param stateUri the state directory to which the job was submitted; null before release 0.3.0
  * @param mounts those of the job's output directories at its submit
  */
-public record JobAttachment(String requestDigest, List<String> stagePlans, @Nullable String stateUri, List<ExpectedMount> mounts) {
+public record JobAttachment(
+    String requestDigest,
+    List<String> stagePlans,
+    @Nullable String stateUri,
+    List<ExpectedMount> mounts) {
   /** Long IN lists and VALUES make long plans, and the scheduler retains many ended jobs. */
   private static final int MAX_TOTAL_PLAN_LENGTH = 256 << 10;
 
@@ -26,13 +30,16 @@ public record JobAttachment(String requestDigest, List<String> stagePlans, @Null
     mounts = Objects.requireNonNullElse(mounts, List.of());
   }
 
-  public static JobAttachment describePlan(String requestDigest, JobPlan plan, String stateUri, List<ExpectedMount> mounts) {
+  public static JobAttachment describePlan(
+      String requestDigest, JobPlan plan, String stateUri, List<ExpectedMount> mounts) {
     int maxLength = MAX_TOTAL_PLAN_LENGTH / Math.max(plan.stages().size(), 1);
     return new JobAttachment(
         requestDigest,
         plan.stages().stream()
             .map(stage -> Texts.abbreviateText(Explainer.formatStage(stage), maxLength))
-            .toList(), stateUri, mounts);
+            .toList(),
+        stateUri,
+        mounts);
   }
 
   /** The text of an archived job is empty. */

@@ -108,7 +108,7 @@ final class ApiRoutes {
                   "Parameter format is '%s'; expected text or json".formatted(name));
         };
     bodyBudget.runRequest(
-        exchange.getBodyBytes(),
+        exchange,
         () ->
             exchange.sendText(
                 format == ExplainFormat.JSON ? Exchange.JSON_TYPE : Exchange.TEXT_TYPE,

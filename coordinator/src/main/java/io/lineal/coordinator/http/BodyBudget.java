@@ -19,6 +19,9 @@ final class BodyBudget {
 
   private final Semaphore availableBytes;
 
+  /** For bodies that are still arriving, which are held once. */
+  private final Semaphore uploadBytes;
+
   /** For the polled submits that are being planned, whose requests have been answered. */
   private final Semaphore planningBytes;
 
@@ -26,6 +29,7 @@ final class BodyBudget {
     int byteCount = Math.clamp(heapBytes / HEAP_DIVISOR, JobRequest.MAX_BYTES, 1 << 30);
     availableBytes = new Semaphore(byteCount, true);
     planningBytes = new Semaphore(byteCount);
+    uploadBytes = new Semaphore(byteCount);
   }
 
   /** Returns the action that releases the reservation, or null if the bytes are not available. */
@@ -35,6 +39,22 @@ final class BodyBudget {
     return planningBytes.tryAcquire(reservedBytes)
         ? () -> planningBytes.release(reservedBytes)
         : null;
+  }
+
+  /**
+   * Receives the body before it reserves its share, so that a stalled upload delays no other. Only
+   * while arrived bytes fill their own budget is the rest of a body read within that share.
+   */
+  void runRequest(Exchange exchange, Request request) throws IOException {
+    int heldBytes = 0;
+    try {
+      while (exchange.receiveBlock(MAX_EXEMPT_BYTES) && uploadBytes.tryAcquire(MAX_EXEMPT_BYTES)) {
+        heldBytes += MAX_EXEMPT_BYTES;
+      }
+      runRequest(exchange.getBodyBytes(), request);
+    } finally {
+      uploadBytes.release(heldBytes);
+    }
   }
 
   void runRequest(long bodyBytes, Request request) throws IOException {

@@ -3,6 +3,7 @@ package io.lineal.coordinator.http;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.primitives.Bytes;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import io.lineal.client.JobRequest;
@@ -14,7 +15,9 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ final class Exchange {
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
   private final HttpExchange exchange;
+  private final List<byte[]> receivedBlocks = new ArrayList<>();
+  private long receivedBytes;
+  private boolean isBodyReceived;
 
   Exchange(HttpExchange exchange) {
     this.exchange = exchange;
@@ -79,15 +85,34 @@ final class Exchange {
     return Long.parseLong(text);
   }
 
-  /** Returns Long.MAX_VALUE for a chunked body. The server has refused a malformed length. */
+  /**
+   * Buffers up to {@code byteCount} more bytes of the body, and returns whether more may follow.
+   */
+  boolean receiveBlock(int byteCount) throws IOException {
+    byte[] block = exchange.getRequestBody().readNBytes(byteCount);
+    receivedBlocks.add(block);
+    receivedBytes += block.length;
+    isBodyReceived = block.length < byteCount;
+    return !isBodyReceived && receivedBytes <= JobRequest.MAX_BYTES;
+  }
+
+  /**
+   * Returns Long.MAX_VALUE until a chunked body ends. The server has refused a malformed length.
+   */
   long getBodyBytes() {
+    if (isBodyReceived) {
+      return receivedBytes;
+    }
     return getHeader("Transfer-Encoding") != null
         ? Long.MAX_VALUE
         : Long.parseLong(Objects.requireNonNullElse(getHeader("Content-Length"), "0"));
   }
 
   <T> T readJsonBody(Class<T> type) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(JobRequest.MAX_BYTES + 1);
+    int remainingBytes = (int) Math.max(0, JobRequest.MAX_BYTES + 1 - receivedBytes);
+    receivedBlocks.add(exchange.getRequestBody().readNBytes(remainingBytes));
+    byte[] body = Bytes.concat(receivedBlocks.toArray(byte[][]::new));
+    receivedBlocks.clear();
     if (body.length > JobRequest.MAX_BYTES) {
       throw new HttpError(
           413,

@@ -50,7 +50,7 @@ final class SubmitRoute implements Route.Handler {
   public void handleRequest(Exchange exchange, String unused) throws IOException {
     if (exchange.getParameter("wait_millis") == null) {
       bodyBudget.runRequest(
-          exchange.getBodyBytes(),
+          exchange,
           () -> {
             JobRequest request = readRequest(exchange);
             exchange.sendJson(
@@ -62,7 +62,7 @@ final class SubmitRoute implements Route.Handler {
     }
     // A poll waits without its body, or the polls of others would outlast their response timeout.
     AtomicReference<@Nullable Poll> started = new AtomicReference<>();
-    bodyBudget.runRequest(exchange.getBodyBytes(), () -> started.set(startPoll(exchange)));
+    bodyBudget.runRequest(exchange, () -> started.set(startPoll(exchange)));
     Poll poll = started.get();
     Duration timeout =
         Duration.ofMillis(exchange.getLongParameter("wait_millis", 0, ApiRoutes.MAX_WAIT_MILLIS));

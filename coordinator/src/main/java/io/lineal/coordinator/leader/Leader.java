@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.table.commit.RecordCopies;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
@@ -17,6 +16,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
+import io.lineal.table.commit.RecordCopies;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -383,7 +383,9 @@ public final class Leader implements AutoCloseable {
     List<String> tableUris =
         Stream.concat(
                 targets.stream().map(TableTarget::location),
-                targets.stream().filter(RecordCopies::hasExternalData).map(TableTarget::dataLocation))
+                targets.stream()
+                    .filter(RecordCopies::hasExternalData)
+                    .map(TableTarget::dataLocation))
             .toList();
     runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
     Event event;

@@ -1,16 +1,16 @@
 package io.lineal.coordinator.leader;
 
-import java.util.stream.Stream;
-import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.Uris;
-import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Keeps the leader of a copied state directory from cleaning a job that the original still runs.
@@ -22,7 +22,8 @@ record OriginalState(Store store, String ownStateUri) {
   /** Throws if the job belongs to another state directory, and a coordinator runs there. */
   void checkInactive(EndedJob job) {
     String stateUri =
-        Objects.requireNonNullElse(JobAttachment.decodeText(job.attachment()).stateUri(), job.rootUri());
+        Objects.requireNonNullElse(
+            JobAttachment.decodeText(job.attachment()).stateUri(), job.rootUri());
     if (stateUri.equals(ownStateUri) || Uris.isSameDirectory(stateUri, ownStateUri)) {
       return;
     }

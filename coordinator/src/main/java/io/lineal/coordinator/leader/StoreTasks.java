@@ -1,10 +1,7 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.table.commit.RecordCopies;
-import java.util.Optional;
-import io.lineal.coordinator.history.JobAttachment;
-import io.lineal.storage.ExpectedMount;
 import io.lineal.client.JobState;
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -19,15 +16,18 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.ExpectedMount;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.TableCommitter;
+import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.CommitRefusedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -42,11 +42,20 @@ final class StoreTasks {
   private final ObservedJobs observedJobs = new ObservedJobs();
 
   StoreTasks(LeaderContext context) {
-    this(context.store(), context.layout().rootUri(), context.metrics(), new CommitTimeouts(), context.isAbandonedRun());
+    this(
+        context.store(),
+        context.layout().rootUri(),
+        context.metrics(),
+        new CommitTimeouts(),
+        context.isAbandonedRun());
   }
 
   StoreTasks(
-      Store store, String stateUri, CoordinatorMetrics metrics, CommitTimeouts timeouts, boolean isAbandonedRun) {
+      Store store,
+      String stateUri,
+      CoordinatorMetrics metrics,
+      CommitTimeouts timeouts,
+      boolean isAbandonedRun) {
     this.committer = new TableCommitter(store);
     this.cleaner = new JobCleaner(store);
     this.originalState = new OriginalState(store, stateUri);
@@ -66,7 +75,12 @@ final class StoreTasks {
       List<TableTarget> targets = listTargets(command.job());
       // An existing table shows the mount of its own directory.
       boolean needsCheck =
-          targets.stream().anyMatch(target -> !target.existedAtSubmit() || target.catalogUrl() != null || RecordCopies.hasExternalData(target));
+          targets.stream()
+              .anyMatch(
+                  target ->
+                      !target.existedAtSubmit()
+                          || target.catalogUrl() != null
+                          || RecordCopies.hasExternalData(target));
       if (needsCheck) {
         checkMounts(command.job().attachment());
       }
@@ -155,11 +169,15 @@ final class StoreTasks {
   /** The job of an abandoned run does not wait, because that would delay each later run. */
   boolean isUnmounted(JobSubmission job) {
     return observedJobs.isUnmounted(job.jobId())
-        || (!isAbandonedRun && (findMissingMount(job.attachment()).isPresent() || observedJobs.mayLackMount(job.jobId(), listTargets(job))));
+        || (!isAbandonedRun
+            && (findMissingMount(job.attachment()).isPresent()
+                || observedJobs.mayLackMount(job.jobId(), listTargets(job))));
   }
 
   private static Optional<ExpectedMount> findMissingMount(String attachment) {
-    return JobAttachment.decodeText(attachment).mounts().stream().filter(ExpectedMount::isMissing).findFirst();
+    return JobAttachment.decodeText(attachment).mounts().stream()
+        .filter(ExpectedMount::isMissing)
+        .findFirst();
   }
 
   private static void checkMounts(String attachment) {
@@ -167,7 +185,8 @@ final class StoreTasks {
     if (missing.isPresent()) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
-          "The leader lacks the mount that %s had at the job's submit".formatted(missing.get().path()));
+          "The leader lacks the mount that %s had at the job's submit"
+              .formatted(missing.get().path()));
     }
   }
 

@@ -120,7 +120,9 @@ final class JobSubmitter {
             .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
             .toList();
     JobPlan plan = planner.planJob(request, jarUris, slotCountSupplier.getAsInt(), submitTime);
-    JobAttachment attachment = JobAttachment.describePlan(digestRequest(request), plan, context.layout().rootUri(), planner.identifyMounts(plan));
+    JobAttachment attachment =
+        JobAttachment.describePlan(
+            digestRequest(request), plan, context.layout().rootUri(), planner.identifyMounts(plan));
     JobSubmission submission =
         new JobSubmission(
             JobIds.generateJobId(submitTime),

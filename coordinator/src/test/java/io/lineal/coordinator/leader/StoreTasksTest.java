@@ -1,10 +1,8 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.coordinator.history.JobAttachment;
-import io.lineal.storage.Uris;
-import io.lineal.storage.ExpectedMount;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Determinism;
@@ -22,8 +20,10 @@ import io.lineal.core.type.Field;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.ExpectedMount;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.TableCommitter;
@@ -133,7 +133,8 @@ class StoreTasksTest {
   @Test
   void newTableIsNotCreatedBelowAMountPoint() throws IOException {
     Files.createDirectory(warehouse);
-    Command.WriteMountProbes probes = new Command.WriteMountProbes(createJob(planAppend(), encodeMount(1)), 1);
+    Command.WriteMountProbes probes =
+        new Command.WriteMountProbes(createJob(planAppend(), encodeMount(1)), 1);
     StoreTasks newTasks = createTasks(Duration.ZERO);
 
     assertThat(newTasks.writeMountProbes(probes))
@@ -145,7 +146,9 @@ class StoreTasksTest {
     assertThat(newTasks.writeMountProbes(probes)).isInstanceOf(Event.MountProbesWritten.class);
   }
 
-  /** Returns the attachment of a leader that had {@code extraMountCount} more mounts than this JVM. */
+  /**
+   * Returns the attachment of a leader that had {@code extraMountCount} more mounts than this JVM.
+   */
   private String encodeMount(int extraMountCount) throws IOException {
     Path disk = warehouse.resolveSibling("disk");
     ExpectedMount actual = ExpectedMount.findMount(Uris.convertToUri(disk));
@@ -172,7 +175,13 @@ class StoreTasksTest {
             List.of(),
             List.of(),
             0);
-    return new JobSubmission("job", null, new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()), "", 0, attachment);
+    return new JobSubmission(
+        "job",
+        null,
+        new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()),
+        "",
+        0,
+        attachment);
   }
 
   private void assertNewLeaderWaitsForMount(String attachment) throws IOException {

@@ -262,6 +262,28 @@ class CommandOutcomeTest {
     assertThat(Path.of(script)).hasContent("SELECT 1");
   }
 
+  @Test
+  void reportReplacesNoInput(@TempDir Path inputDirectory) throws IOException {
+    Path script = Path.of(writeScript("SELECT * FROM t"));
+    Path configuration = Files.writeString(directory.resolve("input.conf"), "worker-cores = 1");
+    Path rows = Files.writeString(inputDirectory.resolve("t.jsonl"), "{\"state\": \"FAILED\"}\n");
+    List<String> options =
+        List.of(
+            script.toString(),
+            "--config=" + configuration,
+            "--table=t=" + inputDirectory + "/*.jsonl");
+    for (Path input : List.of(script, configuration, rows)) {
+      String content = Files.readString(input);
+
+      assertThat(LINEAL.runCommand(joinArguments(options, "run", "--report=" + input)).exitCode())
+          .isEqualTo(2);
+      assertThat(input).hasContent(content);
+    }
+    Path other = Files.writeString(directory.resolve("other.json"), "{}");
+    LINEAL.runCommand(joinArguments(options, "run", "--report=" + other)).getCheckedOutput();
+    assertThat(readState(other)).isEqualTo("SUCCEEDED");
+  }
+
   /** {@code check} returns false once the command ends before the request with the index. */
   private static void injectFaults(BiPredicate<Fault, Integer> check) {
     List<Integer> requestCounts =

@@ -85,20 +85,35 @@ class LauncherTest {
   void signalWhileTheJvmStartsCancelsTheRun(
       String callerDisposition, String signalName, int expectedExitCode)
       throws InterruptedException {
+    assertThat(signalStartingJvm(signalName, callerDisposition, LAUNCHER, "query", "SELECT 1"))
+        .isEqualTo(expectedExitCode);
+  }
+
+  @Test
+  void signalCancelsACommandThatFollowsItsConfiguration() throws InterruptedException {
+    assertThat(signalStartingJvm("TERM", LAUNCHER, "--config", "/dev/null", "query", "SELECT 1"))
+        .isEqualTo(3);
+    assertThat(signalStartingJvm("TERM", LAUNCHER, "--config=/dev/null", "query", "SELECT 1"))
+        .isEqualTo(3);
+  }
+
+  /** Returns the exit code of {@code env} with these arguments. */
+  private int signalStartingJvm(String signalName, String... arguments)
+      throws InterruptedException {
     Path pauseFile = directory.resolve("pause");
     LinealCommand.Execution run =
         new LinealCommand(
                 Map.of(
                     "LINEAL_JAVA_OPTIONS",
                     "-XX:+PauseAtStartup -XX:PauseAtStartupFile=" + pauseFile))
-            .startProgram("env", List.of(callerDisposition, LAUNCHER, "query", "SELECT 1"));
+            .startProgram("env", List.of(arguments));
     while (run.process().isAlive() && !Files.exists(pauseFile)) {
       Thread.sleep(20);
     }
     LinealCommand.sendSignal(signalName, List.of(run.process().pid()));
     var _ = pauseFile.toFile().delete();
 
-    assertThat(run.waitForExit().exitCode()).isEqualTo(expectedExitCode);
+    return run.waitForExit().exitCode();
   }
 
   /** A fake JDK records what the training run gets, because a real one takes a minute. */
