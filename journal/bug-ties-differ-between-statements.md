@@ -8,7 +8,8 @@ Scripts: `scripts-8-ties-depend-on-columns-read` and `scripts-9-seeded-draw-chan
 - **Failed attempt.** Matching orderings by the types of their keys also used the key above a join or `DISTINCT`, where it is another. Scripts that agreed by a unique first column then lost rows (`recheck-62-row-key-ties-differ-above-join`). Adding those keys before the draws' made two identical generators look different (`recheck-64-repeated-ordering-refuses-equal-seeds`).
   Without the conditions on the write and the columns, an unrelated report made a job disagree with another job (`recheck-68-unrelated-statement-changes-ties-between-jobs`).
   A partition overwrite between the two orderings gave rows new keys (`recheck-92-partition-overwrite-between-two-orderings-loses-rows`), so after an `INSERT` the columns decide again.
-- **Open.** A table that the script has rebuilt does not qualify (`recheck-91-archive-of-a-rebuilt-table-loses-tied-rows`; an expected failure in the test).
+- **Second fix.** Keys do not help above a join, or on a table that the script has rebuilt or appended to (`recheck-91-archive-of-a-rebuilt-table-loses-tied-rows`). There, `CommonTieColumns` appends the columns that a removal's ordering and its repetition both read to both orderings. `ColumnLineage` identifies columns across statements by value numbering. A `LIMIT` without an order gets a sort, and a rank beside `row_number` its own operator.
+- **Failed attempts of the second fix.** Union-find over copies merged all columns of one type, because a `DELETE` has one NULL column for them; 71 of 200 generated scripts failed. Using only the sources of renamed columns failed above `DISTINCT`, which hides the sources.
 - **Rejected.** Using all columns needs columns that a subquery does not select, and shuffles them. Using the key everywhere makes every result depend on the layout of its files.
-- **Cost.** Such scripts carry 8 more bytes per row below the ordering, and select other tied rows than before. The main job has one ordering, so its plan is unchanged. Separate jobs, and orderings above a join, can still differ, as SQL permits.
+- **Cost.** Such scripts carry 8 more bytes per row below the ordering, and select other tied rows than before. The main job has one ordering, so its plan is unchanged. Separate jobs can still differ, as SQL permits, and so can orderings by different keys or with an update of a common column between them.
 - **Test.** `RepeatedTiesTest`.

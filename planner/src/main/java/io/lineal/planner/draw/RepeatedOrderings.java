@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the limits and windows whose ties the row's key should break: those over a table that the
  * script writes, and orders twice by the same columns. Otherwise each uses the columns that its own
  * statement reads, so an archive and its DELETE can select different rows. A join or aggregation
- * gives a row another key, so either all orderings of a table qualify or none.
+ * gives a row another key, so either all orderings of a table qualify or none. The others are left
+ * to {@link CommonTieColumns}.
  */
 final class RepeatedOrderings {
   /** {@code keyTables} is empty if the rows do not have the keys of their tables. */
@@ -47,11 +48,16 @@ final class RepeatedOrderings {
   private RepeatedOrderings() {}
 
   /** Returns a set that compares by identity. */
-  static Set<LogicalNode> findNodes(
-      List<LogicalNode> nodes, Set<String> writtenTables, ColumnRegistry registry) {
+  static Set<LogicalNode> findNodes(List<LogicalNode> roots, ColumnRegistry registry) {
+    Set<String> writtenTables =
+        Plans.listSharedPlans(roots).stream()
+            .map(SharedPlan::getWrite)
+            .filter(Objects::nonNull)
+            .map(SharedPlan.Write::tableName)
+            .collect(Collectors.toSet());
     RepeatedOrderings finder = new RepeatedOrderings();
     List<Ordered> orderings =
-        nodes.stream()
+        Plans.listAllNodes(roots).stream()
             .filter(node -> findSortColumns(node) != null)
             .map(node -> new Ordered(node, findReadTables(node), finder.findKeyTables(node)))
             .toList();
@@ -95,23 +101,24 @@ final class RepeatedOrderings {
     return input instanceof Sort sort ? Ordering.getColumns(sort.orderings()) : null;
   }
 
-  /** Returns the names that the sort keys have before any alias or cast. */
   private static Set<String> getSortNames(LogicalNode node, ColumnRegistry registry) {
-    Set<String> names = new HashSet<>();
-    for (ColumnReference column : Objects.requireNonNull(findSortColumns(node))) {
-      ColumnReference source = column;
-      while (!registry.getSourceColumns(source).isEmpty()) {
-        source = registry.getSourceColumns(source).iterator().next();
-      }
-      names.add(registry.getName(source));
+    return Set.copyOf(
+        Lists.map(
+            Objects.requireNonNull(findSortColumns(node)),
+            column -> findSourceName(column, registry)));
+  }
+
+  /** Returns the name that {@code column} has before any alias or cast. */
+  static String findSourceName(ColumnReference column, ColumnRegistry registry) {
+    ColumnReference source = column;
+    while (!registry.getSourceColumns(source).isEmpty()) {
+      source = registry.getSourceColumns(source).iterator().next();
     }
-    return names;
+    return registry.getName(source);
   }
 
   private static Set<String> findReadTables(LogicalNode node) {
-    return Stream.concat(
-            Stream.of(node), Plans.listSharedPlans(List.of(node)).stream().map(SharedPlan::getPlan))
-        .flatMap(plan -> Plans.listNodes(plan).stream())
+    return Plans.listAllNodes(List.of(node)).stream()
         .flatMap(leaf -> leaf instanceof Scan scan ? Stream.of(scan.name()) : Stream.empty())
         .collect(Collectors.toSet());
   }

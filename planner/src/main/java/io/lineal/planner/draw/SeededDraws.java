@@ -11,10 +11,8 @@ import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Turns each seeded call into a function of its seed and of a key column that identifies the row.
@@ -43,8 +41,9 @@ public final class SeededDraws {
           unboundCalls.getFirst(),
           "cannot repeat its values in a lambda, a join condition or VALUES. Move the call to a select list or WHERE clause, or remove the seed");
     }
+    result = CommonTieColumns.addSortKeys(result, registry);
     Set<LogicalNode> orderings =
-        RepeatedOrderings.findNodes(listAllNodes(result), findWrittenTables(result), registry);
+        RepeatedOrderings.findNodes(Lists.map(result, QueryOutput::plan), registry);
     return orderings.isEmpty()
         ? result
         : addKeys(
@@ -53,14 +52,6 @@ public final class SeededDraws {
             orderings::contains,
             new RowKeys(registry, factory, shapes, true),
             new IdentityHashMap<>());
-  }
-
-  private static Set<String> findWrittenTables(List<QueryOutput> outputs) {
-    return Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan)).stream()
-        .map(SharedPlan::getWrite)
-        .filter(Objects::nonNull)
-        .map(SharedPlan.Write::tableName)
-        .collect(Collectors.toSet());
   }
 
   private static List<QueryOutput> addKeys(
@@ -86,9 +77,6 @@ public final class SeededDraws {
   }
 
   private static List<LogicalNode> listAllNodes(List<QueryOutput> outputs) {
-    List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
-    return Lists.flatMap(
-        Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan)),
-        Plans::listNodes);
+    return Plans.listAllNodes(Lists.map(outputs, QueryOutput::plan));
   }
 }

@@ -64,6 +64,13 @@ public final class Plans {
     return nodes;
   }
 
+  /** Like {@link #listNodes}, but also returns the nodes of shared plans, after their readers. */
+  public static List<LogicalNode> listAllNodes(List<LogicalNode> roots) {
+    return Lists.flatMap(
+        Lists.concat(roots, Lists.map(listSharedPlans(roots), SharedPlan::getPlan)),
+        Plans::listNodes);
+  }
+
   public static boolean hasJoin(LogicalNode plan) {
     return listNodes(plan).stream().anyMatch(LogicalNode.Join.class::isInstance);
   }

@@ -3,14 +3,18 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.lineal.client.JobRequest;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements of one script that repeat an ordering with ties select the same rows. */
 class RepeatedTiesTest {
@@ -69,9 +73,6 @@ class RepeatedTiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The keys are those of a table that the script does not write",
-      withExceptions = AssertionError.class)
   void archiveAndRemovalAgreeOnATableThatTheScriptRebuilds(@TempDir Path directory)
       throws IOException {
     assertMove(
@@ -80,16 +81,120 @@ class RepeatedTiesTest {
         directory);
   }
 
+  static IntStream listSeeds() {
+    int firstSeed = Integer.getInteger("lineal.first_seed", 0);
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("lineal.query_count", 24));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void generatedArchiveAndRemovalSelectTheSameRows(int seed, @TempDir Path directory)
+      throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    String load =
+        chooseText(
+            random,
+            "",
+            "CREATE TABLE incoming AS TABLE t; NEXT JOB CREATE OR REPLACE TABLE t AS TABLE incoming;",
+            "CREATE TABLE incoming AS SELECT * FROM t WHERE customer = 1; DELETE FROM t WHERE customer = 1; NEXT JOB INSERT INTO t TABLE incoming;",
+            "INSERT OVERWRITE t SELECT amount DIV 2, tags, upper(id), day, customer FROM t;",
+            "UPDATE t SET amount = 0 WHERE customer = 2;");
+    String report =
+        chooseText(
+            random,
+            "",
+            "CREATE TABLE report AS %s;".formatted(generateSelection(random, "amount", true)),
+            "CREATE TABLE report AS SELECT day, customer, max(amount) m FROM t GROUP BY 1, 2 ORDER BY day LIMIT 3;");
+    String archive =
+        generateSelection(random, chooseText(random, "*", "customer, id", "id, amount"), true);
+    String removal =
+        chooseText(
+            random,
+            "DELETE FROM t WHERE id IN (%s)".formatted(generateSelection(random, "id", true)),
+            "DELETE FROM t WHERE md5(id) NOT IN (%s)"
+                .formatted(generateSelection(random, "md5(id)", false)),
+            "MERGE INTO t USING (%s) s ON t.id = s.id WHEN MATCHED THEN DELETE"
+                .formatted(generateSelection(random, "*", true)),
+            "INSERT OVERWRITE t "
+                + generateSelection(random, "amount, tags, id, day, customer", false));
+
+    assertMove(
+        "xxhash64(id) amount, array(id % 7) tags, md5(string(id)) id",
+        "%s %s CREATE TABLE part AS %s; %s".formatted(load, report, archive, removal), directory);
+  }
+
+  /** Returns a query for the first 50 rows of {@code t} by day, or for the others. */
+  private static String generateSelection(
+      SplittableRandom random, String columns, boolean selectsFirst) {
+    String source =
+        chooseText(
+            random,
+            "t",
+            "(SELECT t.* FROM t JOIN range(5) r ON r.id = customer)",
+            "(SELECT t.* FROM range(3) r RIGHT JOIN t ON r.id = customer)",
+            "(SELECT t.* FROM (SELECT DISTINCT customer FROM t) JOIN t USING (customer))",
+            "(SELECT DISTINCT customer, id, day, tags, amount FROM t)",
+            "(WITH v AS (SELECT day, id, customer, amount, tags FROM t) TABLE v)",
+            "(SELECT t.* FROM t LATERAL VIEW explode(tags) AS tag)",
+            "(SELECT * FROM t WHERE customer < 2 UNION ALL SELECT * FROM t WHERE customer >= 2)");
+    String selection =
+        chooseText(
+            random,
+            "ORDER BY day " + (selectsFirst ? "LIMIT 50" : "OFFSET 50"),
+            "QUALIFY row_number() OVER (ORDER BY day) " + (selectsFirst ? "<= 50" : "> 50"),
+            "QUALIFY ntile(12) OVER (ORDER BY day) " + (selectsFirst ? "= 1" : "> 1"));
+    return "SELECT %s FROM %s %s".formatted(columns, source, selection);
+  }
+
+  private static String chooseText(SplittableRandom random, String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  @Test
+  void mapColumnBreaksTiesOfAParallelWindow(@TempDir Path directory) throws IOException {
+    String rows =
+        "SELECT t.* FROM t JOIN range(5) r ON r.id = customer QUALIFY ntile(12) OVER (ORDER BY day)";
+    assertMove(
+        "map(id % 2, 'a') attributes, md5(string(id)) id",
+        "CREATE TABLE part AS %1$s = 1; INSERT OVERWRITE t %1$s > 1".formatted(rows),
+        Map.of("shuffle.partitions", "4"),
+        directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE part AS SELECT DISTINCT * FROM t WHERE day = 1 OR customer > 0 LIMIT 50; DELETE FROM t WHERE id IN ((SELECT id FROM t WHERE day = 1 UNION SELECT id FROM t WHERE customer > 0) LIMIT 50)",
+        "CREATE TABLE part AS SELECT *, rank() OVER (ORDER BY day) r FROM t QUALIFY row_number() OVER (ORDER BY day) <= 50 AND r = 1; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TABLE part AS SELECT * FROM t SORT BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT t.id FROM t JOIN range(5) r ON r.id = customer ORDER BY day LIMIT 50)",
+        "INSERT OVERWRITE t TABLE t; CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE day > 5; UPDATE t SET amount = 0 WHERE customer = 1; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TABLE part AS SELECT max(amount) m, lower(id) id FROM t GROUP BY lower(id) ORDER BY count(*) LIMIT 50; DELETE FROM t WHERE lower(id) IN (SELECT lower(id) FROM t GROUP BY lower(id) ORDER BY count(*) LIMIT 50)",
+        "CREATE TABLE part AS SELECT o.* FROM range(5) r, LATERAL (SELECT * FROM t WHERE customer = r.id ORDER BY day LIMIT 10) o; DELETE FROM t WHERE id IN (SELECT t.id FROM t JOIN range(5) r ON r.id = customer QUALIFY row_number() OVER (PARTITION BY customer ORDER BY day) <= 10)",
+        "CREATE TABLE c AS SELECT id customer, id % 2 priority FROM range(5); NEXT JOB CREATE TABLE part AS SELECT * FROM t JOIN c USING (customer) ORDER BY priority + day DESC LIMIT 50; CREATE TABLE kept AS SELECT t.* FROM t JOIN c ON c.customer = t.customer ORDER BY priority + day DESC OFFSET 50; INSERT OVERWRITE t TABLE kept"
+      })
+  void commonColumnsBreakTies(String script, @TempDir Path directory) throws IOException {
+    assertMove("xxhash64(id) amount, md5(string(id)) id", script, directory);
+  }
+
   private static void assertMove(String columns, String script, Path directory) throws IOException {
+    assertMove(columns, script, Map.of(), directory);
+  }
+
+  private static void assertMove(
+      String columns, String script, Map<String, String> settings, Path directory)
+      throws IOException {
     try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
       warehouse.runJob(
           "CREATE TABLE t AS SELECT " + columns + ", id % 3 day, id % 5 customer FROM range(600)");
 
-      Splitter.on("NEXT JOB").split(script).forEach(warehouse::runJob);
+      for (String sql : Splitter.on("NEXT JOB").split(script)) {
+        warehouse.runJob(new JobRequest(sql, Map.of(), warehouse.getUri()).withSettings(settings));
+      }
 
       assertThat(
               warehouse.readRows(
                   "SELECT count(*), count(DISTINCT id), sum(n) FROM (SELECT id, 0 n FROM t UNION ALL SELECT id, 1 FROM part)"))
+          .as(script)
           .containsExactly("600|600|50");
     }
   }

@@ -1,0 +1,111 @@
+package io.lineal.planner.draw;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Union;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+
+/**
+ * Finds the columns that a script reads, and numbers their values across statements. Copies, scans
+ * of one table column and equal expressions have the same value number. A column of a union has the
+ * numbers of all its inputs, and a constant has none.
+ */
+final class ColumnLineage {
+  private record TableColumn(String tableName, String columnName) {}
+
+  private final ListMultimap<ColumnReference, ColumnReference> sources = ArrayListMultimap.create();
+  private final Map<Object, Integer> numbersByDefinition = new HashMap<>();
+  private final Map<ColumnReference, SortedSet<Integer>> numbersByColumn = new HashMap<>();
+  private final Set<ColumnReference> readColumns;
+
+  /** Each of {@code nodes} must follow the nodes that it reads. */
+  ColumnLineage(
+      List<LogicalNode> nodes, List<ColumnReference> outputColumns, ColumnRegistry registry) {
+    List<ColumnReference> roots = new ArrayList<>(outputColumns);
+    for (LogicalNode node : nodes) {
+      switch (node) {
+        case Scan scan -> {
+          for (ColumnReference column : scan.columns()) {
+            numbersByColumn.put(
+                column, numberDefinition(new TableColumn(scan.name(), registry.getName(column))));
+          }
+        }
+        case Project project -> project.getDefinitions().forEach(this::addAssignment);
+        case SharedRead read ->
+            Lists.zipToMap(read.columns(), read.sourceColumns()).forEach(this::addAssignment);
+        case Union union -> {
+          for (int i = 0; i < union.columns().size(); i++) {
+            int index = i;
+            addCopy(union.columns().get(i), Lists.map(union.inputColumns(), row -> row.get(index)));
+          }
+        }
+        default -> roots.addAll(Expressions.getColumns(node.getExpressions()));
+      }
+    }
+    readColumns = findTransitiveSources(roots);
+  }
+
+  void addAssignment(ColumnReference column, Expression value) {
+    Set<ColumnReference> inputs = Expressions.getColumns(List.of(value));
+    if (value instanceof ColumnReference || value instanceof Literal) {
+      addCopy(column, inputs);
+      return;
+    }
+    sources.putAll(column, inputs);
+    Map<ColumnReference, Expression> numberedInputs = new HashMap<>();
+    for (ColumnReference input : inputs) {
+      SortedSet<Integer> numbers = getValueNumbers(input);
+      if (!numbers.isEmpty()) {
+        numberedInputs.put(input, new ColumnReference(-1 - numbers.getFirst(), input.type()));
+      }
+    }
+    numbersByColumn.put(
+        column, numberDefinition(Expressions.substituteColumns(value, numberedInputs)));
+  }
+
+  SortedSet<Integer> getValueNumbers(ColumnReference column) {
+    return numbersByColumn.computeIfAbsent(column, this::numberDefinition);
+  }
+
+  boolean isRead(ColumnReference column) {
+    return readColumns.contains(column);
+  }
+
+  /** Returns {@code columns}, and then the columns from which projections compute them. */
+  Set<ColumnReference> findTransitiveSources(List<ColumnReference> columns) {
+    return Sets.newLinkedHashSet(
+        Traverser.<ColumnReference>forGraph(sources::get).breadthFirst(columns));
+  }
+
+  private void addCopy(ColumnReference column, Collection<ColumnReference> inputs) {
+    if (!inputs.contains(column)) {
+      sources.putAll(column, inputs);
+      numbersByColumn.put(
+          column, ImmutableSortedSet.copyOf(Lists.flatMap(inputs, this::getValueNumbers)));
+    }
+  }
+
+  private SortedSet<Integer> numberDefinition(Object definition) {
+    return ImmutableSortedSet.of(
+        numbersByDefinition.computeIfAbsent(definition, _ -> numbersByDefinition.size()));
+  }
+}
