@@ -54,13 +54,15 @@ final class S3Training {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
       // The bucket is not sharded, so it lacks the marker, whose name starts with an underscore.
-      boolean isMissing =
-          exchange.getRequestMethod().equals("HEAD")
-              || exchange.getRequestURI().getPath().contains("/_");
+      boolean isMarker = exchange.getRequestURI().getPath().contains("/_");
+      boolean isHead = exchange.getRequestMethod().equals("HEAD");
+      byte[] body =
+          isMarker ? "<Error><Code>NoSuchKey</Code></Error>".getBytes(StandardCharsets.UTF_8) : REPLY;
+      exchange.getResponseHeaders().set("x-amz-request-id", "training");
       exchange.getResponseHeaders().set("ETag", "\"training\"");
-      exchange.sendResponseHeaders(isMissing ? 404 : 200, isMissing ? -1 : REPLY.length);
-      if (!isMissing) {
-        exchange.getResponseBody().write(REPLY);
+      exchange.sendResponseHeaders(isMarker || isHead ? 404 : 200, isHead ? -1 : body.length);
+      if (!isHead) {
+        exchange.getResponseBody().write(body);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.lineal.storage.s3;
 
+import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.StoreMetrics;
@@ -83,21 +84,29 @@ final class S3Retrier {
     }
   }
 
+  /** Returns whether the store lacks the object or bucket. A gateway's 404 has no error code. */
+  static boolean isMissing(S3Exception response) {
+    return response.statusCode() == 404 && !getErrorCode(response).isEmpty();
+  }
+
+  private static String getErrorCode(S3Exception response) {
+    return response.awsErrorDetails() == null
+        ? ""
+        : Objects.toString(response.awsErrorDetails().errorCode(), "");
+  }
+
   private static ErrorCode classifyFailure(Exception failure) {
     if (!(failure instanceof S3Exception response)) {
       return String.valueOf(failure.getMessage()).startsWith("Unable to load credentials")
           ? ErrorCode.ACCESS_DENIED
           : ErrorCode.STORE_UNAVAILABLE;
     }
-    String errorCode =
-        response.awsErrorDetails() == null
-            ? ""
-            : String.valueOf(response.awsErrorDetails().errorCode());
-    if (response.isThrottlingException() || TRANSIENT_ERROR_CODES.contains(errorCode)) {
+    if (response.isThrottlingException() || TRANSIENT_ERROR_CODES.contains(getErrorCode(response))) {
       return ErrorCode.STORE_UNAVAILABLE;
     }
     return switch (response.statusCode()) {
       case 401, 403 -> ErrorCode.ACCESS_DENIED;
+      case 404 -> isMissing(response) ? ErrorCode.INVALID_ARGUMENT : ErrorCode.STORE_UNAVAILABLE;
       case 501 -> ErrorCode.STORE_UNSUPPORTED;
       // 409 reports a concurrent conditional write, not an existing object (F32).
       case 408, 409, 429, 499 -> ErrorCode.STORE_UNAVAILABLE;

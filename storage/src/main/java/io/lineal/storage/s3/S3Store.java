@@ -141,10 +141,14 @@ public final class S3Store implements Store, AutoCloseable {
                         response.eTag(),
                         response.lastModified().toEpochMilli()));
               } catch (NoSuchKeyException e) {
+                // A gateway's own 404 has no request id, and neither has that of some stores.
+                if (e.requestId() == null && !isMissingByGet(location)) {
+                  throw new IOException("only the HEAD request returned 404", e);
+                }
                 return Optional.<ObjectInfo>empty();
               } catch (S3Exception e) {
                 if (e.statusCode() == 400) {
-                  checkRefusalByGet(location);
+                  var _ = isMissingByGet(location);
                   throw new IOException("the server refused only the HEAD request", e);
                 }
                 throw e;
@@ -154,16 +158,18 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   /** The response to a HEAD request has no body, and so no error code such as ExpiredToken. */
-  private void checkRefusalByGet(S3Location location) {
+  private boolean isMissingByGet(S3Location location) {
     try {
       getClient(location)
           .getObject(
               request -> request.bucket(location.bucket()).key(location.key()).range("bytes=0-0"))
           .abort();
+      return false;
     } catch (S3Exception e) {
-      if (e.statusCode() != 404 && e.statusCode() != 416) {
+      if (!S3Retrier.isMissing(e) && e.statusCode() != 416) {
         throw e;
       }
+      return S3Retrier.isMissing(e);
     }
   }
 

@@ -75,7 +75,7 @@ final class S3Transfers implements AutoCloseable {
             return target;
           } catch (S3Exception e) {
             throw switch (e.statusCode()) {
-              case 404 -> ObjectChangedException.createForMissingObject(uri);
+              case 404 -> S3Retrier.isMissing(e) ? ObjectChangedException.createForMissingObject(uri) : e;
               case 412 ->
                   ObjectChangedException.createForVersion(uri, String.valueOf(expectedVersion));
               case 416 -> ObjectChangedException.createForShortObject(uri, endOffset);
@@ -217,7 +217,7 @@ final class S3Transfers implements AutoCloseable {
       } catch (S3Exception e) {
         // If-Match also gets 404 for a missing object, and 501 from a server that lacks it.
         if (ifMatch != null
-            ? Set.of(404, 412, 501).contains(e.statusCode())
+            ? S3Retrier.isMissing(e) || Set.of(412, 501).contains(e.statusCode())
             : ifNoneMatch != null && e.statusCode() == 412) {
           return false;
         }

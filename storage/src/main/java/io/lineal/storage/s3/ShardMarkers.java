@@ -120,7 +120,7 @@ final class ShardMarkers {
                   .getObjectAsBytes(request -> request.bucket(bucket).key(key))
                   .asString(StandardCharsets.UTF_8));
     } catch (LinealException e) {
-      if ((e.getCause() instanceof S3Exception reply && reply.statusCode() == 404)
+      if ((e.getCause() instanceof S3Exception reply && S3Retrier.isMissing(reply))
           || e.getCode() == ErrorCode.ACCESS_DENIED) {
         return null;
       }

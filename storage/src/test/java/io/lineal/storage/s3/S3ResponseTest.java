@@ -1,5 +1,7 @@
 package io.lineal.storage.s3;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,6 +79,38 @@ class S3ResponseTest {
 
     assertThat(isCreated).isFalse();
     assertThat(content).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<html>No route</html>", "404 page not found"})
+  void notFoundOfAGatewayIsNotAMissingObject(String body) throws IOException {
+    String page =
+        "HTTP/1.1 404 Not Found\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(body.length(), body);
+    String object = HEAD.replace("1234", "1") + "x";
+    ByteBuffer target = ByteBuffer.allocate(1);
+    Function<Store, byte[]> readRange =
+        store -> {
+          store.readRange("s3://bucket/object", null, 0, target);
+          return target.array();
+        };
+    Function<Store, byte[]> readObject = store -> store.readObject("s3://bucket/object");
+    Function<Store, Boolean> putIfVersion =
+        store -> store.putIfVersion("s3://bucket/object", "v0", new byte[0]);
+
+    assertAll(
+        () -> assertThat(callStore(List.of(page, object), readRange)).containsExactly('x'),
+        () -> assertThat(callStore(List.of(page, object), readObject)).containsExactly('x'),
+        () -> assertThat(callStore(List.of(page, HEAD.replace("1234", "0")), putIfVersion)).isTrue(),
+        () -> assertThat(findObject(List.of(page, page, HEAD))).isNotNull(),
+        () -> assertThat(findObject(List.of(page, object, HEAD))).isNotNull(),
+        () -> assertThat(findObject(List.of(page, formatError("404 No", "NoSuchKey")))).isNull());
+  }
+
+  @Test
+  void notFoundWithARequestIdNeedsNoSecondRequest() throws IOException {
+    assertThat(findObject(List.of(formatError("404 No\r\nx-amz-request-id: 1", ""), HEAD, HEAD)))
+        .isNull();
   }
 
   private static String formatError(String status, String code) {
