@@ -8,7 +8,7 @@ Noted without a script by models that tested commits and tables, or read the cod
 | Expiry of files that an earlier release wrote through a link | Deleted a backup's files once the link led there. It now deletes below the table's location | `DirectoryCommitTest.expiryDeletesNothingInTheBackup*` |
 | Statistics files never expire | Confirmed. The expiry's intent now lists them | `DirectoryCommitTest.expiryDeletesTheStatisticsFiles*` |
 | A hung catalog occupies all commit threads | Confirmed. Each catalog and bucket now has its own 16 | `HungCatalogTest` |
-| HTTP 405, 413 or 422 leaves a job `COMMITTING` | Gone with [the rule for outcomes](bug-guessed-commit-outcome.md) | `RestCommitTest.rejectionCountsOnlyIfTheTableConfirmsIt` |
+| HTTP 405, 413 or 422 leaves a job `COMMITTING` | Gone with [the rule for outcomes](bug-guessed-commit-outcome.md) | `RestCommitTest.rejectionByAGatewayRequiresARevocation` |
 | Expired manifests of the next version | Gone with the same rule | `DirectoryCommitTest.outcomeIsFoundAlthough*` |
 | One dropped output table ends a job's cleanup | Gone, since each directory is a step | `DirectoryCommitTest.droppedOutputTable*` |
 | A lost reply to an expiry leaves its files | The command fails, and the next one deletes them | `RestCommitTest.nextExpiryDeletes*` |

@@ -7,5 +7,5 @@ Script: `ops-4-flipped-manifest-bit-drops-rows`. Found by a model that tested op
   `verify` also compares the field ids of a snapshot's schema with the copy in the header of the manifests that the snapshot added.
 - **Rejected:** the codecs with a checksum. They omit the header, which has field ids, and release 0.2.0 cannot read `snappy`. A checksum in the consistency record would serve only `verify`.
 - **Cost:** one CRC32C for each read; sizes and codec are unchanged.
-- **Open:** existing manifests have no checksum. Nor has `metadata.json`: a query does not notice a changed field id, and `verify` checks no other value of it.
-- **Tests:** `TableMaintenanceTest.changeOfAnyByteOfAManifestIsDetected` and `verifyFindsAChangedFieldId`.
+- **Open:** existing manifests have no checksum. `metadata.json` got [its own](bug-damaged-metadata-file.md) later.
+- **Tests:** `TableMaintenanceTest.changeOfAnyByteOfAManifestIsDetected` and `verifyFindsAChangedFieldIdInAFileWithoutAChecksum`.

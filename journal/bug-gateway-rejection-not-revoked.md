@@ -6,6 +6,6 @@ Script: `record-1-rejected-commit-not-revoked-destroys-table`, found by a model 
 
 **Cause.** Any 4xx counted as proof if the table lacked the commit at that moment.
 
-**Fix.** Only a denial or the catalog's own error body is evidence. Otherwise the commit is revoked; if the gateway rejects that too, the outcome is unknown and the files stay. A gateway that imitates the catalog's error body is still believed.
+**Fix.** Only a denial or the catalog's own error body is evidence. Otherwise the commit is revoked; if the gateway rejects that too, the outcome is unknown and the files stay. The error body [no longer counts](bug-error-body-decides-commit.md).
 
-**Test.** `RestCommitTest.rejectionByAGatewayRequiresARevocation`, which takes over the statuses 405, 413 and 422 from `rejectionCountsOnlyIfTheTableConfirmsIt`.
+**Test.** `RestCommitTest.rejectionByAGatewayRequiresARevocation`, which takes over the statuses 405, 413 and 422 from `rejectionCountsOnlyIfTheTableConfirmsIt`. Another model checked that move, and restored the case that it had lost: the gateway rejects reads too.

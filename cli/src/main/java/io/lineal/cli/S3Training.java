@@ -57,7 +57,9 @@ final class S3Training {
       boolean isMarker = exchange.getRequestURI().getPath().contains("/_");
       boolean isHead = exchange.getRequestMethod().equals("HEAD");
       byte[] body =
-          isMarker ? "<Error><Code>NoSuchKey</Code></Error>".getBytes(StandardCharsets.UTF_8) : REPLY;
+          isMarker
+              ? "<Error><Code>NoSuchKey</Code></Error>".getBytes(StandardCharsets.UTF_8)
+              : REPLY;
       exchange.getResponseHeaders().set("x-amz-request-id", "training");
       exchange.getResponseHeaders().set("ETag", "\"training\"");
       exchange.sendResponseHeaders(isMarker || isHead ? 404 : 200, isHead ? -1 : body.length);

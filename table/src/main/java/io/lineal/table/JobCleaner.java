@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
@@ -207,7 +208,21 @@ public final class JobCleaner {
       return;
     }
     List<ConsistencyRecord> sentRecords = RecordCopies.readSentRecords(store, job.id(), target);
-    TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    TableMetadata table;
+    try {
+      table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    } catch (LinealException e) {
+      // The token has expired, but a commit that was never sent is in no table.
+      if (e.getCode() == ErrorCode.ACCESS_DENIED
+          && target.catalogUrl() != null
+          && job.logState() == LogState.UNINTERRUPTED
+          && job.undecidedCommit() == null
+          && commits.isEmpty()
+          && sentRecords.isEmpty()) {
+        return;
+      }
+      throw e;
+    }
     JobSnapshots snapshots =
         table == null ? null : new JobSnapshots(store, job.id(), target, table);
     // Once its sequence number is taken, a sent commit is in the table or never will be.

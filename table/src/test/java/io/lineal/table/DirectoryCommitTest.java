@@ -625,7 +625,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     long futureMillis = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
     Files.writeString(
         metadataFile,
-        Files.readString(metadataFile).replaceAll("-ms\":\\d+", "-ms\":" + futureMillis));
+        Files.readString(metadataFile).strip().replaceAll("-ms\":\\d+", "-ms\":" + futureMillis));
 
     warehouse.commitRow(APPEND, "b", 2);
     TableTarget target = warehouse.planWrite(TableTarget.WriteMode.REPLACE, "region");

@@ -6,6 +6,7 @@ import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -16,7 +17,6 @@ import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.table.iceberg.CommitRefusedException;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import java.nio.file.Path;
@@ -90,10 +90,12 @@ class RandomGatewayTest {
         }
         committer = warehouse.committer;
         intent = warehouse.prepareCommit(target, jobId, file);
-      } catch (CommitRefusedException e) {
-        cleanJob(jobId, target, List.of(), null);
-        return 0;
       } catch (LinealException e) {
+        if (e.getCode() == ErrorCode.TABLE_UNSUPPORTED) {
+          boolean isCommitted = committer.revokeCommit(intent);
+          cleanJob(jobId, target, isCommitted ? List.of(intent.commit()) : List.of(), null);
+          return isCommitted ? 1 : 0;
+        }
         committer = random.nextInt(4) == 0 ? new TableCommitter(warehouse.store) : committer;
       }
     }
@@ -105,7 +107,7 @@ class RandomGatewayTest {
     Fault fault = POST_FAULTS.get(random.nextInt(POST_FAULTS.size()));
     proxy.addFaults("POST", fault);
     proxy.addFaults("GET", random.nextInt(3) == 0 ? Fault.REPLY_CATALOG_404 : Fault.NONE);
-    if (fault == Fault.REPLY_503) {
+    if (fault != Fault.LOSE_REPLY && fault != Fault.REPLACE_REPLY_WITH_503) {
       delayedIntents.add(intent);
     }
     try {

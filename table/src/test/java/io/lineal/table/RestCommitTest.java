@@ -37,6 +37,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -224,19 +225,138 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {400, 404, 405, 409, 413, 422})
-  void rejectionByAGatewayRequiresARevocation(int status) {
+  @CsvSource({
+    "400, false",
+    "404, false",
+    "405, false",
+    "409, false",
+    "413, false",
+    "422, false",
+    "400, true",
+    "404, true",
+    "405, true",
+    "413, true",
+    "422, true"
+  })
+  void rejectionByAGatewayRequiresARevocation(int status, boolean rejectsReads) {
     warehouse.commitRow(CREATE, "a", 1);
     CommitIntent intent = prepareAppend("b", 2);
 
-    server.setGate(request -> request.method().equals("POST") ? status : 0);
+    server.setGate(request -> rejectsReads || request.method().equals("POST") ? status : 0);
     assertBlocked(intent, Evidence.NONE);
     server.setGate(_ -> 0);
     assertThat(warehouse.committer.revokeCommit(intent)).isFalse();
 
-    MetadataCatalog.Proposal delayed = new MetadataCatalog.Proposal(intent.key(), intent.content());
-    assertThat(new RestCatalog(warehouse.store, intent.key()).applyProposal(delayed)).isFalse();
+    assertThat(sendDelayedRequest(intent)).isFalse();
     assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 400, BadRequestException",
+    "true, 404, NoSuchTableException",
+    "true, 409, AlreadyExistsException",
+    "true, 409, CommitFailedException",
+    "false, 400, BadRequestException",
+    "false, 409, AlreadyExistsException"
+  })
+  void errorBodyDoesNotDecideAForwardedCommit(boolean tableExists, int status, String type) {
+    if (tableExists) {
+      warehouse.commitRow(CREATE, "a", 1);
+    }
+    TableTarget target = warehouse.planWrite(APPEND);
+    CommitIntent intent = prepareAppend("b", 2);
+    rejectNextPost(status, type, () -> {});
+
+    assertBlocked(intent, Evidence.NONE);
+    new JobCleaner(warehouse.store)
+        .cleanTables(
+            "b", List.of(target), List.of(), intent.commit(), JobCleaner.LogState.UNINTERRUPTED);
+
+    assertThat(sendDelayedRequest(intent)).isTrue();
+    assertThat(warehouse.readIds()).contains(2L);
+  }
+
+  @Test
+  void conflictReplyDoesNotDecideACommitThatHasExpired() {
+    warehouse.commitRow(CREATE, "a", 1);
+    CommitIntent intent = prepareAppend("b", 2);
+    rejectNextPost(
+        409,
+        "CommitFailedException",
+        () -> {
+          assertThat(sendDelayedRequest(intent)).isTrue();
+          Stream.of("c", "d", "e")
+              .forEach(jobId -> warehouse.commitRow(TableTarget.WriteMode.OVERWRITE, jobId, 2));
+          expireHistory();
+        });
+
+    assertBlocked(intent, Evidence.NONE);
+  }
+
+  @Test
+  void commitWithAFailedRequirementCannotApplyOnceThatHoldsAgain() {
+    long firstSnapshotId = warehouse.commitRow(CREATE, "a", 1).snapshotId();
+    long baseSnapshotId = warehouse.commitRow(APPEND, "b", 2).snapshotId();
+    CommitIntent intent = prepareAppend("c", 3);
+    setCurrentSnapshot(intent.key(), firstSnapshotId);
+    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    setCurrentSnapshot(intent.key(), baseSnapshotId);
+
+    assertThat(sendDelayedRequest(intent)).isFalse();
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  private void setCurrentSnapshot(String tableUrl, long snapshotId) {
+    RestCatalog catalog = new RestCatalog(warehouse.store, tableUrl);
+    TableMetadata table = catalog.loadMetadata();
+    TableMetadata updated =
+        TableMetadata.buildFrom(table).setBranchSnapshot(snapshotId, "main").build();
+    assertThat(catalog.applyProposal(catalog.proposeChange(table, updated))).isTrue();
+  }
+
+  private boolean sendDelayedRequest(CommitIntent intent) {
+    return new RestCatalog(warehouse.store, intent.key())
+        .applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content()));
+  }
+
+  /** Replies with the error body of Iceberg's specification, after {@code action} has run. */
+  private void rejectNextPost(int status, String type, Runnable action) {
+    AtomicBoolean isRejected = new AtomicBoolean();
+    proxy.setInterceptor(
+        (header, _, _) -> {
+          if (!header.startsWith("POST") || isRejected.getAndSet(true)) {
+            return null;
+          }
+          action.run();
+          return FaultyProxy.createErrorReply(
+              status,
+              "{\"error\": {\"message\": \"injected\", \"type\": \"%s\", \"code\": %d}}"
+                  .formatted(type, status));
+        });
+  }
+
+  @Test
+  void deniedCleanupDeletesOnlyTheFilesOfAJobThatHasSentNoCommit() {
+    warehouse.commitRow(CREATE, "a", 1);
+    List<TableTarget> targets = List.of(warehouse.planWrite(APPEND));
+    DataFile file = warehouse.stageFile(targets.getFirst(), "unsent", 2);
+    warehouse.writeRecordCopy(prepareAppend("sent", 3));
+    server.setGate(_ -> 401);
+
+    Map.of("unsent", JobCleaner.LogState.RESUMED, "sent", JobCleaner.LogState.UNINTERRUPTED)
+        .forEach(
+            (jobId, logState) ->
+                assertFailure(
+                    ErrorCode.ACCESS_DENIED,
+                    "401",
+                    () ->
+                        new JobCleaner(warehouse.store)
+                            .cleanTables(jobId, targets, List.of(), null, logState)));
+    new JobCleaner(warehouse.store)
+        .cleanTables("unsent", targets, List.of(), null, JobCleaner.LogState.UNINTERRUPTED);
+
+    assertThat(warehouse.store.findObject(file.uri())).isNull();
   }
 
   @ParameterizedTest
@@ -265,13 +385,7 @@ class RestCommitTest extends RestoredStateContract {
   @Test
   void nameOfAViewIsRefused() throws Exception {
     CommitIntent intent = prepareAppend("a", 1);
-    postRequest(
-        "namespaces/analytics/views",
-        """
-        {"name": "t", "properties": {}, "schema": {"type": "struct", "schema-id": 0, "fields": []},
-         "view-version": {"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {},
-           "default-namespace": [],
-           "representations": [{"type": "sql", "sql": "SELECT 1", "dialect": "spark"}]}}""");
+    createView();
 
     assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
         .isInstanceOf(CommitRefusedException.class)
@@ -286,11 +400,7 @@ class RestCommitTest extends RestoredStateContract {
         warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2, "eu"));
     warehouse.commitRow(APPEND, "c", 3);
     assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-    RestCatalog catalog = new RestCatalog(warehouse.store, intent.key());
-    TableMetadata table = catalog.loadMetadata();
-    TableMetadata rolledBack =
-        TableMetadata.buildFrom(table).setBranchSnapshot(firstSnapshotId, "main").build();
-    assertThat(catalog.applyProposal(catalog.proposeChange(table, rolledBack))).isTrue();
+    setCurrentSnapshot(intent.key(), firstSnapshotId);
 
     assertThat(warehouse.committer.publishCommit(intent)).isFalse();
     assertThat(warehouse.readIds()).containsExactly(1L);
@@ -417,10 +527,10 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
-  void refusedCreationLeavesNoFile() {
+  void refusedCreationLeavesNoFile() throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
     CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    proxy.addFaults("POST", Fault.REPLY_CATALOG_400);
+    createView();
     assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
         .isInstanceOf(CommitRefusedException.class);
 
@@ -534,6 +644,16 @@ class RestCommitTest extends RestoredStateContract {
                     "b", targets, warehouse.getCommits("b"), null, JobCleaner.LogState.SUCCEEDED))
         .isZero();
     assertThat(targets.getFirst().location()).isEqualTo(targets.getLast().location());
+  }
+
+  private void createView() throws Exception {
+    postRequest(
+        "namespaces/analytics/views",
+        """
+        {"name": "t", "properties": {}, "schema": {"type": "struct", "schema-id": 0, "fields": []},
+         "view-version": {"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {},
+           "default-namespace": [],
+           "representations": [{"type": "sql", "sql": "SELECT 1", "dialect": "spark"}]}}""");
   }
 
   private void renameTable() throws Exception {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
@@ -70,10 +71,35 @@ class TableMaintenanceTest {
   }
 
   @Test
-  void verifyFindsAChangedFieldId() throws Exception {
+  void flippedBitOfAMetadataFileIsDetected() throws Exception {
+    TableTarget target = warehouse.planWrite(CREATE);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    Path file = findFile(".*/v1.metadata.json");
+    byte[] content = Files.readAllBytes(file);
+    int jsonLength = Files.readString(file).strip().length();
+
+    for (int offset = 0; offset < content.length; offset++) {
+      byte[] damaged = content.clone();
+      damaged[offset] ^= (byte) (1 << (offset % 8));
+      Files.write(file, damaged);
+      if (offset < jsonLength) {
+        TestWarehouse.assertFailure(ErrorCode.CORRUPT_INPUT, "v1.metadata", warehouse::readIds);
+        TestWarehouse.assertFailure(
+            ErrorCode.CORRUPT_INPUT, "", () -> warehouse.committer.revokeCommit(intent));
+      } else {
+        assertThat(warehouse.readIds()).containsExactly(1L);
+        assertThat(warehouse.committer.revokeCommit(intent)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void verifyFindsAChangedFieldIdInAFileWithoutAChecksum() throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
     Path file = findFile(".*/v1.metadata.json");
-    Files.writeString(file, Files.readString(file).replaceFirst("\"id\" ?: ?2", "\"id\":3"));
+    Files.writeString(
+        file, Files.readString(file).strip().replaceFirst("\"id\" ?: ?2", "\"id\":3"));
 
     assertThat(warehouse.openMaintenance().verifySnapshot(null).problems())
         .singleElement()
@@ -342,7 +368,7 @@ class TableMaintenanceTest {
   void wrongTotalsOfACompleteManifestListAreAccepted() throws IOException {
     warehouse.commitRow(CREATE, "a", 1);
     Path metadata = directory.resolve("t/metadata/v1.metadata.json");
-    String json = Files.readString(metadata);
+    String json = Files.readString(metadata).strip();
     assertThat(json).contains("\"total-data-files\":\"1\"");
     Files.writeString(
         metadata, json.replace("\"total-data-files\":\"1\"", "\"total-data-files\":\"2\""));

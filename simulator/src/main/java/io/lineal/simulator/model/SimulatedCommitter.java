@@ -99,7 +99,7 @@ final class SimulatedCommitter {
         : sendThroughGateway(command, status);
   }
 
-  /** A gateway applies a request at once or never, or later unless it has rejected it. */
+  /** A gateway applies a request at once, later or never, whatever it replies. */
   private Event sendThroughGateway(Command.PublishCommit command, int status) {
     world.countEvent(Counter.GATEWAY_REPLY);
     CommitIntent intent = command.intent();
@@ -107,7 +107,7 @@ final class SimulatedCommitter {
     Runnable delivery = () -> world.store.createObject(intent.key(), intent.content());
     if (world.drawChance(0.15)) {
       delivery.run();
-    } else if (!isRejection && world.random.nextBoolean()) {
+    } else if (world.random.nextBoolean()) {
       faults.delayRequest(world.random.nextLong(MAX_REQUEST_DELAY_MILLIS), delivery);
     }
     if (world.removedProtection == RemovedProtection.COMMIT_EVIDENCE && status < 500) {

@@ -1,6 +1,5 @@
 package io.lineal.storage.s3;
 
-import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.StoreMetrics;
@@ -8,6 +7,7 @@ import io.lineal.storage.StoreMetrics.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -101,7 +101,8 @@ final class S3Retrier {
           ? ErrorCode.ACCESS_DENIED
           : ErrorCode.STORE_UNAVAILABLE;
     }
-    if (response.isThrottlingException() || TRANSIENT_ERROR_CODES.contains(getErrorCode(response))) {
+    if (response.isThrottlingException()
+        || TRANSIENT_ERROR_CODES.contains(getErrorCode(response))) {
       return ErrorCode.STORE_UNAVAILABLE;
     }
     return switch (response.statusCode()) {

@@ -75,7 +75,8 @@ final class S3Transfers implements AutoCloseable {
             return target;
           } catch (S3Exception e) {
             throw switch (e.statusCode()) {
-              case 404 -> S3Retrier.isMissing(e) ? ObjectChangedException.createForMissingObject(uri) : e;
+              case 404 ->
+                  S3Retrier.isMissing(e) ? ObjectChangedException.createForMissingObject(uri) : e;
               case 412 ->
                   ObjectChangedException.createForVersion(uri, String.valueOf(expectedVersion));
               case 416 -> ObjectChangedException.createForShortObject(uri, endOffset);

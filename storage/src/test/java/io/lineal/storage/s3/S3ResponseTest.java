@@ -1,9 +1,8 @@
 package io.lineal.storage.s3;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
@@ -13,6 +12,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +101,8 @@ class S3ResponseTest {
     assertAll(
         () -> assertThat(callStore(List.of(page, object), readRange)).containsExactly('x'),
         () -> assertThat(callStore(List.of(page, object), readObject)).containsExactly('x'),
-        () -> assertThat(callStore(List.of(page, HEAD.replace("1234", "0")), putIfVersion)).isTrue(),
+        () ->
+            assertThat(callStore(List.of(page, HEAD.replace("1234", "0")), putIfVersion)).isTrue(),
         () -> assertThat(findObject(List.of(page, page, HEAD))).isNotNull(),
         () -> assertThat(findObject(List.of(page, object, HEAD))).isNotNull(),
         () -> assertThat(findObject(List.of(page, formatError("404 No", "NoSuchKey")))).isNull());

@@ -84,7 +84,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
   @Override
   public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
     return new Proposal(
-        getCommitUri(base), TableMetadataParser.toJson(updated).getBytes(StandardCharsets.UTF_8));
+        getCommitUri(base), MetadataChecksum.appendChecksum(TableMetadataParser.toJson(updated)));
   }
 
   /** Returns the object whose creation commits the version after {@code base}. */
@@ -133,6 +133,12 @@ public final class DirectoryCatalog implements MetadataCatalog {
       return findOutcomeInLaterVersions(proposed, version, versions);
     }
     boolean hasKey = Arrays.equals(content, proposal.content());
+    if (content != null && !hasKey) {
+      // A damaged copy of the proposal is not another writer's version.
+      hasKey =
+          TableMetadataParser.toJson(readMetadata(proposal.key()))
+              .equals(TableMetadataParser.toJson(proposed));
+    }
     Map.Entry<Long, String> earlier = versions.lowerEntry(version);
     if (earlier == null) {
       // Without its mount, a table is an empty directory in which any version can be created.

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
@@ -162,12 +163,17 @@ public final class RestCatalog implements MetadataCatalog {
       return true;
     }
     // No reply proves a failure: another copy of the request may have succeeded (F30, F31).
-    Evidence evidence = response.isAuthoritativeRejection() ? Evidence.REJECTED : Evidence.NONE;
+    // A gateway can reject a request that it has also forwarded, but it authorizes before that.
+    Evidence evidence = response.isDenial() ? Evidence.REJECTED : Evidence.NONE;
     TableMetadata table;
     CommitOutcome outcome;
     try {
       table = loadMetadata();
       outcome = findOutcome(request, table);
+      if (outcome == CommitOutcome.PENDING && table != null && !meetsRequirements(request, table)) {
+        // A failed requirement may come from a stale cache, or hold again after a rollback.
+        outcome = revokeRequest(request, table) ? CommitOutcome.IMPOSSIBLE : findOutcome(proposal);
+      }
     } catch (CommitBlockedException e) {
       throw new CommitBlockedException(e, evidence);
     } catch (LinealException e) {
@@ -189,7 +195,7 @@ public final class RestCatalog implements MetadataCatalog {
       // Whatever hides the table from this request can also hide one that it has created.
       throw new CommitBlockedException(response.createException(), evidence);
     }
-    throw response.isRefusal()
+    throw table == null && response.isNameConflict() && isView()
         ? new CommitRefusedException(response.createException())
         : new CommitBlockedException(
             response.createException(),
@@ -201,32 +207,69 @@ public final class RestCatalog implements MetadataCatalog {
     return findOutcome(decodeRequest(proposal), loadMetadata());
   }
 
-  /** Uses up the proposal's sequence number with a snapshot that the same request removes. */
   @Override
   public void revokeProposal(Proposal proposal) {
     UpdateTableRequest request = decodeRequest(proposal);
+    TableMetadata table = loadMetadata();
+    if (table != null && findOutcome(request, table) == CommitOutcome.PENDING) {
+      var _ = revokeRequest(request, table);
+    }
+  }
+
+  /**
+   * Uses up the sequence number of a pending request with a snapshot that the same request removes.
+   * Returns whether the reply shows the table after that change.
+   */
+  private boolean revokeRequest(UpdateTableRequest request, TableMetadata table) {
     Snapshot snapshot = findAddedSnapshot(request);
-    if (snapshot == null || createsTable(request)) {
-      return;
+    if (snapshot == null) {
+      return false;
     }
     long placeholderId = snapshot.snapshotId() + 1;
     ObjectNode json = convertToJson(snapshot).put("snapshot-id", placeholderId);
     json.putObject("summary").put("operation", snapshot.operation());
-    RestClient.postRequest(
-        tableUrl,
-        encodeRequest(
-            request.requirements(),
-            List.of(
-                new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString())),
-                new MetadataUpdate.RemoveSnapshots(placeholderId))));
+    Snapshot current = table.currentSnapshot();
+    TableMetadata updated =
+        findMetadata(
+            RestClient.postRequest(
+                tableUrl,
+                encodeRequest(
+                    List.of(
+                        new UpdateRequirement.AssertTableUUID(table.uuid()),
+                        new UpdateRequirement.AssertRefSnapshotID(
+                            SnapshotRef.MAIN_BRANCH,
+                            current == null ? null : current.snapshotId())),
+                    List.of(
+                        new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString())),
+                        new MetadataUpdate.RemoveSnapshots(placeholderId)))));
+    return updated != null
+        && updated.lastSequenceNumber() == snapshot.sequenceNumber()
+        && updated.snapshot(snapshot.snapshotId()) == null;
+  }
+
+  /** Tables and views share the names of a namespace. */
+  private boolean isView() {
+    Response response =
+        RestClient.fetchResource(getNamespaceUrl() + "/views/" + Uris.getFileName(tableUrl));
+    return response.isSuccess() && response.findText("/metadata/view-uuid") != null;
+  }
+
+  private String getNamespaceUrl() {
+    return tableUrl.substring(0, tableUrl.lastIndexOf("/tables/"));
   }
 
   /** A gateway can answer 200 with a page of its own. */
-  private static boolean isConfirmation(Response response, UpdateTableRequest request) {
-    TableMetadata table;
+  private static @Nullable TableMetadata findMetadata(Response response) {
     try {
-      table = parseMetadata(response);
+      return parseMetadata(response);
     } catch (LinealException e) {
+      return null;
+    }
+  }
+
+  private static boolean isConfirmation(Response response, UpdateTableRequest request) {
+    TableMetadata table = findMetadata(response);
+    if (table == null) {
       return false;
     }
     Snapshot snapshot = findAddedSnapshot(request);
@@ -255,8 +298,10 @@ public final class RestCatalog implements MetadataCatalog {
       return createsTable(request) ? CommitOutcome.IMPOSSIBLE : CommitOutcome.UNDECIDED;
     }
     CommitOutcome outcome = CommitAncestry.findOutcome(store, snapshot, table);
-    // A failed requirement may come from a stale cache, or hold again after a rollback.
-    return outcome == CommitOutcome.PENDING && !meetsRequirements(request, table)
+    // A restore or a stale cache shows a version before the request's base.
+    return outcome == CommitOutcome.PENDING
+            && table.lastSequenceNumber() < snapshot.sequenceNumber() - 1
+            && !meetsRequirements(request, table)
         ? CommitOutcome.UNDECIDED
         : outcome;
   }
@@ -284,8 +329,7 @@ public final class RestCatalog implements MetadataCatalog {
   }
 
   private void checkNamespaceExists() {
-    Response response =
-        RestClient.fetchResource(tableUrl.substring(0, tableUrl.lastIndexOf("/tables/")));
+    Response response = RestClient.fetchResource(getNamespaceUrl());
     if (!response.isSuccess()) {
       throw CommitBlockedException.translateReadFailure(response.createException());
     }

@@ -57,17 +57,8 @@ final class RestClient {
       return status / 100 == 4 && status != 408 && status != 429;
     }
 
-    /** A gateway can reject a request that it has also forwarded, but it authorizes before that. */
-    boolean isAuthoritativeRejection() {
-      return isDenial() || (isRejection() && isCatalogError(status));
-    }
-
-    /** Returns whether the catalog itself rejected the request, for a cause that will not pass. */
-    boolean isRefusal() {
-      return isRejection()
-          && !isDenial()
-          && findErrorField("message") != null
-          && (status != 409 || "AlreadyExistsException".equals(findErrorField("type")));
+    boolean isNameConflict() {
+      return status == 409 && "AlreadyExistsException".equals(findErrorField("type"));
     }
 
     String describeReply() {
@@ -90,7 +81,8 @@ final class RestClient {
               : switch (status) {
                 case 404 -> ErrorCode.TABLE_NOT_FOUND;
                 case 408, 429 -> ErrorCode.STORE_UNAVAILABLE;
-                case 409 -> isRefusal() ? ErrorCode.COMMIT_CONFLICT : ErrorCode.STORE_UNAVAILABLE;
+                case 409 ->
+                    isNameConflict() ? ErrorCode.COMMIT_CONFLICT : ErrorCode.STORE_UNAVAILABLE;
                 default ->
                     status >= 500 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.TABLE_UNSUPPORTED;
               };
@@ -109,8 +101,12 @@ final class RestClient {
 
     /** Only a catalog's error message is shown, not the reply of an arbitrary server. */
     private @Nullable String findErrorField(String name) {
+      return findText("/error/" + name);
+    }
+
+    @Nullable String findText(String jsonPointer) {
       try {
-        return Serialization.JSON.readTree(body).at("/error/" + name).textValue();
+        return Serialization.JSON.readTree(body).at(jsonPointer).textValue();
       } catch (IOException e) {
         return null;
       }

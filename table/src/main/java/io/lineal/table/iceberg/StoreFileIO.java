@@ -39,6 +39,8 @@ public final class StoreFileIO implements FileIO {
     byte[] content = readFile(location);
     if (AvroContainer.hasMagic(content)) {
       AvroContainer.countRecords(relocation.resolveUri(location), content);
+    } else {
+      MetadataChecksum.verifyChecksum(relocation.resolveUri(location), content);
     }
     return new InMemoryInputFile(location, content);
   }

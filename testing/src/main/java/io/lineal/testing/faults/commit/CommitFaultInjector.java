@@ -205,8 +205,7 @@ public final class CommitFaultInjector implements AutoCloseable {
       if (request == null) {
         continue;
       }
-      // A gateway that rejects a request and forwards it afterwards would lie.
-      boolean isLate = timing == 0 && status / 100 != 4;
+      boolean isLate = timing == 0;
       boolean isApplied = timing != 2 && !isLate && request.applyRequest();
       request.sendReply(status, body);
       history.recordEvent(
