@@ -260,14 +260,23 @@ final class StoreTasks {
     timeouts.removeJob(jobId);
     try {
       originalState.checkInactive(command.job());
-      deleteJobFiles(command.job(), command.deleteResult());
       // An empty mount point looks like a cleaned table.
-      checkMounts(command.job().attachment());
+      boolean hadMounts = hasMounts(command.job());
+      deleteJobFiles(command.job(), command.deleteResult());
+      if (!hadMounts || !hasMounts(command.job())) {
+        throw new LinealException(
+            ErrorCode.STORE_UNAVAILABLE, "The leader lacks the mount of one of the job's tables");
+      }
       return new Event.CleanupFinished(jobId, true);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);
       return new Event.CleanupFinished(jobId, false);
     }
+  }
+
+  private boolean hasMounts(EndedJob job) {
+    return !observedJobs.isUnmounted(job.status().jobId())
+        && findMissingMount(job.attachment()).isEmpty();
   }
 
   void deleteJobFiles(EndedJob job, boolean deleteResult) {

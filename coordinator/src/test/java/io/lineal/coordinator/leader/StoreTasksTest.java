@@ -2,6 +2,8 @@ package io.lineal.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
@@ -18,6 +20,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.ExpectedMount;
@@ -104,6 +107,41 @@ class StoreTasksTest {
     Files.move(warehouse.resolveSibling("disk"), warehouse);
     assertThat(tasks.publishCommit(publication))
         .isEqualTo(new Event.CommitResolved("job", 2, true));
+  }
+
+  @Test
+  void cleanupIsRepeatedAfterAnUnmount() throws IOException {
+    JobStatus status =
+        new JobStatus(
+            "job",
+            JobState.CANCELLED,
+            null,
+            null,
+            "",
+            null,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            false);
+    String stateUri = Uris.convertToUri(warehouse.resolveSibling("state"));
+    Command.CleanJob cleanup =
+        new Command.CleanJob(
+            new EndedJob(
+                status, 0, stateUri, "", List.of(), List.of(preparation.target()), List.of(), null),
+            true,
+            true);
+    Files.createDirectory(warehouse);
+
+    assertThat(tasks.finishJob(cleanup)).isEqualTo(new Event.CleanupFinished("job", false));
+
+    Files.deleteIfExists(warehouse);
+    Files.move(warehouse.resolveSibling("disk"), warehouse);
+    assertThat(tasks.finishJob(cleanup)).isEqualTo(new Event.CleanupFinished("job", true));
   }
 
   @Test
