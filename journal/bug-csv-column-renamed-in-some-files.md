@@ -1,15 +1,18 @@
-# A declared CSV column was NULL in the files that had renamed it
+# A CSV column that a file lacks was refused instead of NULL
 
-No script. A lead from a model that tested file inputs.
+No script. A model that tested file inputs reported the lead, and one that compared the docs with the promises found the refusal.
 
-**Symptom.** With `header=true&schema=id INT, tax INT` over `id,tax` and `id,vat`, `sum(tax)` omitted the second file.
+**Lead.** With `header=true&schema=id INT, tax INT` over `id,tax` and `id,vat`, `sum(tax)` omits the second file.
 
-**Cause.** "Renamed or missing" was checked for the union of the sampled headers, not for each file.
+**Undone fix.** Commit `13cfdcad` failed the scan if a file lacked a declared column and had an undeclared name. That broke promise F7,
+"a column that a file lacks is NULL", for every export that drops one column and adds another. Parquet and JSON read such files by name too.
 
-**Fix.** The plan keeps the sampled headers that have undeclared names. `RenamedColumns` fails a scan of a declared column that a file
-lacks, if the file has an undeclared name that no sampled header has beside that column.
+**Fix.** Once a table matches by name, a missing column is NULL, also if no sampled file has it. Only the choice between names and positions
+can be refused: `id,Unit Price` under `id, unit_price` fits both, and released versions matched it by position.
 
-**Cost.** A column that was really replaced by another is refused too, until both are declared. The case `id,amount,discount` of
-`readsDeclaredColumnThatAFileLacksAsNull` expected this NULL, and now has a first file with both names.
+**Refuted for inferred schemas.** Without `header`, such files are refused, also outside the sample. With `header=true` the table has both columns,
+and an unsampled name fails a query of all columns, as F7 says.
 
-**Tests.** `CsvTableRuleTest.failsOnDeclaredColumnThatOneFileMayHaveRenamed`, `readsRenamedColumnIfBothNamesAreDeclaredOrNeitherIsRead`.
+**Cost.** A misspelled declared name reads as NULL unless the header also fits by position. `matchesDeclaredColumnsByNameOrPosition` expected a refusal there.
+
+**Tests.** `CsvTableRuleTest.readsDeclaredColumnThatAFileLacksAsNull`, `readsDeclaredColumnThatAllFilesLackAsNull`, `infersBothNamesOfARenamedColumnOrFails`.

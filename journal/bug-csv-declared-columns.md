@@ -10,7 +10,7 @@ Scripts: `files-7-declared-csv-schema-under-drift`. Found by a model that tested
 one header without any declared name. Always matching by name was rejected: `id,Unit Price` under `id, unit_price` would have
 turned into NULLs.
 
-**Cost.** A header with only some declared names, and others beside them, needs `header=false&skip_rows=1` or its own names in the
+**Cost.** A header with only some declared names, and others in the remaining positions, needs `header=false&skip_rows=1` or its own names in the
 schema.
 
 **Tests.** `CsvTableRuleTest.readsDeclaredColumnThatAFileLacksAsNull`,

@@ -4,7 +4,6 @@ import static io.lineal.format.TestFiles.assertFailure;
 import static io.lineal.format.TestFiles.createRow;
 import static io.lineal.format.TestFiles.planScan;
 import static io.lineal.format.TestFiles.readRows;
-import static io.lineal.format.TestFiles.selectColumns;
 import static io.lineal.format.TestFiles.writeBytes;
 import static io.lineal.format.TestFiles.writeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -102,40 +101,29 @@ class CsvTableRuleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id,amount,Discount\n2,20,99\n", "amount,id\n20,2\n"})
+  @ValueSource(strings = {"id,amount,discount\n2,20,99\n", "amount,id\n20,2\n"})
   void readsDeclaredColumnThatAFileLacksAsNull(String text) {
     for (String options : List.of(AMOUNTS, AMOUNTS + "&sample_files=1")) {
-      assertThat(readTexts(options, "id,amount,tax,discount\n1,10,2,5\n", text))
+      assertThat(readTexts(options, "id,amount,tax\n1,10,2\n", text))
           .containsExactly(createRow(1L, 10L, 2L), createRow(2L, 20L, null));
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "all"})
-  void failsOnDeclaredColumnThatOneFileMayHaveRenamed(String sampleFiles) {
-    assertRefused(
-        AMOUNTS + "&sample_files=" + sampleFiles,
-        "lacks the declared column 'tax' and has the undeclared [vat]",
-        "id,note,amount,tax\n1,a,10,2\n",
-        "id,note,amount,vat\n2,b,20,4\n");
+  @ValueSource(strings = {"id,note,amount,vat\n2,b,20,4\n", "note,id,amount\nb,2,20\n"})
+  void readsDeclaredColumnThatAllFilesLackAsNull(String text) {
+    assertThat(readTexts(AMOUNTS, text)).containsExactly(createRow(2L, 20L, null));
   }
 
   @Test
-  void readsRenamedColumnIfBothNamesAreDeclaredOrNeitherIsRead() {
-    Path[] files = {
-      writeText(directory.resolve("0.csv"), "id,tax\n1,2\n"),
-      writeText(directory.resolve("1.csv"), "id,vat\n2,4\n")
-    };
+  void infersBothNamesOfARenamedColumnOrFails() {
+    String[] texts = {"id,tax\n1,2\n", "id,vat\n2,4\n"};
 
-    assertThat(
-            readRows(
-                planScan(Map.of("header", "true", "schema", "id INT, tax INT, vat INT"), files)))
+    assertThat(readTexts("header=true", texts))
         .containsExactly(createRow(1L, 2L, null), createRow(2L, null, 4L));
-    assertThat(
-            readRows(
-                selectColumns(
-                    planScan(Map.of("header", "true", "schema", "id INT, tax INT"), files), 0)))
-        .containsExactly(createRow(1L), createRow(2L));
+    assertRefused("header=true&sample_files=1", "column 'vat' is not in the schema", texts);
+    assertRefused("", "header", texts);
+    assertRefused("sample_files=1", "header", texts);
   }
 
   @Test

@@ -24,8 +24,9 @@ final class ColumnMatcher {
   private ColumnMatcher() {}
 
   /**
-   * Returns the value of {@link ReadOptions#POSITIONAL_HEADER} for files with {@code headers}. If
-   * they have only some declared names and also others, a column can be either renamed or missing.
+   * Returns the value of {@link ReadOptions#POSITIONAL_HEADER} for files with {@code headers}. Throws
+   * CORRUPT_INPUT if a declared name is in none of them, and they match both by name and by
+   * position, or in neither way.
    */
   static String detectPositionalHeader(
       String uri, List<List<String>> headers, List<Field> declared) {
@@ -43,15 +44,28 @@ final class ColumnMatcher {
       return "";
     }
     List<String> first = headers.getFirst();
-    if (missing.size() == declared.size()
-        && (first.size() == declared.size()
-            || removeTrailingField(first).size() == declared.size())) {
-      return first.toString();
+    if (missing.size() == declared.size()) {
+      if (matchesByPosition(first, declared)) {
+        return first.toString();
+      }
+    } else if (headers.stream().noneMatch(header -> matchesByPosition(header, declared))) {
+      return "";
     }
     throw new LinealException(
         ErrorCode.CORRUPT_INPUT,
         "The header %s of %s matches the option schema neither by name nor by position: the columns %s can be renamed or missing. %s"
             .formatted(first, uri, missing, REMEDY));
+  }
+
+  /** Returns whether {@code header} has the declared size, and no declared name at another index. */
+  private static boolean matchesByPosition(List<String> header, List<Field> declared) {
+    return (header.size() == declared.size() || removeTrailingField(header).size() == declared.size())
+        && IntStream.range(0, declared.size())
+            .allMatch(
+                i -> {
+                  int declaredIndex = FieldNames.findField(declared, header.get(i));
+                  return declaredIndex < 0 || declaredIndex == i;
+                });
   }
 
   /** Returns the table's name for each column of the file. */

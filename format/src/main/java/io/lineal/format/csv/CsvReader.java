@@ -44,9 +44,6 @@ public final class CsvReader {
     columns = new CsvColumn[fields.size()];
     for (int i = 0; i < columns.length; i++) {
       int index = FieldNames.findField(fileFields, fields.get(i).name());
-      if (index < 0) {
-        RenamedColumns.checkMissingColumn(input, names, fields.get(i).name(), options);
-      }
       columns[i] = index < 0 ? null : new CsvColumn(fields.get(i), index, options);
     }
     boolean requiresAllValues = request.requiresAllValues();

@@ -78,7 +78,6 @@ record TableRules(ReadOptions options, int columnCount) {
       values.put(
           ReadOptions.POSITIONAL_HEADER,
           ColumnMatcher.detectPositionalHeader(first.uri(), headers, declared));
-      values.putAll(RenamedColumns.encodeHeaders(headers, declared));
     }
     return new TableRules(new ReadOptions(values), first.layout().names().size());
   }

@@ -62,9 +62,6 @@ public record ReadOptions(Map<String, String> values) {
    */
   public static final String POSITIONAL_HEADER = "sample.positional_header";
 
-  /** Set by the sampler, with a number, to each distinct header that has an undeclared name. */
-  public static final String SAMPLED_HEADER_PREFIX = "sample.header_names.";
-
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
   private static final List<String> COMMON_NAMES =
