@@ -17,7 +17,6 @@ Known bugs K46, K47 and K50, found by a model that read the tests.
 | `WebUiTest` skipped without `chromedriver` | It fails |
 
 New seeds showed further differences. `sequence` of dates with an untyped NULL step is now refused, as in Spark, and [`ILIKE`](bug-ilike-malformed-pattern.md) is fixed.
-Two documented ones have no rule, so `bin/spark-differential` prints them: Spark's `make_timestamp` wraps 531,386,244 seconds around where Lineal fails (`--seed 92000 --samples 60`),
-and Spark refuses a date plus a string column with another message than the rule for that cast names (`--seed 104000 --samples 20`).
+Later seeds are in [another entry](bug-string-beside-date.md).
 
 The table comparison still has no REST catalog, concurrent commit, declared narrow type or `MERGE` that Spark gets wrong; other tests cover these without Spark.

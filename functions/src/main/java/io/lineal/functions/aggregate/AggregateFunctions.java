@@ -177,7 +177,7 @@ public final class AggregateFunctions {
         family,
         "corr(DOUBLE, DOUBLE)",
         moments ->
-            moments.squaresX() == 0 || moments.squaresY() == 0
+            moments.count() == 1 || moments.squaresX() == 0 || moments.squaresY() == 0
                 ? null
                 : moments.products() / Math.sqrt(moments.squaresX() * moments.squaresY()));
     defineMoments(

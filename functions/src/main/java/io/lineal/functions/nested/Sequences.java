@@ -92,9 +92,15 @@ final class Sequences {
     return Math.addExact(row.getZone().toInstant(local, row.getLong(0)), elapsed);
   }
 
-  /** Beside a DATE or TIMESTAMP_NTZ, a string takes that type, not the preferred TIMESTAMP. */
+  /**
+   * Beside a DATE or TIMESTAMP_NTZ, a string takes that type, not the preferred TIMESTAMP. Strings
+   * alone could denote any of the three.
+   */
   private static boolean keepsCommonType(String signature, List<DataType> types) {
     DataType common = TypeCoercion.findCommonType(types.get(0), types.get(1));
+    if (DataType.STRING.equals(common)) {
+      return signature.startsWith("INTEGRAL");
+    }
     return common == null || !TypeCoercion.isDateTime(common) || signature.startsWith(common + ",");
   }
 

@@ -1,0 +1,14 @@
+# Strings got a guessed type beside dates, and `corr` of one row was NaN
+
+Found by a model that ran the comparisons with Spark on new seeds.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 115000 | `try_add(day, '2024-03-10')` was NULL, and `day + '1'` the next day; Spark refuses both | `+` read the string as days, although `-` reads it as a date | Refused. Its rule in `accepted.txt` is gone |
+| 115000 | `sequence('2024-01-01', '2024-01-03')` gave timestamps; Spark refuses it | `TIMESTAMP` is the preferred type of a string | Refused |
+| 130000, queries | `corr` of one row with NaN was NaN; Spark gives NULL | One row was recognized by a variance of 0 | By the count |
+
+`make_timestamp` with 531,386,244 seconds (`--seed 92000 --samples 60`) is Spark's defect: it truncates the microseconds to 32 bits, and returns the second 5.236992.
+Lineal fails, as docs/functions.md promises for an overflow. No rule excuses it, so that seed still prints it.
+
+**Cost.** `day + :count` needs `date_add`. **Tests.** `query_refusals.txt` and `query_results.txt` of `QueryResultTest`.
