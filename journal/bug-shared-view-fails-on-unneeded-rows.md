@@ -10,4 +10,7 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
 - **Cost.** Such a view is evaluated once per group of readers, as in Spark. **Tests.** `SharedViewTest`, and the queries with `'Oslo'` in `queries.txt` of `SqlSemanticsTest`.
 - **Aggregates that depend on the row order,** as in `first(CAST(...))` or a `sum` of doubles, cannot be copied. `SharedAggregateGuards` computes their argument only
   in the groups that a reader of the result selects by its keys, unless an expression that can fail reads that result.
-- **Not covered.** A cast in a subquery further below such a part is still evaluated for the rows of all readers. So is one in a view with more than 16 different filters.
+- **Casts further below** such an aggregation, or below a window such as `row_number`, failed too. The guards now follow each column's uses through projections, filters,
+  joins, unions, generators and other aggregations. A column that a filter, join or key reads keeps all its values.
+  The new test also failed with one reader: a filter on a partition key did not pass an existing top-N operator. It does now.
+- **Open.** A cast in the argument of such a window function or below a random filter is still evaluated for the rows of all readers. So is one in a view with more than 16 different filters.

@@ -1,5 +1,17 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Window;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
@@ -16,10 +28,13 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * An aggregation that depends on the row order cannot be copied for its readers. Instead, an
- * argument that can fail is computed only in the groups that a reader of its result selects.
+ * An aggregation or window that depends on the row order cannot be copied for its readers. Instead,
+ * a column below it that can fail is computed only in the groups that a reader of its result
+ * selects.
  */
 final class SharedAggregateGuards {
+  private static final int MAX_CONJUNCT_NODE_COUNT = 256;
+
   /** A read that uses {@code values} in the rows that satisfy {@code filter}. */
   record Reader(Expression filter, List<Expression> values) {
     private Reader substituteColumns(Map<ColumnReference, Expression> definitions) {
@@ -29,7 +44,18 @@ final class SharedAggregateGuards {
     }
   }
 
+  /** Says that {@code columns} need their values in the rows that satisfy {@code filter}. */
+  private record ColumnUse(Expression filter, Set<ColumnReference> columns) {
+    static ColumnUse createUnfiltered(List<? extends Expression> values) {
+      return new ColumnUse(Expressions.TRUE, Expressions.getColumns(values));
+    }
+  }
+
   private SharedAggregateGuards() {}
+
+  static boolean needsGuards(LogicalNode node) {
+    return (node instanceof Aggregate || node instanceof Window || node instanceof TopN) && !Plans.isRepeatable(node);
+  }
 
   static LogicalNode addGuards(LogicalNode plan, List<Reader> readers) {
     if (plan instanceof Project project) {
@@ -38,64 +64,131 @@ final class SharedAggregateGuards {
           input ->
               addGuards(input, Lists.map(readers, each -> each.substituteColumns(definitions))));
     }
-    if (plan instanceof Aggregate aggregate
-        && !Plans.isRepeatable(aggregate)
-        && aggregate.input() instanceof Project arguments) {
-      // An expression that could fail on the changed result of a group needs all groups.
-      List<Expression> fallible =
-          Lists.filter(
-              Lists.flatMap(readers, reader -> Lists.append(reader.values(), reader.filter())),
-              value -> Fallibility.canFail(value) || Expressions.isVolatile(value));
-      List<Reader> allReaders = Lists.append(readers, new Reader(Expressions.TRUE, fallible));
-      return aggregate.withInputs(
-          List.of(
-              new Project(
-                  arguments.input(),
-                  Lists.map(
-                      arguments.assignments(),
-                      item -> guardArgument(item, aggregate, arguments, allReaders)))));
+    if (plan instanceof Filter || plan instanceof Join) {
+      // The inputs have further rows, on which no guard may fail.
+      List<Reader> inputReaders = Lists.append(Lists.map(readers, reader -> new Reader(deriveCondition(reader.filter(), SharedAggregateGuards::canEvaluateAnywhere), Lists.append(reader.values(), reader.filter()))), new Reader(Expressions.TRUE, plan.getExpressions()));
+      return plan.mapInputs(input -> addGuards(input, inputReaders));
     }
-    return plan;
+    if (!needsGuards(plan)) {
+      return plan;
+    }
+    // An expression that could fail on the changed result of a group needs all groups.
+    List<Expression> fallible =
+        Lists.filter(
+            Lists.flatMap(readers, reader -> Lists.append(reader.values(), reader.filter())),
+            value -> !canEvaluateAnywhere(value));
+    List<ColumnUse> uses =
+        Lists.map(readers, reader -> new ColumnUse(reader.filter(), Expressions.getColumns(reader.values())));
+    return guardColumns(plan, Lists.append(uses, ColumnUse.createUnfiltered(fallible)));
   }
 
-  private static Assignment guardArgument(
-      Assignment argument, Aggregate aggregate, Project arguments, List<Reader> readers) {
-    if (!Fallibility.canFail(argument.expression())
-        || Expressions.isVolatile(argument.expression())
-        || aggregate.keys().contains(argument.column())) {
-      return argument;
-    }
-    Set<ColumnReference> results =
+  /** {@code uses} must be all uses of the columns of {@code node}. */
+  private static LogicalNode guardColumns(LogicalNode node, List<ColumnUse> uses) {
+    return switch (node) {
+      case Project project -> guardProject(project, uses);
+      case Aggregate aggregate -> {
+        List<ColumnUse> inputUses = Lists.map(uses, use -> deriveArgumentUse(use, aggregate));
+        inputUses.add(ColumnUse.createUnfiltered(aggregate.keys()));
+        yield aggregate.mapInputs(input -> guardColumns(input, inputUses));
+      }
+      case Window window -> guardPartitions(window, window.partitionKeys(), uses);
+      case TopN top -> guardPartitions(top, top.partitionKeys(), uses);
+      case Union union ->
+          union.withInputs(
+              IntStream.range(0, union.inputs().size())
+                  .mapToObj(
+                      i -> {
+                        Map<ColumnReference, Expression> sources =
+                            Lists.zipToMap(union.columns(), union.inputColumns().get(i));
+                        return guardColumns(union.inputs().get(i), Lists.map(uses, use -> deriveSourceUse(use, sources)));
+                      })
+                  .toList());
+      case Filter _, Join _, BroadcastHint _, Explode _, Sort _ ->
+          node.mapInputs(
+              input -> {
+                List<ColumnUse> inputUses = Lists.map(uses, use -> deriveInputUse(use, input));
+                inputUses.add(ColumnUse.createUnfiltered(node.getExpressions()));
+                return guardColumns(input, inputUses);
+              });
+      default -> node;
+    };
+  }
+
+  /** Any column can break ties, so it keeps its values in whole partitions. */
+  private static LogicalNode guardPartitions(LogicalNode node, List<ColumnReference> keys, List<ColumnUse> uses) {
+    List<ColumnUse> inputUses =
+        Lists.map(uses, use -> new ColumnUse(deriveGroupCondition(use, keys), use.columns()));
+    inputUses.add(ColumnUse.createUnfiltered(node.getExpressions()));
+    return node.mapInputs(input -> guardColumns(input, inputUses));
+  }
+
+  /** The {@code input} of a filter or join has further rows, on which no guard may fail. */
+  private static ColumnUse deriveInputUse(ColumnUse use, LogicalNode input) {
+    Set<ColumnReference> columns = Set.copyOf(input.getColumns());
+    return new ColumnUse(
+        deriveCondition(
+            use.filter(),
+            conjunct -> Expressions.usesOnly(conjunct, columns) && canEvaluateAnywhere(conjunct)),
+        use.columns());
+  }
+
+  /** Returns what {@code use} requires of whole groups of equal {@code keys}. */
+  private static Expression deriveGroupCondition(ColumnUse use, List<ColumnReference> keys) {
+    return deriveCondition(
+        use.filter(),
+        conjunct -> Expressions.usesOnly(conjunct, keys) && Predicates.agreesOnEqualValues(conjunct));
+  }
+
+  private static ColumnUse deriveArgumentUse(ColumnUse use, Aggregate aggregate) {
+    return new ColumnUse(
+        deriveGroupCondition(use, aggregate.keys()),
         Set.copyOf(
-            Lists.map(
-                Lists.filter(
-                    aggregate.aggregations(),
-                    call -> call.getInputColumns().contains(argument.column())),
-                Aggregation::column));
-    List<Expression> conditions =
-        readers.stream()
-            .filter(
-                reader ->
-                    reader.values().stream().anyMatch(value -> Expressions.usesAny(value, results)))
-            .map(reader -> deriveKeyCondition(reader.filter(), aggregate, arguments))
-            .distinct()
-            .toList();
-    return conditions.isEmpty() || conditions.contains(Expressions.TRUE)
-        ? argument
-        : new Assignment(
-            argument.column(),
-            Expressions.createIf(Expressions.combineDisjuncts(conditions), argument.expression()));
+            Lists.flatMap(
+                Lists.filter(aggregate.aggregations(), call -> use.columns().contains(call.column())),
+                Aggregation::getInputColumns)));
   }
 
-  /** Returns what {@code filter} requires of whole groups, over the input of {@code arguments}. */
-  private static Expression deriveKeyCondition(
-      Expression filter, Aggregate aggregate, Project arguments) {
-    return Expressions.combineConjuncts(
-        Expressions.splitConjuncts(filter).stream()
-            .filter(conjunct -> Expressions.usesOnly(conjunct, aggregate.keys()))
-            .filter(Predicates::agreesOnEqualValues)
-            .map(conjunct -> Expressions.substituteColumns(conjunct, arguments.getDefinitions()))
-            .filter(conjunct -> !Expressions.isVolatile(conjunct))
-            .toList());
+  private static ColumnUse deriveSourceUse(ColumnUse use, Map<ColumnReference, Expression> definitions) {
+    return new ColumnUse(
+        deriveCondition(
+            Expressions.substituteColumns(use.filter(), definitions),
+            conjunct -> !Expressions.isVolatile(conjunct)),
+        Expressions.getColumns(
+            use.columns().stream().map(definitions::get).filter(Objects::nonNull).toList()));
+  }
+
+  private static Project guardProject(Project project, List<ColumnUse> uses) {
+    Map<ColumnReference, Expression> definitions = project.getDefinitions();
+    List<ColumnUse> inputUses = Lists.map(uses, use -> deriveSourceUse(use, definitions));
+    List<Assignment> assignments = new ArrayList<>();
+    for (Assignment item : project.assignments()) {
+      List<Expression> conditions =
+          Lists.removeDuplicates(
+              Lists.map(
+                  Lists.findIndexes(uses, use -> use.columns().contains(item.column())),
+                  i -> inputUses.get(i).filter()));
+      Expression value = item.expression();
+      if (Expressions.isVolatile(value)) {
+        inputUses.add(ColumnUse.createUnfiltered(List.of(value)));
+      } else if (Fallibility.canFail(value) && !conditions.isEmpty() && !conditions.contains(Expressions.TRUE)) {
+        value = Expressions.createIf(Expressions.combineDisjuncts(conditions), value);
+      }
+      assignments.add(new Assignment(item.column(), value));
+    }
+    // Repeated substitution could otherwise grow a filter exponentially.
+    inputUses.replaceAll(
+        use ->
+            new ColumnUse(
+                deriveCondition(use.filter(), conjunct -> Expressions.countNodes(conjunct) <= MAX_CONJUNCT_NODE_COUNT),
+                use.columns()));
+    return new Project(guardColumns(project.input(), inputUses), assignments);
+  }
+
+  private static boolean canEvaluateAnywhere(Expression expression) {
+    return !Fallibility.canFail(expression) && !Expressions.isVolatile(expression);
+  }
+
+  private static Expression deriveCondition(Expression filter, Predicate<Expression> isUsable) {
+    return Expressions.combineConjuncts(Lists.filter(Expressions.splitConjuncts(filter), isUsable));
   }
 }

@@ -48,7 +48,7 @@ record SharedPlanSplitter(ColumnRegistry registry) {
       return Split.NONE;
     }
     if (Plans.listNodes(shared.getPlan()).stream()
-        .anyMatch(node -> node instanceof Aggregate && !Plans.isRepeatable(node))) {
+        .anyMatch(SharedAggregateGuards::needsGuards)) {
       guardAggregate(shared, filters, findUsedColumns(shared, outputs));
     }
     List<SharedPlan> commonParts = new ArrayList<>();
