@@ -13,3 +13,7 @@ Script: `sql-K31-cast-filter-at-clock-change`. Found by a model that compared qu
 A model that tested this fix showed that it refused a filter on a table that the script had written with such a cast (`recheck-66-filter-on-written-table-refused-at-clock-change`),
 because the optimizer moves the filter into the plan of the write. `CastComparisons` now finds, before any rewrite, the constants that meet a cast without passing a written table,
 and the optimizer refuses only those. Test: `ClockChangeTest`.
+
+A lead said that `CastComparisons` matches constants by value across the script. It does: a filter on a written table passed alone, and was refused beside
+a statement that compares the same constant with a cast below a `LIMIT`. The set only enables a refusal, so no row changes, and the docs refuse that second statement itself.
+Hiding each written timestamp behind a cast to its own type would be exact, but was not built, because it would hinder pruning in every script.

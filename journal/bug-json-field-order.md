@@ -32,4 +32,7 @@ They are refused too, unless the script builds the struct. Test: `FileInputTest.
 A model that tested these fixes found further positional matches (`recheck-65-json-fields-still-match-by-key-order`): `inline` counted as a list of columns,
 a struct that the script builds hid the JSON structs inside it, `IN` with several columns, `lag` and map lookups had no check, and a union compared only some pairs of operands.
 All are refused now. Test: `FileInputTest.expandedOrNestedJsonFieldsNeedOneKeyOrder`.
-**Open:** `struct(a.*) = struct(b.*)`. The check sees the analyzed expression, which equals that of listed fields; refusing both would refuse valid queries.
+
+`struct(a.*) = struct(b.*)` stayed open at first, because the analyzed expression equals that of listed fields. The analyzer now records each struct
+that a star has expanded in a JSON table's order, and the checks treat it as that table's own struct, also through a subquery and in `INSERT`.
+Tests: the same, and `insertRefusesAStructOfAStarInAnotherKeyOrder`. `hash(*)` and `to_json(struct(*))` still follow the documented order of the keys.

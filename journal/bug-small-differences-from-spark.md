@@ -13,3 +13,5 @@ Script: `connectors-7-unlisted-differences-from-spark`. Found by a model that te
 `bin/table-differential` generates such structs, and counts the new error among the documented refusals.
 
 Cost: `IN ((query))` with several rows now fails, as in Spark. Tests: `WriteStatementTest`, and `queries.txt` of `SqlSemanticsTest`.
+
+Refuted lead: `MERGE ... INSERT VALUES (...)` without a column list is a syntax error in Spark 4.3.0 too, at the same token.

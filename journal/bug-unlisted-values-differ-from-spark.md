@@ -16,12 +16,13 @@ Known bugs K31 and K34, which models found in earlier comparisons with Spark, an
 
 Two rules of `accepted.txt` are gone. The generated queries had few times near the end of a month, so they missed the frames.
 
-Two scripts stay, because equality with Spark would lose data or text, and their input has one meaning:
+Partition values `USING parquet` are [refused](bug-parquet-partition-values.md) where Spark changes them.
 
-- `sql-K31-parquet-partition-values`. Spark's directories store an empty partition value as NULL, and merge two timestamps of the repeated hour.
-  We tried it in Spark 4.3.0: a dynamic overwrite of the second 01:30 deleted the row of the first and changed its own timestamp, and one of `''` deleted the row of the NULL partition.
-  Lineal's table is an Iceberg table, in which Spark keeps both values too. A refusal would depend on the rows, and fail loads that released versions store exactly.
-- `sql-K33-named-group-in-replacement`. Spark replaces `${last}` by a variable, or by nothing, before it parses the script, even in a raw string. In standard SQL a literal is its text,
+A difference stays only if the docs state it and Lineal's value follows the SQL standard or equals Spark's:
+
+- Known bug K32. `IN` as a value, `DELETE` on a NULL partition and `MERGE` with repeated matches follow the standard's three-valued logic and row counts, and an omitted key of grouping sets is NULL there. docs/sql.md states all four.
+- Known bug K36 has [its own entry](bug-assertion-skipped-by-later-filter.md).
+- Known bug K33's `sql-K33-named-group-in-replacement`, now the regular test `SparkQueryTest.rawReplacementStringNamesAGroup`. Spark replaces `${last}` by a variable, or by nothing, before it parses the script, even in a raw string. In standard SQL a literal is its text,
   and given that text, as `'$' || '{last}'`, Spark's `regexp_replace` returns our value. The docs state it, and released versions recommend raw strings for this.
 
 `CAST(s AS CHAR(n))` is neither padded nor truncated in Spark either, also nested and in a comparison, which refutes that lead. A table column cannot be `CHAR(n)`.

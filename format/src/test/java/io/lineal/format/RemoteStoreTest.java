@@ -1,5 +1,6 @@
 package io.lineal.format;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.lineal.format.TestFiles.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -128,6 +129,21 @@ class RemoteStoreTest {
 
     assertFailure(
         () -> readFirstColumn(new RecordingStore(), scan), ErrorCode.INPUT_CHANGED, "t.csv");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A defect of a store throws the same types as a malformed reply", withExceptions = AssertionError.class)
+  void reportsADefectOfTheStoreAsInternal() {
+    TableScan scan = planScan(writeNumbers("parquet", 10));
+    Store defective =
+        new RecordingStore() {
+          @Override
+          public void readRange(String uri, String version, long offset, ByteBuffer target) {
+            target.position(target.limit() + 1);
+          }
+        };
+
+    assertFailure(() -> readFirstColumn(defective, scan), ErrorCode.INTERNAL, "newPosition");
   }
 
   @ParameterizedTest

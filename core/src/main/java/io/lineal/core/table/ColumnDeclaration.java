@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param narrowType TINYINT or SMALLINT for an INT column, which Iceberg has no types for
  * @param maxLength the n of VARCHAR(n)
+ * @param isParquetPartition whether the column partitions a table created with USING parquet
  */
 public record ColumnDeclaration(
     @Nullable String comment,
     @Nullable DataType narrowType,
     @Nullable Integer maxLength,
-    boolean isNotNull) {
-  public static final ColumnDeclaration EMPTY = new ColumnDeclaration(null, null, null, false);
+    boolean isNotNull, boolean isParquetPartition) {
+  public static final ColumnDeclaration EMPTY = new ColumnDeclaration(null, null, null, false, false);
+
+  public ColumnDeclaration withParquetPartition() {
+    return new ColumnDeclaration(comment, narrowType, maxLength, isNotNull, true);
+  }
 }

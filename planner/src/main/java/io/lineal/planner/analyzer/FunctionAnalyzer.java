@@ -297,10 +297,16 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
   static Expression analyzeStruct(
       SqlNode node, List<SqlNode> arguments, ExpressionAnalyzer analyzer) {
     List<ExpressionAnalyzer.NamedValue> fields = new ArrayList<>();
+    Namespace namespace = analyzer.context().namespace();
+    boolean hasJsonOrder = false;
     for (int i = 0; i < arguments.size(); i++) {
       SqlNode argument = arguments.get(i);
       if (argument instanceof SqlIdentifier star && star.isStar()) {
-        fields.addAll(analyzer.expandStar(star, List.of()));
+        List<ExpressionAnalyzer.NamedValue> expanded = analyzer.expandStar(star, List.of());
+        fields.addAll(expanded);
+        hasJsonOrder |=
+            JsonFieldOrder.followsKeyOrder(
+                namespace, Lists.map(expanded, ExpressionAnalyzer.NamedValue::name));
       } else if (Syntax.unwrap(argument) instanceof Syntax.SelectItem item) {
         fields.add(
             new ExpressionAnalyzer.NamedValue(
@@ -310,7 +316,11 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
         fields.add(new ExpressionAnalyzer.NamedValue(name, analyzer.analyzeExpression(argument)));
       }
     }
-    return analyzer.createStruct(node, fields);
+    Expression struct = analyzer.createStruct(node, fields);
+    if (hasJsonOrder) {
+      namespace.getJsonOrderedStructs().add(struct);
+    }
+    return struct;
   }
 
   static String getFieldName(SqlNode argument, int index) {

@@ -26,7 +26,7 @@ import org.apache.calcite.sql.SqlSelect;
  * with fields of the same names in another order. The order of JSON keys has no meaning, and the
  * script does not show it.
  */
-record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
+record JsonFieldOrder(Namespace namespace, SqlNode operation) {
   private record Operand(List<String> names, List<DataType> types, boolean listsColumns) {}
 
   private static final Set<String> COMPARING_FUNCTIONS =
@@ -118,7 +118,7 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
         && arguments.getFirst().type().kind() == TypeKind.MAP) {
       DataType keyType = arguments.getFirst().type().getKeyType();
       checkConversion(arguments.getLast(), keyType);
-      if (swapsFields(tables, keyType, arguments.getLast().type())) {
+      if (swapsFields(namespace, keyType, arguments.getLast().type())) {
         throw createError(keyType, arguments.getLast().type());
       }
     }
@@ -140,12 +140,13 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
       checkConversion(value, target.getElementType());
     } else if (Expressions.isCall(value, "array")) {
       arguments.forEach(element -> checkConversion(element, target));
-    } else if (Expressions.isCall(value, "named_struct")) {
+    } else if (Expressions.isCall(value, "named_struct")
+        && !namespace.getJsonOrderedStructs().contains(value)) {
       // The script shows the order of a struct that it builds, but not the order inside its fields.
       for (int i = 0; i < Math.min(arguments.size() / 2, target.children().size()); i++) {
         checkConversion(arguments.get(2 * i + 1), target.children().get(i).type());
       }
-    } else if (swapsFields(tables, value.type(), target)) {
+    } else if (swapsFields(namespace, value.type(), target)) {
       throw createError(value.type(), target);
     }
   }
@@ -153,23 +154,43 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
   /**
    * Returns whether {@code source} has a JSON table's struct whose names {@code target} reorders.
    */
-  static boolean swapsFields(List<Catalog.Table> tables, DataType source, DataType target) {
+  static boolean swapsFields(Namespace namespace, DataType source, DataType target) {
     if (source.kind() == TypeKind.ARRAY) {
-      return swapsFields(tables, source.getElementType(), target);
+      return swapsFields(namespace, source.getElementType(), target);
     }
     if (target.kind() == TypeKind.ARRAY) {
-      return swapsFields(tables, source, target.getElementType());
+      return swapsFields(namespace, source, target.getElementType());
     }
     List<String> names = toLowerCase(Lists.map(source.children(), Field::name));
     return (!haveSameOrder(names, toLowerCase(Lists.map(target.children(), Field::name)))
-            && tables.stream()
-                .filter(table -> streamOrders(table.getSchema()).skip(1).anyMatch(names::equals))
-                .anyMatch(JsonFieldOrder::isInferredFromJson))
+            && isJsonStruct(namespace, names))
         || IntStream.range(0, Math.min(names.size(), target.children().size()))
             .anyMatch(
                 i ->
                     swapsFields(
-                        tables, source.children().get(i).type(), target.children().get(i).type()));
+                        namespace, source.children().get(i).type(), target.children().get(i).type()));
+  }
+
+  private static boolean isJsonStruct(Namespace namespace, List<String> names) {
+    return namespace.getJsonOrderedStructs().stream()
+            .map(struct -> toLowerCase(Lists.map(struct.type().children(), Field::name)))
+            .anyMatch(names::equals)
+        || namespace.getPinnedTables().stream()
+            .filter(table -> streamOrders(table.getSchema()).skip(1).anyMatch(names::equals))
+            .anyMatch(JsonFieldOrder::isInferredFromJson);
+  }
+
+  /** Returns whether a JSON object has at least two of {@code expandedNames}, in their order. */
+  static boolean followsKeyOrder(Namespace namespace, List<String> expandedNames) {
+    List<String> names = toLowerCase(expandedNames);
+    Set<String> nameSet = Set.copyOf(names);
+    return namespace.getPinnedTables().stream()
+        .filter(
+            table ->
+                streamOrders(table.getSchema())
+                    .map(order -> Lists.filter(order, nameSet::contains))
+                    .anyMatch(order -> order.size() > 1 && haveSameOrder(order, names)))
+        .anyMatch(JsonFieldOrder::isInferredFromJson);
   }
 
   private void checkTypes(DataType left, DataType right) {
@@ -199,6 +220,7 @@ record JsonFieldOrder(List<Catalog.Table> tables, SqlNode operation) {
    * both in {@code others} and in a table. Further names, added or omitted, make no difference.
    */
   private boolean hasJsonOrder(List<String> names, List<String> others) {
+    List<Catalog.Table> tables = namespace.getPinnedTables();
     List<List<String>> orders =
         tables.stream().flatMap(table -> streamOrders(table.getSchema())).toList();
     return tables.stream()

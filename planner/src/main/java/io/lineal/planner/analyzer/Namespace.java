@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -119,12 +120,19 @@ final class Namespace {
 
   private final ColumnNameTracker columnNames = new ColumnNameTracker();
 
+  /** The structs whose fields a star has expanded in the order of a JSON table's keys. */
+  private final Set<Expression> jsonOrderedStructs = new HashSet<>();
+
   Namespace(Catalog catalog) {
     this.catalog = catalog;
   }
 
   List<Catalog.Table> getPinnedTables() {
     return pinnedTables.values().stream().flatMap(Optional::stream).toList();
+  }
+
+  Set<Expression> getJsonOrderedStructs() {
+    return jsonOrderedStructs;
   }
 
   ColumnNameTracker getColumnNames() {

@@ -1,5 +1,8 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.planner.parser.Statement;
+import java.util.TreeMap;
+import java.util.Map;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.ColumnDeclaration;
@@ -69,7 +72,7 @@ final class StoreAssignment {
             && context.namespace().getPinnedTables().stream()
                 .flatMap(table -> table.getSchema().stream())
                 .anyMatch(column -> containsStruct(column.type(), given)))
-        || JsonFieldOrder.swapsFields(context.namespace().getPinnedTables(), source, target)
+        || JsonFieldOrder.swapsFields(context.namespace(), source, target)
         || IntStream.range(0, Math.min(given.size(), expected.size()))
             .anyMatch(
                 i ->
@@ -114,11 +117,28 @@ final class StoreAssignment {
         value.type().equals(type)
             ? value
             : Expressions.createCall("cast", type, value, description);
-    if (declaration.maxLength() == null) {
-      return factory.createCast(converted, field.type());
+    if (declaration.maxLength() != null) {
+      Expression maxLength = Expressions.createInt(declaration.maxLength());
+      // Spaces beyond maxLength pass the check and are stored, as by Spark with Iceberg.
+      converted = Expressions.createCall("cast", type, converted, description, maxLength);
     }
-    Expression maxLength = Expressions.createInt(declaration.maxLength());
-    // Spaces beyond maxLength pass the check and are stored, as by Spark with Iceberg.
-    return Expressions.createCall("cast", type, converted, description, maxLength);
+    return declaration.isParquetPartition()
+        ? Expressions.createCall("cast", type, converted, description, Expressions.TRUE)
+        : factory.createCast(converted, field.type());
+  }
+
+  /** Returns the limits of the columns that {@code statement} defines. */
+  static Map<String, ColumnDeclaration> createDeclarations(
+      Statement.Write statement, TableTarget target) {
+    Map<String, ColumnDeclaration> declarations = new TreeMap<>(statement.declarations());
+    for (Field column : Lists.select(target.schema(), target.partitionColumns())) {
+      if (statement.usesParquet()
+          && (column.type().equals(DataType.STRING) || column.type().equals(DataType.TIMESTAMP))) {
+        declarations.put(
+            column.name(),
+            declarations.getOrDefault(column.name(), ColumnDeclaration.EMPTY).withParquetPartition());
+      }
+    }
+    return declarations;
   }
 }

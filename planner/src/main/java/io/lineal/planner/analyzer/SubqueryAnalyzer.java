@@ -79,7 +79,7 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
           call, "IN with several columns, other than as a conjunct of a filter,");
     }
     Relation relation = analyzeSubquery(call.operand(1), values.size());
-    new JsonFieldOrder(analyzer.context().namespace().getPinnedTables(), call)
+    new JsonFieldOrder(analyzer.context().namespace(), call)
         .checkInSubquery(values, call.operand(1), relation);
     List<Expression> equalities = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {

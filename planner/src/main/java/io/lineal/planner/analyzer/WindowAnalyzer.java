@@ -199,7 +199,7 @@ final class WindowAnalyzer {
     Expression defaultValue =
         arguments.size() > 2 ? arguments.get(2) : Expressions.createNull(value.type());
     DataType type = value.type().equals(DataType.NULL) ? defaultValue.type() : value.type();
-    new JsonFieldOrder(analyzer.context().namespace().getPinnedTables(), node)
+    new JsonFieldOrder(analyzer.context().namespace(), node)
         .checkCall("=", List.of(value, defaultValue));
     // Like an implicit cast, the default needs a common type with the value.
     SqlErrors.callAt(node, () -> factory.findCommonType(List.of(type, defaultValue.type())));

@@ -352,7 +352,7 @@ final class WriteAnalyzer {
                     statement.partitionColumns(),
                     earlier != null && earlier.target().readByJob()));
     return statement.mode().definesTable()
-        ? target.withDeclarations(statement.declarations())
+        ? target.withDeclarations(StoreAssignment.createDeclarations(statement, target))
         : target;
   }
 

@@ -53,8 +53,8 @@ final class ClockChanges {
 
   static boolean isZoneCast(Expression expression) {
     return (Expressions.isCall(expression, "cast") || Expressions.isCall(expression, "try_cast"))
-        && TIMESTAMP_TYPES.contains(expression.type())
-        && TIMESTAMP_TYPES.contains(Expressions.getArguments(expression).getFirst().type());
+        && List.of(expression.type(), Expressions.getArguments(expression).getFirst().type())
+            .containsAll(TIMESTAMP_TYPES);
   }
 
   /** {@code splitsBefore} says that the constant has the same result as all later times. */

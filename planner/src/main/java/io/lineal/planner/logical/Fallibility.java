@@ -38,6 +38,10 @@ public final class Fallibility {
   public static boolean isTotal(Call call) {
     return switch (call.function()) {
       case "cast" -> {
+        // The third argument is a limit of a table's column.
+        if (call.arguments().size() > 2) {
+          yield false;
+        }
         DataType source = call.arguments().getFirst().type();
         yield Casts.isLossless(call)
             || call.type().equals(DataType.STRING)

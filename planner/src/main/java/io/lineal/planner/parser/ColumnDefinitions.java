@@ -52,7 +52,7 @@ final class ColumnDefinitions {
     fields.add(new Field(name, type));
     declarations.put(
         name,
-        new ColumnDeclaration(comment, hasNarrowInteger(type) ? type : null, maxLength, false));
+        new ColumnDeclaration(comment, hasNarrowInteger(type) ? type : null, maxLength, false, false));
   }
 
   private static boolean hasNarrowInteger(DataType type) {

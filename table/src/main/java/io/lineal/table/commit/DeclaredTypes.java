@@ -15,6 +15,7 @@ import org.apache.iceberg.types.Types;
 /** Keeps the column types that Iceberg lacks in table properties, by field id. */
 public final class DeclaredTypes {
   private static final String PROPERTY_PREFIX = "lineal.declared-type.";
+  private static final String PARQUET_PARTITION_SUFFIX = ".parquet-partition";
   private static final Pattern VARCHAR = Pattern.compile("VARCHAR\\((\\d{1,9})\\)");
   private static final Map<String, DataType> NARROW_TYPES =
       Map.of("TINYINT", DataType.TINYINT, "SMALLINT", DataType.SMALLINT);
@@ -26,7 +27,8 @@ public final class DeclaredTypes {
     Map<String, ColumnDeclaration> declarations = new TreeMap<>();
     Map<String, String> properties = areObsolete(table) ? Map.of() : getProperties(table);
     for (Types.NestedField column : table.schema().columns()) {
-      String text = properties.getOrDefault(PROPERTY_PREFIX + column.fieldId(), "");
+      String key = PROPERTY_PREFIX + column.fieldId();
+      String text = properties.getOrDefault(key, "");
       Matcher varchar = VARCHAR.matcher(text);
       DataType narrowType =
           column.type() instanceof Types.IntegerType ? NARROW_TYPES.get(text) : null;
@@ -36,7 +38,7 @@ public final class DeclaredTypes {
               : null;
       declarations.put(
           column.name(),
-          new ColumnDeclaration(column.doc(), narrowType, maxLength, column.isRequired()));
+          new ColumnDeclaration(column.doc(), narrowType, maxLength, column.isRequired(), properties.containsKey(key + PARQUET_PARTITION_SUFFIX)));
     }
     return declarations;
   }
@@ -72,6 +74,9 @@ public final class DeclaredTypes {
                 properties.put(key, declaration.narrowType().kind().name());
               } else if (declaration.maxLength() != null) {
                 properties.put(key, "VARCHAR(" + declaration.maxLength() + ")");
+              }
+              if (declaration.isParquetPartition()) {
+                properties.put(key + PARQUET_PARTITION_SUFFIX, "true");
               }
             });
     return properties;

@@ -114,7 +114,7 @@ final class RandomChanges {
     String alias = values.choose(aliases);
     return random.nextInt(3) == 0
         ? alias + "." + path
-        : "array(%s)[int(length(CAST(%s.%s IS NULL AS STRING)) div 9)]"
+        : "array(%s)[int(xxhash64(CAST(%s.%s AS STRING)) = 0)]"
             .formatted(createConstant(path, type), alias, path);
   }
 

@@ -130,6 +130,17 @@ class FileInputTest {
   }
 
   @Test
+  void insertRefusesAStructOfAStarInAnotherKeyOrder() throws IOException {
+    writeLocationFiles();
+    String script =
+        "CREATE TABLE points (p STRUCT<x: INT, y: INT>); INSERT INTO points SELECT struct(*) FROM %s; SELECT p.x FROM points";
+
+    assertThatThrownBy(() -> warehouse.readRows(script.formatted("lon_first_flat")))
+        .hasMessageContaining("list the fields in the table's order");
+    assertThat(warehouse.readRows(script.formatted("lat_first_flat"))).containsExactly("1");
+  }
+
+  @Test
   void unionRefusesJsonKeysInAnotherOrderThanTheOtherTables() throws IOException {
     writeFile("monday/a.json", "{\"clicks\":1,\"cost\":100}\n");
     writeFile("tuesday/a.json", "{\"cost\":200,\"clicks\":2}\n");
@@ -185,6 +196,12 @@ class FileInputTest {
         "SELECT count(*) FROM lat_first a, %s b WHERE array(struct(a.s)) = array(struct(b.s))",
         "SELECT count(*) FROM (SELECT s.* FROM lat_first) WHERE (lat, lon) IN (SELECT s.* FROM %s)",
         "SELECT p.lat FROM (SELECT lag(a.s, 1, b.s) OVER (ORDER BY a.id) p FROM lat_first a, %s b)",
+        "SELECT count(*) FROM lat_first a, %s b WHERE struct(a.s.*) = struct(b.s.*)",
+        "SELECT count(*) FROM lat_first_flat a, %s_flat b WHERE struct(a.*) <=> struct(b.*)",
+        "SELECT count(*) FROM lat_first_flat a, %s_flat b WHERE struct(a.x, a.y) = struct(b.*)",
+        "SELECT count(*) FROM (SELECT struct(*, 0) r FROM lat_first_flat) JOIN (SELECT struct(*, 0) r FROM %s_flat) USING (r)",
+        "SELECT count(*) FROM (SELECT struct(*) r FROM lat_first_flat) WHERE r IN (SELECT struct(*) FROM %s_flat)",
+        "SELECT CAST(struct(*) AS STRUCT<x: INT, y: INT>).x FROM %s_flat",
         "SELECT map(a.s, 1)[b.s] FROM lat_first a, %s b",
         "SELECT CAST(struct(s) AS STRUCT<s: STRUCT<lat: INT, lon: INT>>).s.lat FROM %s",
         "SELECT max(a) FROM (SELECT 0 a, 0 b UNION SELECT s.* FROM lat_first UNION SELECT 0, 0 UNION SELECT s.* FROM %s)"
@@ -205,6 +222,8 @@ class FileInputTest {
         "SELECT count(*) + 1 FROM (SELECT s.* FROM lat_first) WHERE (lat, lon) IN (SELECT s.lon, s.lat FROM lon_first)",
         "SELECT count(*) FROM lat_first a, lon_first b WHERE (a.id, (a.s.lat, a.s.lon)) = (b.id, (b.s.lat, b.s.lon))",
         "SELECT CAST(struct(array(struct(s.lat, s.lon))) AS STRUCT<l: ARRAY<STRUCT<lon: INT, lat: INT>>>).l[0].lon FROM lat_first",
+        "SELECT count(*) FROM lat_first_flat a, lon_first_flat b WHERE struct(a.*) = struct(b.x, b.y)",
+        "SELECT count(*) FROM VALUES (1, 2) a(p, q), VALUES (1, 2) b(q, p), lat_first WHERE struct(a.*) = struct(b.*)",
         "SELECT map(a.id, a.s)[b.id].lat FROM lat_first a, lon_first b"
       })
   void listedJsonFieldsMatchByPosition(String query) throws IOException {
@@ -213,22 +232,10 @@ class FileInputTest {
     assertThat(warehouse.readRows(query)).containsExactly("1");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "After star expansion, the struct equals one whose fields the script lists",
-      withExceptions = AssertionError.class)
-  void comparisonRefusesStructsOfStarsWithJsonKeysInAnotherOrder() throws IOException {
-    writeLocationFiles();
-
-    assertThatThrownBy(
-            () ->
-                warehouse.readRows(
-                    "SELECT struct(a.s.*) = struct(b.s.*) FROM lat_first a, lon_first b"))
-        .hasMessageContaining("list the fields in one order");
-  }
-
   private static void writeLocationFiles() throws IOException {
     String row = "{\"id\":1,\"s\":%1$s,\"l\":[%1$s]}\n";
+    writeFile("lat_first_flat/a.json", "{\"x\":1,\"y\":100}\n");
+    writeFile("lon_first_flat/a.json", "{\"y\":100,\"x\":1}\n");
     writeFile("lat_first/a.json", row.formatted("{\"lat\":1,\"lon\":100}"));
     writeFile("lon_first/a.json", row.formatted("{\"lon\":100,\"lat\":1}"));
   }

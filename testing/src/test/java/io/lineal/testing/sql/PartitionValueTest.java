@@ -1,5 +1,7 @@
 package io.lineal.testing.sql;
 
+import io.lineal.client.JobRequest;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +83,41 @@ class PartitionValueTest {
 
     assertThat(warehouse.readRows("SELECT id FROM kept")).containsExactly("1");
     assertThat(warehouse.readRows("SELECT id FROM zeros")).containsExactly("1");
+  }
+
+  @Test
+  void parquetTableRefusesValuesThatSparksDirectoriesChange() {
+    String definition = "CREATE OR REPLACE TABLE events (id INT) USING %s PARTITIONED BY (p VARCHAR(30), t TIMESTAMP)";
+    // 08:30 and 09:30 in UTC are both 01:30 in Los Angeles.
+    String firstRows = "; INSERT INTO events VALUES (1, ' ', TIMESTAMP '2024-11-03 08:30:00Z'), (2, NULL, NULL)";
+    List<String> statements =
+        List.of(
+            "INSERT INTO events VALUES (3, '', NULL)",
+            "INSERT INTO events PARTITION (p = '__HIVE_DEFAULT_PARTITION__', t) VALUES (4, NULL)",
+            "UPDATE events SET t = t + INTERVAL 1 HOUR",
+            "MERGE INTO events e USING range(5, 6) r ON e.id = r.id WHEN NOT MATCHED THEN INSERT (id, p) VALUES (r.id, '')");
+    runInLosAngeles(definition.formatted("parquet") + firstRows);
+
+    for (String statement : statements) {
+      assertThatThrownBy(() -> runInLosAngeles(statement), statement)
+          .hasMessageContainingAll("of table 'events'", "USING iceberg");
+    }
+    assertThatThrownBy(
+            () -> runInLosAngeles("CREATE TABLE copied USING parquet PARTITIONED BY (P) AS SELECT trim(p) p, id FROM events"))
+        .hasMessageContaining("column 'p' of table 'copied'");
+    runInLosAngeles("UPDATE events SET p = '' WHERE id = 9");
+    String query = "SELECT count(*), count(p), max(unix_seconds(t)) % 86400 FROM events";
+    assertThat(warehouse.readRows(query)).containsExactly("2|1|30600");
+
+    runInLosAngeles(definition.formatted("iceberg") + firstRows);
+    statements.forEach(PartitionValueTest::runInLosAngeles);
+    assertThat(warehouse.readRows(query)).containsExactly("5|4|34200");
+  }
+
+  private static void runInLosAngeles(String script) {
+    warehouse.runJob(
+        new JobRequest(script, Map.of(), warehouse.getUri())
+            .withSettings(Map.of("time_zone", "America/Los_Angeles")));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lineal.testing.sql;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.testing.sql.SparkComparison.Verdict;
@@ -120,6 +121,31 @@ class SparkQueryTest {
     assertThat(comparisons)
         .filteredOn(comparison -> comparison.lineal().kind() != EngineResult.Kind.ROWS)
         .hasSize(refusalCount);
+  }
+
+  /** Spark substitutes variables before it parses, so it gets the literal's text in two parts. */
+  @Test
+  void rawReplacementStringNamesAGroup() {
+    String query = "SELECT regexp_replace('ab', '(?<last>b)', %s)";
+
+    EngineResult result = differential.compareQuery(query.formatted("r'-${last}'"), TIME_ZONE).lineal();
+
+    assertThat(result.text()).isEqualTo("string = ['a-b']");
+    assertThat(result)
+        .isEqualTo(differential.runInSpark(query.formatted("'-$' || '{last}'"), TIME_ZONE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BROADCAST(a)", "BROADCAST(b)", "MERGE(a)", "SHUFFLE_HASH(a)"})
+  void computesEachJoinKeyForAllRowsAsSparkDoes(String hint) {
+    SparkComparison comparison =
+        differential.compareQuery(
+            "SELECT /*+ %s */ count(*) FROM range(3) a JOIN range(1, 3) b ON a.id = b.id AND 2 DIV a.id = 2 DIV b.id"
+                .formatted(hint),
+            TIME_ZONE);
+
+    assertThat(comparison.lineal().text()).startsWith("FAILED").contains("division by zero");
+    assertThat(comparison.spark().text()).startsWith("FAILED").contains("DIVIDE_BY_ZERO");
   }
 
   @Test
