@@ -12,5 +12,5 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
   in the groups that a reader of the result selects by its keys, unless an expression that can fail reads that result.
 - **Casts further below** such an aggregation, or below a window such as `row_number`, failed too. The guards now follow each column's uses through projections, filters,
   joins, unions, generators and other aggregations. A column that a filter, join or key reads keeps all its values.
-  The new test also failed with one reader: a filter on a partition key did not pass an existing top-N operator. It does now.
 - **Open.** A cast in the argument of such a window function or below a random filter is still evaluated for the rows of all readers. So is one in a view with more than 16 different filters.
+  Below a window that only `QUALIFY` has, it is evaluated for all rows even with one reader.

@@ -123,7 +123,8 @@ class CsvReaderTest {
     Map<String, String> withHeader = Map.of("schema", options.get("schema"), "header", "true");
     assertFailure(() -> planText(renamed, options), ErrorCode.CORRUPT_INPUT, "header=true");
     assertThat(readRows(planText(renamed, withHeader))).containsExactly(expected);
-    assertThat(readRows(planText("id,cost\n1,2.5\n", withHeader))).containsExactly(createRow(null, 1L));
+    assertThat(readRows(planText("id,cost\n1,2.5\n", withHeader)))
+        .containsExactly(createRow(null, 1L));
     assertFailure(
         () -> planText("cost,id\n2.5,1\n", withHeader),
         ErrorCode.CORRUPT_INPUT,

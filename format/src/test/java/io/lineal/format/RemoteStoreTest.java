@@ -1,6 +1,5 @@
 package io.lineal.format;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.lineal.format.TestFiles.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Covers the prefetching and background uploads, which local files do not use or never fail. */
 @Timeout(120)
@@ -132,7 +132,9 @@ class RemoteStoreTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A defect of a store throws the same types as a malformed reply", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A defect of a store throws the same types as a malformed reply",
+      withExceptions = AssertionError.class)
   void reportsADefectOfTheStoreAsInternal() {
     TableScan scan = planScan(writeNumbers("parquet", 10));
     Store defective =

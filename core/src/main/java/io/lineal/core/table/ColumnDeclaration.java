@@ -14,8 +14,10 @@ public record ColumnDeclaration(
     @Nullable String comment,
     @Nullable DataType narrowType,
     @Nullable Integer maxLength,
-    boolean isNotNull, boolean isParquetPartition) {
-  public static final ColumnDeclaration EMPTY = new ColumnDeclaration(null, null, null, false, false);
+    boolean isNotNull,
+    boolean isParquetPartition) {
+  public static final ColumnDeclaration EMPTY =
+      new ColumnDeclaration(null, null, null, false, false);
 
   public ColumnDeclaration withParquetPartition() {
     return new ColumnDeclaration(comment, narrowType, maxLength, isNotNull, true);

@@ -24,8 +24,8 @@ final class ColumnMatcher {
   private ColumnMatcher() {}
 
   /**
-   * Returns the value of {@link ReadOptions#POSITIONAL_HEADER} for files with {@code headers}. Throws
-   * CORRUPT_INPUT if a declared name is in none of them, and they match both by name and by
+   * Returns the value of {@link ReadOptions#POSITIONAL_HEADER} for files with {@code headers}.
+   * Throws CORRUPT_INPUT if a declared name is in none of them, and they match both by name and by
    * position, or in neither way.
    */
   static String detectPositionalHeader(
@@ -57,9 +57,12 @@ final class ColumnMatcher {
             .formatted(first, uri, missing, REMEDY));
   }
 
-  /** Returns whether {@code header} has the declared size, and no declared name at another index. */
+  /**
+   * Returns whether {@code header} has the declared size, and no declared name at another index.
+   */
   private static boolean matchesByPosition(List<String> header, List<Field> declared) {
-    return (header.size() == declared.size() || removeTrailingField(header).size() == declared.size())
+    return (header.size() == declared.size()
+            || removeTrailingField(header).size() == declared.size())
         && IntStream.range(0, declared.size())
             .allMatch(
                 i -> {

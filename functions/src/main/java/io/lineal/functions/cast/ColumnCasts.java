@@ -1,17 +1,17 @@
 package io.lineal.functions.cast;
 
-import io.lineal.functions.kernel.Kernel;
-import io.lineal.core.type.DataType;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.CallSite;
+import io.lineal.functions.kernel.Kernel;
 import io.lineal.functions.kernel.KernelNode;
 import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.Slice;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -77,7 +77,9 @@ public final class ColumnCasts {
             long instant = row.getLong(0);
             if (row.getZone().toInstant(row.getZone().toLocal(instant)) != instant) {
               throw createPartitionError(
-                  column, "the second occurrence of a repeated local time as the first", "Set time_zone=UTC");
+                  column,
+                  "the second occurrence of a repeated local time as the first",
+                  "Set time_zone=UTC");
             }
             return instant;
           });
@@ -86,7 +88,13 @@ public final class ColumnCasts {
         (row, output) -> {
           Slice text = row.getSlice(0);
           if (text.start == text.end
-              || Arrays.equals(text.bytes, text.start, text.end, NULL_DIRECTORY_VALUE, 0, NULL_DIRECTORY_VALUE.length)) {
+              || Arrays.equals(
+                  text.bytes,
+                  text.start,
+                  text.end,
+                  NULL_DIRECTORY_VALUE,
+                  0,
+                  NULL_DIRECTORY_VALUE.length)) {
             throw createPartitionError(
                 column, "'' and '__HIVE_DEFAULT_PARTITION__' as NULL", "Use NULLIF");
           }

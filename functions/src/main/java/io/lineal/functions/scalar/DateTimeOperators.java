@@ -140,8 +140,7 @@ final class DateTimeOperators {
         types -> type.equals("DATE") && types.contains(DataType.NULL);
     // Spark reads a string beside a date as a date, as in a subtraction, and refuses their sum.
     Predicate<List<DataType>> addsStringAsDays =
-        types ->
-            amount.equals("INT") && types.containsAll(List.of(DataType.DATE, DataType.STRING));
+        types -> amount.equals("INT") && types.containsAll(List.of(DataType.DATE, DataType.STRING));
     // Spark refuses a string beside months, since it could denote a date or a timestamp.
     Predicate<List<DataType>> shiftsString =
         types -> amount.equals(YEAR_MONTH) && types.contains(DataType.STRING);

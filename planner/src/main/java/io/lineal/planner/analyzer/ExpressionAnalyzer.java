@@ -99,8 +99,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
 
   Expression createCall(SqlNode node, String function, List<Expression> arguments) {
     if (arguments.stream().anyMatch(argument -> !argument.type().children().isEmpty())) {
-      new JsonFieldOrder(context.namespace(), node)
-          .checkCall(function, arguments);
+      new JsonFieldOrder(context.namespace(), node).checkCall(function, arguments);
     }
     return SqlErrors.callAt(
         node,
@@ -167,8 +166,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     Expression operand = analyzeExpression(cast.operand());
     checkCast(operand.type(), cast.type(), node);
     if (!cast.type().children().isEmpty()) {
-      new JsonFieldOrder(context.namespace(), node)
-          .checkConversion(operand, cast.type());
+      new JsonFieldOrder(context.namespace(), node).checkConversion(operand, cast.type());
     }
     return cast.nullOnError() && !operand.type().equals(cast.type())
         ? context

@@ -126,8 +126,7 @@ final class JoinAnalyzer {
     for (String name : names) {
       ColumnReference leftKey = getColumn(left, name);
       ColumnReference rightKey = getColumn(right, name);
-      new JsonFieldOrder(context.namespace(), join)
-          .checkCall("=", List.of(leftKey, rightKey));
+      new JsonFieldOrder(context.namespace(), join).checkCall("=", List.of(leftKey, rightKey));
       conditions.add(
           SqlErrors.callAt(join, () -> context.factory().createCall("=", leftKey, rightKey)));
       Expression merged =

@@ -168,7 +168,9 @@ record JsonFieldOrder(Namespace namespace, SqlNode operation) {
             .anyMatch(
                 i ->
                     swapsFields(
-                        namespace, source.children().get(i).type(), target.children().get(i).type()));
+                        namespace,
+                        source.children().get(i).type(),
+                        target.children().get(i).type()));
   }
 
   private static boolean isJsonStruct(Namespace namespace, List<String> names) {

@@ -1,8 +1,8 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.plan.Expression;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableVersion;

@@ -27,8 +27,7 @@ final class SetOperations {
     List<SqlNode> queries = listOperands(call);
     List<Relation> operands =
         Lists.map(queries, query -> QueryAnalyzer.analyzeQuery(query, context));
-    new JsonFieldOrder(context.namespace(), call)
-        .checkOperands(operands, queries);
+    new JsonFieldOrder(context.namespace(), call).checkOperands(operands, queries);
     List<Relation> inputs = castPairwise(operands, call, context);
     boolean keepsDuplicates = ((SqlSetOperator) call.getOperator()).isAll();
     if (call.getKind() != SqlKind.UNION || !keepsDuplicates) {

@@ -1,8 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.planner.parser.Statement;
-import java.util.TreeMap;
-import java.util.Map;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.ColumnDeclaration;
@@ -17,10 +14,13 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 
@@ -136,7 +136,9 @@ final class StoreAssignment {
           && (column.type().equals(DataType.STRING) || column.type().equals(DataType.TIMESTAMP))) {
         declarations.put(
             column.name(),
-            declarations.getOrDefault(column.name(), ColumnDeclaration.EMPTY).withParquetPartition());
+            declarations
+                .getOrDefault(column.name(), ColumnDeclaration.EMPTY)
+                .withParquetPartition());
       }
     }
     return declarations;

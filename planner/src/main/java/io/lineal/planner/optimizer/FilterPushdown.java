@@ -66,8 +66,6 @@ record FilterPushdown(ExpressionFactory factory) {
       case Union union -> pushIntoUnion(union, conjuncts);
       case Aggregate aggregate -> pushOnKeys(plan, conjuncts, aggregate.keys());
       case Window window -> pushIntoWindow(window, conjuncts);
-      case TopN top when !top.partitionKeys().isEmpty() ->
-          pushOnKeys(top, Predicates.orderByCost(conjuncts), top.partitionKeys());
       case Sort _, Repartition _, BroadcastHint _, Explode _, Expand _ ->
           pushOnColumns(plan, conjuncts, plan.getInputs().getFirst().getColumns());
       case Scan _, Values _, Range _, SharedRead _, Limit _, TopN _, LogicalNode.RowLookup _ ->

@@ -1,17 +1,5 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.logical.LogicalNode.TopN;
-import io.lineal.planner.logical.LogicalNode.Sort;
-import io.lineal.planner.logical.LogicalNode.Explode;
-import io.lineal.planner.logical.LogicalNode.Union;
-import io.lineal.planner.logical.LogicalNode.Window;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import io.lineal.planner.logical.LogicalNode.BroadcastHint;
-import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.LogicalNode.Filter;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
@@ -21,11 +9,22 @@ import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * An aggregation or window that depends on the row order cannot be copied for its readers. Instead,
@@ -54,7 +53,7 @@ final class SharedAggregateGuards {
   private SharedAggregateGuards() {}
 
   static boolean needsGuards(LogicalNode node) {
-    return (node instanceof Aggregate || node instanceof Window || node instanceof TopN) && !Plans.isRepeatable(node);
+    return (node instanceof Aggregate || node instanceof Window) && !Plans.isRepeatable(node);
   }
 
   static LogicalNode addGuards(LogicalNode plan, List<Reader> readers) {
@@ -66,7 +65,16 @@ final class SharedAggregateGuards {
     }
     if (plan instanceof Filter || plan instanceof Join) {
       // The inputs have further rows, on which no guard may fail.
-      List<Reader> inputReaders = Lists.append(Lists.map(readers, reader -> new Reader(deriveCondition(reader.filter(), SharedAggregateGuards::canEvaluateAnywhere), Lists.append(reader.values(), reader.filter()))), new Reader(Expressions.TRUE, plan.getExpressions()));
+      List<Reader> inputReaders =
+          Lists.append(
+              Lists.map(
+                  readers,
+                  reader ->
+                      new Reader(
+                          deriveCondition(
+                              reader.filter(), SharedAggregateGuards::canEvaluateAnywhere),
+                          Lists.append(reader.values(), reader.filter()))),
+              new Reader(Expressions.TRUE, plan.getExpressions()));
       return plan.mapInputs(input -> addGuards(input, inputReaders));
     }
     if (!needsGuards(plan)) {
@@ -78,7 +86,9 @@ final class SharedAggregateGuards {
             Lists.flatMap(readers, reader -> Lists.append(reader.values(), reader.filter())),
             value -> !canEvaluateAnywhere(value));
     List<ColumnUse> uses =
-        Lists.map(readers, reader -> new ColumnUse(reader.filter(), Expressions.getColumns(reader.values())));
+        Lists.map(
+            readers,
+            reader -> new ColumnUse(reader.filter(), Expressions.getColumns(reader.values())));
     return guardColumns(plan, Lists.append(uses, ColumnUse.createUnfiltered(fallible)));
   }
 
@@ -91,8 +101,7 @@ final class SharedAggregateGuards {
         inputUses.add(ColumnUse.createUnfiltered(aggregate.keys()));
         yield aggregate.mapInputs(input -> guardColumns(input, inputUses));
       }
-      case Window window -> guardPartitions(window, window.partitionKeys(), uses);
-      case TopN top -> guardPartitions(top, top.partitionKeys(), uses);
+      case Window window -> guardWindow(window, uses);
       case Union union ->
           union.withInputs(
               IntStream.range(0, union.inputs().size())
@@ -100,7 +109,9 @@ final class SharedAggregateGuards {
                       i -> {
                         Map<ColumnReference, Expression> sources =
                             Lists.zipToMap(union.columns(), union.inputColumns().get(i));
-                        return guardColumns(union.inputs().get(i), Lists.map(uses, use -> deriveSourceUse(use, sources)));
+                        return guardColumns(
+                            union.inputs().get(i),
+                            Lists.map(uses, use -> deriveSourceUse(use, sources)));
                       })
                   .toList());
       case Filter _, Join _, BroadcastHint _, Explode _, Sort _ ->
@@ -115,9 +126,11 @@ final class SharedAggregateGuards {
   }
 
   /** Any column can break ties, so it keeps its values in whole partitions. */
-  private static LogicalNode guardPartitions(LogicalNode node, List<ColumnReference> keys, List<ColumnUse> uses) {
+  private static LogicalNode guardWindow(Window node, List<ColumnUse> uses) {
     List<ColumnUse> inputUses =
-        Lists.map(uses, use -> new ColumnUse(deriveGroupCondition(use, keys), use.columns()));
+        Lists.map(
+            uses,
+            use -> new ColumnUse(deriveGroupCondition(use, node.partitionKeys()), use.columns()));
     inputUses.add(ColumnUse.createUnfiltered(node.getExpressions()));
     return node.mapInputs(input -> guardColumns(input, inputUses));
   }
@@ -136,7 +149,8 @@ final class SharedAggregateGuards {
   private static Expression deriveGroupCondition(ColumnUse use, List<ColumnReference> keys) {
     return deriveCondition(
         use.filter(),
-        conjunct -> Expressions.usesOnly(conjunct, keys) && Predicates.agreesOnEqualValues(conjunct));
+        conjunct ->
+            Expressions.usesOnly(conjunct, keys) && Predicates.agreesOnEqualValues(conjunct));
   }
 
   private static ColumnUse deriveArgumentUse(ColumnUse use, Aggregate aggregate) {
@@ -144,11 +158,13 @@ final class SharedAggregateGuards {
         deriveGroupCondition(use, aggregate.keys()),
         Set.copyOf(
             Lists.flatMap(
-                Lists.filter(aggregate.aggregations(), call -> use.columns().contains(call.column())),
+                Lists.filter(
+                    aggregate.aggregations(), call -> use.columns().contains(call.column())),
                 Aggregation::getInputColumns)));
   }
 
-  private static ColumnUse deriveSourceUse(ColumnUse use, Map<ColumnReference, Expression> definitions) {
+  private static ColumnUse deriveSourceUse(
+      ColumnUse use, Map<ColumnReference, Expression> definitions) {
     return new ColumnUse(
         deriveCondition(
             Expressions.substituteColumns(use.filter(), definitions),
@@ -170,7 +186,9 @@ final class SharedAggregateGuards {
       Expression value = item.expression();
       if (Expressions.isVolatile(value)) {
         inputUses.add(ColumnUse.createUnfiltered(List.of(value)));
-      } else if (Fallibility.canFail(value) && !conditions.isEmpty() && !conditions.contains(Expressions.TRUE)) {
+      } else if (Fallibility.canFail(value)
+          && !conditions.isEmpty()
+          && !conditions.contains(Expressions.TRUE)) {
         value = Expressions.createIf(Expressions.combineDisjuncts(conditions), value);
       }
       assignments.add(new Assignment(item.column(), value));
@@ -179,7 +197,9 @@ final class SharedAggregateGuards {
     inputUses.replaceAll(
         use ->
             new ColumnUse(
-                deriveCondition(use.filter(), conjunct -> Expressions.countNodes(conjunct) <= MAX_CONJUNCT_NODE_COUNT),
+                deriveCondition(
+                    use.filter(),
+                    conjunct -> Expressions.countNodes(conjunct) <= MAX_CONJUNCT_NODE_COUNT),
                 use.columns()));
     return new Project(guardColumns(project.input(), inputUses), assignments);
   }

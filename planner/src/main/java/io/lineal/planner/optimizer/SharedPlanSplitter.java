@@ -47,8 +47,7 @@ record SharedPlanSplitter(ColumnRegistry registry) {
     if (Set.copyOf(filters.values()).size() < 2) {
       return Split.NONE;
     }
-    if (Plans.listNodes(shared.getPlan()).stream()
-        .anyMatch(SharedAggregateGuards::needsGuards)) {
+    if (Plans.listNodes(shared.getPlan()).stream().anyMatch(SharedAggregateGuards::needsGuards)) {
       guardAggregate(shared, filters, findUsedColumns(shared, outputs));
     }
     List<SharedPlan> commonParts = new ArrayList<>();

@@ -52,7 +52,8 @@ final class ColumnDefinitions {
     fields.add(new Field(name, type));
     declarations.put(
         name,
-        new ColumnDeclaration(comment, hasNarrowInteger(type) ? type : null, maxLength, false, false));
+        new ColumnDeclaration(
+            comment, hasNarrowInteger(type) ? type : null, maxLength, false, false));
   }
 
   private static boolean hasNarrowInteger(DataType type) {

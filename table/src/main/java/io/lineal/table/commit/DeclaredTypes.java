@@ -38,7 +38,12 @@ public final class DeclaredTypes {
               : null;
       declarations.put(
           column.name(),
-          new ColumnDeclaration(column.doc(), narrowType, maxLength, column.isRequired(), properties.containsKey(key + PARQUET_PARTITION_SUFFIX)));
+          new ColumnDeclaration(
+              column.doc(),
+              narrowType,
+              maxLength,
+              column.isRequired(),
+              properties.containsKey(key + PARQUET_PARTITION_SUFFIX)));
     }
     return declarations;
   }

@@ -1,14 +1,14 @@
 package io.lineal.testing.sql;
 
-import io.lineal.client.JobRequest;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.client.JobRequest;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -87,9 +87,11 @@ class PartitionValueTest {
 
   @Test
   void parquetTableRefusesValuesThatSparksDirectoriesChange() {
-    String definition = "CREATE OR REPLACE TABLE events (id INT) USING %s PARTITIONED BY (p VARCHAR(30), t TIMESTAMP)";
+    String definition =
+        "CREATE OR REPLACE TABLE events (id INT) USING %s PARTITIONED BY (p VARCHAR(30), t TIMESTAMP)";
     // 08:30 and 09:30 in UTC are both 01:30 in Los Angeles.
-    String firstRows = "; INSERT INTO events VALUES (1, ' ', TIMESTAMP '2024-11-03 08:30:00Z'), (2, NULL, NULL)";
+    String firstRows =
+        "; INSERT INTO events VALUES (1, ' ', TIMESTAMP '2024-11-03 08:30:00Z'), (2, NULL, NULL)";
     List<String> statements =
         List.of(
             "INSERT INTO events VALUES (3, '', NULL)",
@@ -103,7 +105,9 @@ class PartitionValueTest {
           .hasMessageContainingAll("of table 'events'", "USING iceberg");
     }
     assertThatThrownBy(
-            () -> runInLosAngeles("CREATE TABLE copied USING parquet PARTITIONED BY (P) AS SELECT trim(p) p, id FROM events"))
+            () ->
+                runInLosAngeles(
+                    "CREATE TABLE copied USING parquet PARTITIONED BY (P) AS SELECT trim(p) p, id FROM events"))
         .hasMessageContaining("column 'p' of table 'copied'");
     runInLosAngeles("UPDATE events SET p = '' WHERE id = 9");
     String query = "SELECT count(*), count(p), max(unix_seconds(t)) % 86400 FROM events";

@@ -41,7 +41,7 @@ class SharedViewTest {
         "SELECT id, kind, int(sum(n * 2D)) n, max(d) d FROM range(70) LEFT JOIN (SELECT id, kind, max(int(value)) + 1 n, min(date(value)) d FROM r GROUP BY 1, 2) USING (id) GROUP BY 1, 2",
         "SELECT a.id, kind, first(n) n, last(d) d FROM (SELECT id, kind, id + 1 n, id * 2 d FROM r) a JOIN range(50) b ON n = b.id WHERE d > 9 GROUP BY 1, 2",
         "SELECT n id, kind, first(n) n, last(n + d) d FROM (SELECT id, kind, id + 1 n, id * 2 d FROM r) WHERE d IN (SELECT id FROM range(50)) OR id > 55 GROUP BY 1, 2",
-        "SELECT * FROM (SELECT id, kind, int(value) n, date(value) d FROM r) QUALIFY row_number() OVER (PARTITION BY kind ORDER BY -id) < 9",
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY kind ORDER BY -id) i FROM (SELECT id, kind, int(value) n, date(value) d FROM r)) WHERE i < 9",
         "SELECT id, kind, first(n) n, last(d) d FROM (SELECT id, kind, int(value) n, date(value) d FROM r UNION ALL SELECT 70, 0, 1, NULL) LATERAL VIEW explode(array(1, 2)) e AS x GROUP BY 1, 2 HAVING count(*) > 1",
         "SELECT id, kind, int(first(value)) n, date(last(value)) d FROM r GROUP BY 1, 2",
         "SELECT id, kind, int(value) n, date(value) d FROM (SELECT * FROM r QUALIFY row_number() OVER (PARTITION BY kind ORDER BY -id) < 9)",

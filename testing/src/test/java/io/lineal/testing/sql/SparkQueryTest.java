@@ -1,6 +1,5 @@
 package io.lineal.testing.sql;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.testing.sql.SparkComparison.Verdict;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares generated queries with Spark, and writes all comparisons to files in target/. */
 class SparkQueryTest {
@@ -128,7 +128,8 @@ class SparkQueryTest {
   void rawReplacementStringNamesAGroup() {
     String query = "SELECT regexp_replace('ab', '(?<last>b)', %s)";
 
-    EngineResult result = differential.compareQuery(query.formatted("r'-${last}'"), TIME_ZONE).lineal();
+    EngineResult result =
+        differential.compareQuery(query.formatted("r'-${last}'"), TIME_ZONE).lineal();
 
     assertThat(result.text()).isEqualTo("string = ['a-b']");
     assertThat(result)
