@@ -9,7 +9,7 @@ Found by a model that rechecked the fixes for [record copies](bug-sent-commit-le
 | `recheck-83-job-files-stay-at-location-of-dropped-rest-table` | Cleanup kept unused files, because any expired snapshot of an earlier table at the location could have been the job's | An expired snapshot that another metadata file lists is known | `RestCommitTest.cleanupDeletesFailedAttemptsAtTheLocationOfADroppedTable` |
 | `recheck-84-expire-leaves-record-copy-in-data-directory` | `expire` found an external copy only through the job's data files, which can expire before its manifests | The copy is deleted with its record | `DirectoryCommitTest.expiryDeletesTheRecordCopy*` |
 | `recheck-85-new-table-conflicts-with-itself-through-a-link` | A new table clashed with itself through a link in another letter case | Directories are compared by inode | `DirectoryCommitTest.newTableDoesNotClashWithItselfThroughALink` |
-| `recheck-89-orphan-removal-with-prefix-listing-deletes-record-copies` | Iceberg's orphan file removal with `prefix_listing` deletes the copies too, so `verify` fails, as in earlier releases | Only the docs, which claimed more | None |
+| `recheck-89-orphan-removal-with-prefix-listing-deletes-record-copies` | Iceberg's orphan file removal with `prefix_listing` deletes the copies too, so `verify` fails, as in earlier releases | Only the docs, which claimed more | `TableMaintenanceTest.tableVerifiesAfterOrphanRemovalWithPrefixListing`, an expected failure |
 
 **Cost.** A leader that resolves an earlier leader's lost REST creation reads the metadata files at its location. `expire` makes one more request per external copy.
 
@@ -24,3 +24,5 @@ Found by a model that rechecked the fixes for [record copies](bug-sent-commit-le
   Committing anyway was rejected: it would repeat that commit (`resumedJobDoesNotRepeatACommitThatHasLeftNoTrace`).
 
 **By design.** The lost creation still ends with `OUTCOME_UNKNOWN` if the winner has another location, or if the catalog has kept a metadata file of the rejected request. A renamed table looks the same.
+
+**Refuted.** The search for a clashing table does not recurse without a limit. A cycle of symbolic links ends it at the system's 40 links, within a second, and the commit fails with that path.

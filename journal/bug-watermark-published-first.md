@@ -11,6 +11,8 @@ Scripts: `scripts-5-load-log-published-before-its-table` and `scripts-6-insert-o
 
 ## The rule that replaced these
 
+It now applies [only among interleaved statements](bug-commits-overtake-earlier-statements.md).
+
 All earlier rules knew only which tables a statement names, and guessed their roles. A rerun computes the unpublished tables from the published ones. So a table must precede each table that it has read and that the script then changes in a way that can reduce what the read gives. An archive and a watermark are both cases of this.
 
 `DataFlow` derives the kind of each read from the analyzed plan, by column, through views and written tables. `CommitOrder` turns the reads into edges.

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableMaintenanceTest {
   private static final Instant FUTURE = Instant.parse("2200-01-01T00:00:00Z");
@@ -453,6 +454,18 @@ class TableMaintenanceTest {
 
   @Test
   void tableVerifiesAfterOrphanRemoval() {
+    assertVerifiesAfterOrphanRemoval(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No metadata file names the record or its copy",
+      withExceptions = AssertionError.class)
+  void tableVerifiesAfterOrphanRemovalWithPrefixListing() {
+    assertVerifiesAfterOrphanRemoval(true);
+  }
+
+  private void assertVerifiesAfterOrphanRemoval(boolean listsHiddenPaths) {
     warehouse.commitRow(CREATE, "a", 1);
     TableMetadata table =
         new TableResolver(warehouse.store, Map.of(), warehouse.location)
@@ -463,7 +476,8 @@ class TableMaintenanceTest {
     warehouse.store.deleteObjects(
         warehouse.store.listObjects(table.location() + "/metadata/lineal-a").stream()
             .map(Store.ObjectInfo::uri)
-            .filter(uri -> !reachableUris.contains(uri) && !uri.contains("/_"))
+            .filter(
+                uri -> !reachableUris.contains(uri) && (listsHiddenPaths || !uri.contains("/_")))
             .toList());
 
     assertThat(warehouse.readIds()).containsExactly(1L);

@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer;
 
+import com.google.common.collect.Comparators;
 import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -12,6 +12,7 @@ import io.lineal.planner.analyzer.TableChange.Removal;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,13 +24,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Orders the commits of the tables that a script writes between two COMMIT statements.
  *
- * <p>After a failure, a rerun computes the unpublished tables from the published ones. So a table
- * precedes each table that it has read, directly or not, and that the script then changes in a way
- * that can reduce what the read gives. The rerun then finds at least the rows of the first run.
+ * <p>Tables keep the script's order if their statements do not interleave, so a failure leaves a
+ * prefix of the script. Otherwise a table precedes each table that it has read, directly or not,
+ * and that the script then changes in a way that can reduce what the read gives. A rerun then finds
+ * at least the rows that it would find after a prefix.
  */
 final class CommitOrder {
   /**
@@ -49,6 +52,7 @@ final class CommitOrder {
   /** What the opposite order puts at risk, worst first. In a cycle, only ROWS does not yield. */
   private enum Risk {
     ROWS,
+    SKIPPED_INPUT,
     DELETION_BOUND,
     LOG_ENTRY,
     NONE
@@ -65,9 +69,16 @@ final class CommitOrder {
   private final Set<Edge> edges = new LinkedHashSet<>();
   private final MutableGraph<String> graph = GraphBuilder.directed().build();
 
+  /** By the index of a table's last statement, those of the table and its transitive successors. */
+  private final Map<Integer, BitSet> reachableIndexes = new HashMap<>();
+
+  /** By a statement's index, the earlier writes whose rows it reads, directly or not. */
+  private final Map<Integer, Set<Write>> sourceWrites = new HashMap<>();
+
   CommitOrder(List<Write> writes) {
     this.writes = writes;
     for (Write write : writes) {
+      sourceWrites.put(write.index(), findSourceWrites(write));
       String key = write.getKey();
       writesByKey.putLast(key, Lists.append(writesByKey.getOrDefault(key, List.of()), write));
       for (String alias : write.aliases()) {
@@ -75,6 +86,24 @@ final class CommitOrder {
       }
       graph.addNode(key);
     }
+    for (String key : writesByKey.keySet()) {
+      getReachableIndexes(key).set(getLastIndex(key));
+    }
+  }
+
+  private Set<Write> findSourceWrites(Write reader) {
+    Set<Write> sources = new TreeSet<>(Comparator.comparingInt(Write::index));
+    for (String key : reader.namedKeys()) {
+      for (Write source : writesByAlias.getOrDefault(key, List.of()).reversed()) {
+        if (sources.add(source)) {
+          sources.addAll(getSourceWrites(source));
+        }
+        if (source.change().removal() == Removal.ALL) {
+          break;
+        }
+      }
+    }
+    return sources;
   }
 
   List<String> sortTables() {
@@ -92,12 +121,9 @@ final class CommitOrder {
     }
     List<Edge> cyclicEdges = addEdges(Risk.ROWS);
     if (!cyclicEdges.isEmpty()) {
-      // Without interleaving, the default order is the script's own, and a COMMIT changes nothing.
-      List<Write> interleaved = findInterleavedWrites();
-      if (!interleaved.isEmpty()) {
-        throw createCycleError(cyclicEdges.getFirst(), interleaved);
-      }
+      throw createCycleError(cyclicEdges.getFirst(), findInterleavedWrites());
     }
+    addEdges(Risk.SKIPPED_INPUT);
     addEdges(Risk.DELETION_BOUND);
     addEdges(Risk.LOG_ENTRY);
     Set<String> order = new LinkedHashSet<>();
@@ -108,9 +134,45 @@ final class CommitOrder {
   private void collectReadEdges(Write reader, Read read) {
     for (Write later : writesByAlias.getOrDefault(read.key(), List.of())) {
       if (later.index() > read.writeIndex() && !later.getKey().equals(reader.getKey())) {
-        edges.add(new Edge(reader.getKey(), later.getKey(), findRisk(reader, read.use(), later)));
+        Risk risk = findRisk(reader, read.use(), later);
+        if (risk != Risk.NONE && reader.index() > getLastIndex(later.getKey())) {
+          risk = Comparators.max(risk, findStagingRisk(reader, read, later));
+        }
+        edges.add(new Edge(reader.getKey(), later.getKey(), risk));
       }
     }
+  }
+
+  /**
+   * Bounds the risk of a {@code reader} that follows all statements on the table of {@code later}.
+   * It has {@code read} from a staging table, and overtakes only if that is not yet published.
+   */
+  private Risk findStagingRisk(Write reader, Read read, Write later) {
+    int commitIndex = getLastIndex(later.getKey());
+    // The staged rows are unpublished from commitIndex up to this statement.
+    int pendingIndex = commitIndex;
+    for (Write staging : getSourceWrites(reader)) {
+      int lastIndex = getLastIndex(staging.getKey());
+      if (staging.index() <= pendingIndex
+          && lastIndex > pendingIndex
+          && staging.reads().stream().anyMatch(item -> item.key().equals(read.key()))
+          && (staging.getKey().equals(reader.getKey()) || !loadsReplacedRows(later, staging))) {
+        pendingIndex = lastIndex;
+      }
+    }
+    if (pendingIndex < reader.index()) {
+      return Risk.NONE;
+    }
+    boolean isInterleaved = getWrites(reader.getKey()).getFirst().index() < commitIndex;
+    return isInterleaved || read.use() == Use.ROWS ? Risk.ROWS : Risk.SKIPPED_INPUT;
+  }
+
+  /** If a rerun first replaces the staged rows, it is irrelevant whether they were published. */
+  private boolean loadsReplacedRows(Write load, Write staging) {
+    return getWrites(staging.getKey()).getFirst().change().removal() == Removal.ALL
+        && isLoad(load)
+        && (load.change().removal() == Removal.NONE || load.change().isRowLevel())
+        && getSourceWrites(load).contains(staging);
   }
 
   /** Returns what {@code reader} can lose if its rerun sees the effect of {@code later}. */
@@ -120,20 +182,38 @@ final class CommitOrder {
     boolean readerDeletes = reader.change().addition() == Addition.NONE;
     return switch (use) {
       // The rerun of a move copies the rows again, and then deletes them.
-      case ROWS -> removes && !(readerDeletes && isMove(reader, later)) ? Risk.ROWS : Risk.NONE;
+      case ROWS ->
+          removes && !(readerDeletes && (followsCopy(reader, later) || isMove(reader, later)))
+              ? Risk.ROWS
+              : Risk.NONE;
       // The rerun of a move skips only rows that it would delete.
       case EXCLUDED_KEYS -> adds && !isMove(reader, later) ? Risk.ROWS : Risk.NONE;
       case CONDITION -> readerDeletes && !removes ? Risk.DELETION_BOUND : Risk.ROWS;
+      // A log with entries before and after a load must not precede it.
+      case VALUE_CONDITION ->
+          !reader.change().isRowLevel() && addsRowsAfter(reader.getKey(), later)
+              ? Risk.LOG_ENTRY
+              : Risk.SKIPPED_INPUT;
       case STATISTIC -> !removes ? Risk.NONE : isMove(later, reader) ? Risk.ROWS : Risk.LOG_ENTRY;
     };
   }
 
+  private boolean addsRowsAfter(String key, Write other) {
+    return getWrites(key).stream()
+        .anyMatch(
+            write -> write.index() > other.index() && write.change().addition() != Addition.NONE);
+  }
+
+  private static boolean isLoad(Write write) {
+    return write.change().addition() == Addition.NEW_ROWS
+        && write.reads().stream()
+            .filter(read -> read.use() != Use.STATISTIC && read.use() != Use.VALUE_CONDITION)
+            .anyMatch(read -> !write.aliases().contains(read.key()));
+  }
+
   /** Any later statement may record a load for a reader outside the script. */
   private void collectLoadEdges(Write write) {
-    if (write.change().addition() == Addition.NEW_ROWS
-        && write.reads().stream()
-            .anyMatch(
-                read -> read.use() != Use.STATISTIC && !write.aliases().contains(read.key()))) {
+    if (isLoad(write)) {
       for (String key : writesByKey.keySet()) {
         if (getLastIndex(key) > write.index() && !key.equals(write.getKey())) {
           edges.add(new Edge(write.getKey(), key, Risk.LOG_ENTRY));
@@ -147,40 +227,50 @@ final class CommitOrder {
    * destination}, and then deletes all of the latter's keys from the former.
    */
   private boolean isMove(Write source, Write destination) {
-    if (!destination.change().columnNames().containsAll(source.change().columnNames())) {
-      return false;
-    }
     return getWrites(source.getKey()).stream()
         .filter(delete -> delete.index() >= source.index())
         .filter(delete -> destination.getKey().equals(delete.change().matchedKey()))
-        .anyMatch(
-            delete ->
-                getWrites(destination.getKey()).stream()
-                    .filter(copy -> copy.index() < delete.index())
-                    .filter(copy -> copy.change().addition() == Addition.NEW_ROWS)
-                    .flatMap(copy -> copy.reads().stream())
-                    .anyMatch(read -> source.aliases().contains(read.key())));
+        .anyMatch(delete -> followsCopy(delete, destination));
+  }
+
+  /** Returns whether the table of {@code destination} gets whole rows before {@code delete}. */
+  private boolean followsCopy(Write delete, Write destination) {
+    return destination.change().columnNames().containsAll(delete.change().columnNames())
+        && getWrites(destination.getKey()).stream()
+            .filter(copy -> copy.index() < delete.index())
+            .filter(copy -> copy.change().addition() == Addition.NEW_ROWS)
+            .flatMap(copy -> copy.reads().stream())
+            .anyMatch(read -> delete.aliases().contains(read.key()));
   }
 
   /** Returns the edges that would close a cycle. Those in the default order take precedence. */
   private List<Edge> addEdges(Risk risk) {
     List<Edge> cyclicEdges = new ArrayList<>();
-    boolean hasBackwardEdge =
-        graph.edges().stream().anyMatch(edge -> isBackward(edge.source(), edge.target()));
     for (boolean backward : List.of(false, true)) {
       for (Edge edge : edges) {
         if (edge.risk() != risk || isBackward(edge.earlierKey(), edge.laterKey()) != backward) {
           continue;
         }
-        if ((backward || hasBackwardEdge)
-            && Graphs.reachableNodes(graph, edge.laterKey()).contains(edge.earlierKey())) {
+        if (getReachableIndexes(edge.laterKey()).get(getLastIndex(edge.earlierKey()))) {
           cyclicEdges.add(edge);
         } else {
-          graph.putEdge(edge.earlierKey(), edge.laterKey());
+          addEdge(edge);
         }
       }
     }
     return cyclicEdges;
+  }
+
+  private void addEdge(Edge edge) {
+    graph.putEdge(edge.earlierKey(), edge.laterKey());
+    int earlierIndex = getLastIndex(edge.earlierKey());
+    int laterIndex = getLastIndex(edge.laterKey());
+    BitSet successors = getReachableIndexes(edge.laterKey());
+    for (BitSet reachable : reachableIndexes.values()) {
+      if (reachable.get(earlierIndex) && !reachable.get(laterIndex)) {
+        reachable.or(successors);
+      }
+    }
   }
 
   private boolean isBackward(String earlierKey, String laterKey) {
@@ -247,6 +337,14 @@ final class CommitOrder {
                         positions,
                         position ->
                             "line %d, column %d".formatted(position.line(), position.column())))));
+  }
+
+  private BitSet getReachableIndexes(String key) {
+    return reachableIndexes.computeIfAbsent(getLastIndex(key), _ -> new BitSet());
+  }
+
+  private Set<Write> getSourceWrites(Write reader) {
+    return Objects.requireNonNull(sourceWrites.get(reader.index()));
   }
 
   private List<Write> getWrites(String key) {

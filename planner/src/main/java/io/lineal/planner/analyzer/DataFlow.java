@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import com.google.common.collect.Sets;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
@@ -30,6 +31,8 @@ final class DataFlow {
     EXCLUDED_KEYS,
     /** A value from the table selects the result's rows, so any change can reduce it. */
     CONDITION,
+    /** The table decides what a value counts or matches, so any change can alter that value. */
+    VALUE_CONDITION,
     /** The result has the table's count or bounds, and the same rows after any change. */
     STATISTIC
   }
@@ -124,11 +127,12 @@ final class DataFlow {
     Set<Read> mismatches =
         mapUses(
             matches, use -> comparesKeys && use == Use.ROWS ? Use.EXCLUDED_KEYS : Use.CONDITION);
+    Set<Read> optionalMatches = Sets.union(matches, mapUses(matches, _ -> Use.VALUE_CONDITION));
     switch (join.kind()) {
       case INNER, SEMI -> rows.addAll(matches);
       case ANTI -> rows.addAll(mismatches);
       case LEFT, SINGLE, FULL -> {
-        addValueReads(join.right().getColumns(), matches);
+        addValueReads(join.right().getColumns(), optionalMatches);
         if (join.kind() == JoinKind.FULL) {
           rows.addAll(matches);
           addValueReads(join.left().getColumns(), rows);
@@ -136,7 +140,7 @@ final class DataFlow {
       }
       case MARK -> {
         ColumnReference mark = Objects.requireNonNull(join.mark());
-        addValueReads(List.of(mark), matches);
+        addValueReads(List.of(mark), optionalMatches);
         readsByConjunct.put(mark, matches);
         readsByConjunct.put(Expressions.createPredicate("not", mark), mismatches);
       }
@@ -159,7 +163,13 @@ final class DataFlow {
         reads.addAll(findConditionReads(List.of(aggregation.filter())));
       }
       addValueReads(
-          List.of(aggregation.column()), isStatistic ? mapUses(reads, _ -> Use.STATISTIC) : reads);
+          List.of(aggregation.column()),
+          isStatistic
+              ? mapUses(
+                  reads,
+                  use ->
+                      use == Use.ROWS || use == Use.STATISTIC ? Use.STATISTIC : Use.VALUE_CONDITION)
+              : reads);
     }
     return isStatistic ? Set.of() : rows;
   }

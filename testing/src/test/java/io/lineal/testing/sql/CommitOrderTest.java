@@ -13,7 +13,9 @@ import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,12 +24,16 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the planned order of commits, also against a model in which a table is a set of ids. */
 class CommitOrderTest {
@@ -80,10 +86,11 @@ class CommitOrderTest {
           INSERT INTO a $NEW; MERGE INTO wm USING (SELECT max(id) m FROM a) n ON true WHEN MATCHED THEN UPDATE SET v = m WHEN NOT MATCHED THEN INSERT (v) VALUES (m); DELETE FROM a WHERE id < 2 ==> a wm
           INSERT INTO a SELECT id FROM src JOIN wm ON id > v; INSERT OVERWRITE wm SELECT max(id) FROM a; DELETE FROM a WHERE id < 2 ==> a wm
           CREATE TEMP VIEW n AS $NEW; INSERT INTO a TABLE n; INSERT INTO b TABLE n; INSERT INTO wm SELECT max(id) FROM n; UPDATE a SET id = 0 ==> b a wm
-          INSERT OVERWRITE s $NEW; INSERT INTO wm SELECT max(id) FROM s; INSERT INTO a TABLE s ==> s a wm
+          INSERT OVERWRITE s $NEW; INSERT INTO wm SELECT max(id) FROM s; INSERT INTO a TABLE s ==> s wm a
+          INSERT OVERWRITE s $NEW; INSERT INTO wm SELECT max(id) FROM s; INSERT INTO a TABLE s; DELETE FROM s ==> a wm s
           INSERT OVERWRITE s $NEW; COMMIT; INSERT INTO a TABLE s; INSERT INTO wm SELECT max(id) FROM a; DELETE FROM a WHERE id < 2 ==> s a wm
           INSERT INTO s $NEW; MERGE INTO a USING s ON a.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *; INSERT INTO wm SELECT max(id) FROM s; DELETE FROM s ==> a wm s
-          INSERT OVERWRITE s SELECT * FROM src WHERE id > (SELECT max(id) FROM s); INSERT INTO a TABLE s ==> a s
+          INSERT OVERWRITE s SELECT * FROM src WHERE id > (SELECT max(id) FROM s); INSERT INTO a TABLE s ==> s a
           INSERT INTO a SELECT id FROM src LEFT JOIN seen ON id = v WHERE v IS NULL; INSERT INTO seen TABLE src; DELETE FROM a WHERE id < 2 ==> a seen
           INSERT INTO a SELECT * FROM src WHERE NOT EXISTS (SELECT 1 FROM log WHERE v = 7); INSERT INTO log SELECT 7, count(*) FROM a; DELETE FROM a WHERE id < 2 ==> a log
           INSERT INTO a SELECT * FROM src WHERE id > (SELECT max(v) FROM log); INSERT INTO log SELECT max(id), count(DISTINCT id) FROM a; DELETE FROM a WHERE id < 2 ==> a log
@@ -95,6 +102,18 @@ class CommitOrderTest {
           INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE b); INSERT INTO b SELECT * FROM a WHERE id < 5; DELETE FROM a WHERE id IN (TABLE b) ==> b a
           UPDATE a SET id = (SELECT max(v) FROM log); UPDATE log SET n = (SELECT count(*) FROM a); UPDATE a SET id = id + 1 ==> log a
           INSERT INTO log SELECT 0, 0; INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s; INSERT INTO log SELECT 1, 1 ==> s a b log
+          INSERT OVERWRITE s SELECT * FROM src WHERE id NOT IN (TABLE a); INSERT INTO a TABLE s; DELETE FROM src WHERE id IN (TABLE s); DELETE FROM s ==> a src s
+          INSERT INTO s SELECT * FROM src WHERE id NOT IN (TABLE a) AND id NOT IN (TABLE b); INSERT INTO a SELECT * FROM s WHERE id > 1; INSERT INTO b SELECT * FROM s WHERE id <= 1; DELETE FROM s ==> a b s
+          UPDATE log SET n = n + (SELECT count(*) FROM ($NEW)); INSERT INTO wm SELECT max(id) FROM src; UPDATE log SET v = 1 ==> log wm
+          UPDATE log SET n = n + (SELECT count(*) FROM src WHERE id NOT IN (TABLE seen)); INSERT INTO seen TABLE src; UPDATE log SET v = 1 ==> log seen
+          UPDATE log SET n = n + (SELECT sum(if(v IS NULL, id, 0)) FROM src LEFT JOIN seen ON id = v); INSERT INTO seen TABLE src; DELETE FROM log WHERE v = 1 ==> log seen
+          INSERT INTO a SELECT if(id IN (TABLE seen), 0, id) FROM src; INSERT INTO seen TABLE src; DELETE FROM a WHERE id < 2 ==> a seen
+          INSERT INTO log SELECT 0, count(*) FROM src WHERE id NOT IN (TABLE a); INSERT INTO a TABLE src; INSERT INTO log SELECT 1, 1 ==> a log
+          INSERT INTO archive SELECT * FROM a WHERE id < 5; DELETE FROM a WHERE id < 5 AND id IN (SELECT id FROM archive); DELETE FROM archive WHERE id < 2 ==> archive a
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE b); INSERT INTO b SELECT * FROM a WHERE id < 5; DELETE FROM a WHERE (id, a.id) IN (SELECT b.id, ID FROM b) ==> b a
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE b); INSERT INTO b SELECT * FROM a WHERE id < 5; DELETE FROM a WHERE id IN (SELECT * FROM b) ==> b a
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE b); INSERT INTO b SELECT * FROM a WHERE id < 5; DELETE FROM a WHERE EXISTS (SELECT 1 FROM b WHERE b.id = a.id); DELETE FROM b WHERE id < 2 ==> b a
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE b); INSERT INTO b SELECT * FROM a WHERE id < 5; MERGE INTO a USING b x ON a.id = x.id WHEN MATCHED THEN DELETE; DELETE FROM b WHERE id < 2 ==> b a
           """)
   void acceptsOrdinaryScripts(String sql, String expectedOrder) {
     assertThat(
@@ -113,6 +132,7 @@ class CommitOrderTest {
           INSERT INTO a SELECT * FROM src WHERE id > (SELECT max(v) FROM log); INSERT INTO log SELECT max(id), sum(id) FROM a | DELETE FROM a WHERE id < 2 | start a separate job
           INSERT INTO seen SELECT * FROM a WHERE id < 2; DELETE FROM a WHERE id IN (TABLE seen) | DELETE FROM seen WHERE v < 9 | start a separate job
           INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s | INSERT OVERWRITE s SELECT 1 | add COMMIT
+          INSERT INTO a SELECT * FROM src WHERE id NOT IN (TABLE b); INSERT INTO b SELECT * FROM a WHERE id < 5 | DELETE FROM a WHERE id IN (SELECT id + 1 FROM b) | start a separate job
           """)
   void refusalOfACycleNamesARemedyThatWorks(String first, String second, String remedy) {
     assertThatThrownBy(() -> planOrder(first + ";\n" + second))
@@ -122,6 +142,52 @@ class CommitOrderTest {
         .forEach(sql -> assertThat(planOrder(sql)).isNotEmpty());
   }
 
+  /** {@code b} records the load of {@code a}, or refers to its generated keys. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE s SELECT * FROM src WHERE id NOT IN (TABLE a); INSERT INTO a TABLE s; INSERT INTO b TABLE s",
+        "INSERT OVERWRITE s SELECT coalesce(a.id, hash(uuid())) FROM src LEFT JOIN a ON a.id = src.id; MERGE INTO a USING s ON a.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *; INSERT INTO b TABLE s"
+      })
+  void loadsFromAStagingTableKeepTheirOrder(String sql) {
+    assertThat(planOrder(sql)).containsExactly("s", "a", "b");
+    assertThat(planOrder(sql + "; DELETE FROM s")).containsExactly("a", "b", "s");
+    assertThat(
+            planOrder(
+                "INSERT INTO log SELECT max(v) + 1, 0 FROM log; " + sql + "; UPDATE log SET n = 1"))
+        .containsExactly("s", "a", "b", "log");
+  }
+
+  @Test
+  @Timeout(60)
+  void ordersHundredsOfLoads() {
+    String loads =
+        IntStream.range(0, 600)
+            .mapToObj("CREATE TABLE copy%d AS TABLE src;"::formatted)
+            .collect(Collectors.joining());
+
+    assertThat(planOrder("INSERT INTO a TABLE b; DELETE FROM b; INSERT INTO a TABLE src;" + loads))
+        .hasSize(602)
+        .startsWith("a", "b", "copy0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rerun repeats the published statements",
+      withExceptions = AssertionError.class)
+  void rerunCompletesAnInterruptedSwap() {
+    List<Write> script =
+        List.of(
+            insertRows("s", selectAll("a"), true),
+            insertRows("a", selectAll("b"), true),
+            insertRows("b", selectAll("s"), true));
+    State stored = new State(Map.of("s", Set.of(), "a", Set.of(1), "b", Set.of(2)));
+
+    assertThat(listReruns(script, planOrder(formatScript(script)), stored))
+        .allSatisfy(
+            rerun -> assertThat(Sets.union(rerun.getRows("a"), rerun.getRows("b"))).contains(1, 2));
+  }
+
   @Test
   void rerunAfterAnyPrefixOfTheCommitsLosesNoRow() {
     int acceptedCount = 0;
@@ -129,12 +195,13 @@ class CommitOrderTest {
     Random random = new Random(23);
     for (int i = 0; i < SCRIPT_COUNT; i++) {
       List<Write> script = generateScript(random);
-      String sql = script.stream().map(Write::sql).collect(Collectors.joining("; "));
+      String sql = formatScript(script);
       List<State> states =
           List.of(generateState(random), generateState(random), generateState(random));
       try {
         List<String> order = planOrder(sql);
         acceptedCount++;
+        assertPrefixesArePublishedFirst(script, order);
         if (states.stream().anyMatch(state -> losesRows(script, order, state))) {
           losses.add(sql + " ==> " + order);
         }
@@ -146,23 +213,49 @@ class CommitOrderTest {
     assertThat(acceptedCount).isGreaterThan(SCRIPT_COUNT * 3 / 4);
   }
 
+  private static String formatScript(List<Write> script) {
+    return script.stream().map(Write::sql).collect(Collectors.joining("; "));
+  }
+
+  private static void assertPrefixesArePublishedFirst(List<Write> script, List<String> order) {
+    List<String> tables = script.stream().map(Write::table).toList();
+    for (int count = 1; count < tables.size(); count++) {
+      Set<String> prefix = Set.copyOf(tables.subList(0, count));
+      if (Collections.disjoint(prefix, tables.subList(count, tables.size()))) {
+        assertThat(order.subList(0, prefix.size()))
+            .as(formatScript(script))
+            .hasSameElementsAs(prefix);
+      }
+    }
+  }
+
+  /** Compares with an engine that commits each statement, and can fail after any of them. */
   private static boolean losesRows(List<Write> script, List<String> order, State stored) {
-    State once = runScript(script, stored);
-    // A row that a second successful run removes is not lost by the failure.
-    State twice = runScript(script, once);
-    State published = new State(new HashMap<>(stored.tables()));
-    for (String committed : order) {
-      published.tables().put(committed, once.getRows(committed));
-      State rerun = runScript(script, published);
-      for (String table : DATA_TABLES) {
-        if (!rerun
-            .getRows(table)
-            .containsAll(Sets.intersection(once.getRows(table), twice.getRows(table)))) {
-          return true;
-        }
+    List<State> references =
+        IntStream.rangeClosed(0, script.size())
+            .mapToObj(count -> runScript(script, runScript(script.subList(0, count), stored)))
+            .toList();
+    List<State> reruns = listReruns(script, order, stored);
+    for (String table : DATA_TABLES) {
+      Set<Integer> expected = new HashSet<>(references.getFirst().getRows(table));
+      references.forEach(reference -> expected.retainAll(reference.getRows(table)));
+      if (reruns.stream().anyMatch(rerun -> !rerun.getRows(table).containsAll(expected))) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** Returns the result of a rerun after each commit. */
+  private static List<State> listReruns(List<Write> script, List<String> order, State stored) {
+    State once = runScript(script, stored);
+    State published = new State(new HashMap<>(stored.tables()));
+    List<State> reruns = new ArrayList<>();
+    for (String committed : order) {
+      published.tables().put(committed, once.getRows(committed));
+      reruns.add(runScript(script, published));
+    }
+    return reruns;
   }
 
   private static State runScript(List<Write> script, State stored) {
