@@ -19,4 +19,7 @@ Known bugs K46, K47 and K50, found by a model that read the tests.
 New seeds showed further differences. `sequence` of dates with an untyped NULL step is now refused, as in Spark, and [`ILIKE`](bug-ilike-malformed-pattern.md) is fixed.
 Later seeds are in [another entry](bug-string-beside-date.md).
 
-The table comparison still has no REST catalog, concurrent commit, declared narrow type or `MERGE` that Spark gets wrong; other tests cover these without Spark.
+The table comparison now ends with declared narrow types: Lineal must fail exactly if Spark stores a value beyond them. With `--rest` it uses a REST catalog,
+whose server runs a statement of Spark before it handles Lineal's commit. It still has no `MERGE` that Spark gets wrong, and no expiry in a REST catalog.
+
+Table seed 130024 was a fault of the generator. Spark folded `c IS NULL` of a column without NULLs, and so converted a NaN that no row needed. Constants now depend on a hash of the row.

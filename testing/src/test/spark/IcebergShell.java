@@ -3,7 +3,7 @@ import java.util.*;
 import org.apache.spark.sql.SparkSession;
 
 /**
- * The child process of SparkWarehouse; its argument is the directory of the catalog "lake". For each
+ * The child process of SparkWarehouse; its argument is the directory or URL of the catalog "lake". For each
  * serialized statement on standard input it writes the rows as a list of strings, or an error message.
  */
 public final class IcebergShell {
@@ -11,6 +11,7 @@ public final class IcebergShell {
     ObjectOutputStream output = new ObjectOutputStream(System.out);
     output.flush();
     System.setOut(System.err);
+    boolean isRest = arguments[0].startsWith("http:");
     SparkSession session =
         SparkSession.builder()
             .master("local[1]")
@@ -21,8 +22,8 @@ public final class IcebergShell {
             .config("spark.sql.codegen.wholeStage", "false")
             .config("spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions")
             .config("spark.sql.catalog.lake", "org.apache.iceberg.spark.SparkCatalog")
-            .config("spark.sql.catalog.lake.type", "hadoop")
-            .config("spark.sql.catalog.lake.warehouse", arguments[0])
+            .config("spark.sql.catalog.lake.type", isRest ? "rest" : "hadoop")
+            .config("spark.sql.catalog.lake." + (isRest ? "uri" : "warehouse"), arguments[0])
             .config("spark.sql.catalog.lake.cache-enabled", "false")
             .config("spark.sql.defaultCatalog", "lake")
             // Arrow's allocator does not start on Java 25.

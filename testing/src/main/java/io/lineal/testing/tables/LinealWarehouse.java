@@ -32,7 +32,12 @@ public final class LinealWarehouse implements AutoCloseable {
   private final Engine engine;
 
   public LinealWarehouse(Path directory) throws IOException {
-    uri = Uris.convertToUri(directory.resolve("warehouse"));
+    this(directory, Uris.convertToUri(directory.resolve("warehouse")));
+  }
+
+  /** Keeps the tables in the warehouse {@code uri}, which may be a REST catalog. */
+  LinealWarehouse(Path directory, String uri) throws IOException {
+    this.uri = uri;
     engine = StandaloneEngine.startInProcess(uri, ScratchDirectory.create(directory), 2);
   }
 

@@ -2,6 +2,7 @@ package io.lineal.testing.tables;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.RestCatalogServer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,6 +37,7 @@ final class StatementSequence implements Sequence {
 
   private final LinealWarehouse lineal;
   private final SparkWarehouse spark;
+  private final @Nullable RestCatalogServer catalog;
   private final Map<String, Integer> counts;
   private final Random random;
   private final RandomStatements statements;
@@ -42,9 +46,14 @@ final class StatementSequence implements Sequence {
   private final List<String> log = new ArrayList<>();
 
   StatementSequence(
-      LinealWarehouse lineal, SparkWarehouse spark, long seed, Map<String, Integer> counts) {
+      LinealWarehouse lineal,
+      SparkWarehouse spark,
+      @Nullable RestCatalogServer catalog,
+      long seed,
+      Map<String, Integer> counts) {
     this.lineal = lineal;
     this.spark = spark;
+    this.catalog = catalog;
     this.counts = counts;
     // The first values of Random are similar for consecutive seeds.
     this.random = new Random(new SplittableRandom(seed).nextLong());
@@ -70,7 +79,12 @@ final class StatementSequence implements Sequence {
       String mode = random.nextBoolean() ? "static" : "dynamic";
       switch (random.nextInt(17)) {
         case 0 -> runWrite(mode, statements.createDefinition(table));
-        case 1 -> expireSnapshots();
+        case 1 -> {
+          // Spark's expiry reads the metadata file, which the REST server keeps in memory.
+          if (catalog == null) {
+            expireSnapshots();
+          }
+        }
         case 2, 3, 4 -> runWrite(mode, "INSERT INTO $T " + statements.createInsertSource(table));
         case 5, 6, 7, 8 ->
             runWrite(mode, "INSERT OVERWRITE $T " + statements.createInsertSource(table));
@@ -87,7 +101,86 @@ final class StatementSequence implements Sequence {
     compareMetadata(false);
     compareOldRows();
     replaceTypes();
+    for (int i = 0; catalog != null && i < stepCount / 2; i++) {
+      runConcurrentWrites(catalog);
+    }
     runScript();
+    compareNarrowTypes();
+  }
+
+  /** Lineal's write must either follow the statement that Spark commits meanwhile, or conflict. */
+  private void runConcurrentWrites(RestCatalogServer server) {
+    TableMetadata table = lineal.loadMetadata(expectedName);
+    String sql =
+        switch (random.nextInt(4)) {
+          case 0 -> new RandomChanges(random, table).createStatement();
+          case 1 -> "INSERT OVERWRITE $T " + statements.createInsertSource(table);
+          default -> "INSERT INTO $T " + statements.createInsertSource(table);
+        };
+    String sparkSql =
+        random.nextBoolean()
+            ? statements.createSparkRowChange(table)
+            : statements.createSparkStatement(table);
+    // The task runs at most once, so Spark's own request passes the gate.
+    FutureTask<Boolean> sparkCommit = new FutureTask<>(() -> runInSpark(sparkSql), true);
+    server.setGate(
+        request -> {
+          if (request.method().equals("POST")
+              && request.path().endsWith(actualName.replace(".", "/tables/"))) {
+            sparkCommit.run();
+          }
+          return 0;
+        });
+    try {
+      runWrite(random.nextBoolean() ? "static" : "dynamic", sql);
+      addCount(
+          sparkCommit.isDone()
+              ? "concurrent writes that commit"
+              : "concurrent writes without a commit");
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.COMMIT_CONFLICT || !sparkCommit.isDone()) {
+        throw e;
+      }
+      addCount("concurrent writes that conflict");
+      compareRows("", "");
+    } finally {
+      server.setGate(_ -> 0);
+    }
+    if (sparkCommit.state() == Future.State.FAILED) {
+      throw new AssertionError(sparkCommit.exceptionNow());
+    }
+  }
+
+  /**
+   * Iceberg has no narrow types, so Lineal must fail exactly if Spark stores a value beyond them.
+   */
+  private void compareNarrowTypes() {
+    dropBranches();
+    runWrite(
+        "static", "CREATE OR REPLACE TABLE $T (t TINYINT, s SMALLINT, v VARCHAR(5)) USING iceberg");
+    for (int i = 0; i < 4; i++) {
+      String sql =
+          "INSERT OVERWRITE $T " + statements.createInsertSource(lineal.loadMetadata(expectedName));
+      if (writeExpectedTable(sql) != null
+          || spark
+              .readRows(
+                  "SELECT 1 FROM %s WHERE t NOT BETWEEN -128 AND 127 OR s NOT BETWEEN -32768 AND 32767 OR length(rtrim(v)) > 5"
+                      .formatted(expectedName))
+              .isEmpty()) {
+        runWrite("static", sql);
+      } else {
+        log.add("Lineal: " + sql);
+        try {
+          lineal.runJob(sql.replace("$T", actualName));
+          throw new AssertionError("Lineal stores a value beyond its declared type");
+        } catch (LinealException e) {
+          checkEqual(
+              e.toString(), true, String.valueOf(e.getMessage()).contains("Cannot store a value"));
+        }
+        addCount("values beyond a declared type");
+        runWrite("static", "INSERT OVERWRITE $T VALUES (-128, 32767, 'abcde')");
+      }
+    }
   }
 
   /**
@@ -95,19 +188,26 @@ final class StatementSequence implements Sequence {
    */
   private void replaceTypes() {
     TableMetadata table = lineal.loadMetadata(expectedName);
-    // Lineal refuses the replacement while there is another branch.
-    table
-        .refs()
-        .forEach(
-            (name, ref) -> {
-              if (ref.isBranch() && !name.equals("main")) {
-                runInSpark("ALTER TABLE $T DROP BRANCH " + name);
-              }
-            });
+    dropBranches();
     runWrite("static", statements.createRetypedDefinition(table));
     runWrite(
         "static",
         "INSERT INTO $T " + statements.createInsertSource(lineal.loadMetadata(expectedName)));
+  }
+
+  /** Lineal refuses a replacement with other types while there is another branch. */
+  private void dropBranches() {
+    lineal
+        .loadMetadata(expectedName)
+        .refs()
+        .forEach(
+            (name, ref) -> {
+              if (ref.isBranch() && !name.equals("main")) {
+                for (String table : List.of(expectedName, actualName)) {
+                  spark.readRows("ALTER TABLE %s DROP BRANCH %s".formatted(table, name));
+                }
+              }
+            });
   }
 
   private void runRowChange() {
@@ -199,6 +299,9 @@ final class StatementSequence implements Sequence {
     try {
       lineal.runJob(setting + ";\n" + sql.replace("$T", actualName));
     } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.COMMIT_CONFLICT) {
+        throw e;
+      }
       error = String.valueOf(e.getMessage());
       if (countRefusal(e)) {
         return;
@@ -287,6 +390,8 @@ final class StatementSequence implements Sequence {
     Map<String, String> properties = new TreeMap<>(table.properties());
     // Spark sets the owner in each CREATE and REPLACE.
     properties.remove("owner");
+    // The reference REST server sets this for Spark's staged creation.
+    properties.remove("created-at");
     Map<String, String> refs = new TreeMap<>();
     table
         .refs()

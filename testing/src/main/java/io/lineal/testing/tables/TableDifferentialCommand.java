@@ -1,8 +1,10 @@
 package io.lineal.testing.tables;
 
-import java.io.IOException;
+import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.storage.Uris;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -31,6 +33,11 @@ public final class TableDifferentialCommand implements Callable<Integer> {
   @Option(names = "--reads", description = "Compares reads of tables that only Spark changes.")
   boolean comparesReads;
 
+  @Option(
+      names = "--rest",
+      description = "Uses a REST catalog, and lets Spark commit during some of Lineal's commits.")
+  boolean usesRestCatalog;
+
   @Option(names = "--directory", required = true, description = "A new directory for the tables.")
   Path directory = Path.of("");
 
@@ -40,17 +47,23 @@ public final class TableDifferentialCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws Exception {
     Path root = Files.createDirectory(directory).toAbsolutePath();
     Map<String, Integer> counts = new TreeMap<>();
     int differenceCount = 0;
-    try (LinealWarehouse lineal = new LinealWarehouse(root);
+    String location = Uris.convertToUri(root.resolve("warehouse"));
+    try (RestCatalogServer catalog = usesRestCatalog ? new RestCatalogServer(location) : null;
+        LinealWarehouse lineal =
+            new LinealWarehouse(root, catalog == null ? location : catalog.getUrl());
         SparkWarehouse spark = new SparkWarehouse(root, lineal.getUri())) {
+      for (String namespace : List.of("expected", "actual", "read")) {
+        spark.readRows("CREATE NAMESPACE " + namespace);
+      }
       for (long seed = firstSeed; seed < firstSeed + sequenceCount; seed++) {
         Sequence sequence =
             comparesReads
                 ? new ReadSequence(lineal, spark, seed, counts)
-                : new StatementSequence(lineal, spark, seed, counts);
+                : new StatementSequence(lineal, spark, catalog, seed, counts);
         try {
           sequence.runSteps(stepCount);
         } catch (AssertionError | RuntimeException e) {
