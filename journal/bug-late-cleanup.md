@@ -9,10 +9,17 @@ No script. Found by models that audited the promises and read the design.
 | A job whose location denies listing stayed in the log for ever | It leaves after 30 days and 20 failures in a row. No process can delete files that it may not list | `LateCleanupTest.forgetsAJobWhoseCleanupAlwaysFails` |
 | A result outlasted its retention by the duration of a pass, or by up to a minute | The pass is due at the expiry | `JobRetentionTest.aSlowPassDoesNotPostponeTheDeletionOfAResult` |
 
-**Cost.** Up to 172 more passes for a job that met a fault, for at most 1,000 jobs.
+Two cases were narrowed later.
+
+| Case | Fix | Test |
+| --- | --- | --- |
+| A worker returns over a day, or 1,000 jobs, after its job's end | The log keeps the cleanup record of the last 1,000 such jobs for 30 days | `LateCleanupTest` |
+| A standalone run is killed while another runs in its warehouse | A live run looks for free locks every 20 s. It ignores heartbeats, which are all old after an outage of the store | `StrayFileTest.liveRunCleansARunThatIsKilledBesideIt` |
+
+**Cost.** Up to 172 more passes for a job that met a fault, for at most 2,000 jobs. One listing per standalone run and 20 s.
 
 **Still open.**
 
-- A worker that writes after its job has left the log. The leader no longer knows the job's tables or commits. The worker is alive, and could delete the files of a batch that it never reported; that was not built.
-- A killed standalone run. Its workers die with it, so no process is alive until the next command. A detached watchdog would die with the container or machine, which is the usual kill.
+- A worker that writes after those limits. It cannot safely delete the file itself once it has sent its report, because it cannot know whether that arrived.
+- A killed standalone run with no other run. Its workers die with it. A detached watchdog would die with the container or machine, which is the usual kill. A cluster's leader does not clean it, since it would use its credentials on a log that any writer of the warehouse can supply.
 - The same with a lost scratch directory. The next run sees only a job directory that no snapshot names, as it would for a live job on another machine, and deletion by age could delete the files of a commit.

@@ -8,6 +8,7 @@ Found by a model that tested the core. Each job succeeded, and its rows were gon
 | `core-3-seen-mount-is-not-recorded` | A coordinator keeps every mount point that it had at its start or has written to. It refuses a submit whose table or data directory is below a missing one | `KnownMountsTest` |
 | `core-2-running-job-commits-below-mount-point` | The log has the mount count and the inode of each output directory. A leader for which both differ writes no probe, waits, and does not count the job as cleaned | `StoreTasksTest.newTableIsNotCreatedBelowAMountPoint` |
 | `core-1-unmounted-data-directory-breaks-table` | Both of those. For a process that never saw the mount, the table is the evidence: its data directory cannot be empty while its snapshot has files there | `DirectoryCommitTest.appendIsNotWrittenBelow*` |
+| `core-4-second-unmount-confirms-lost-append` | A retried write left a version file below the mount point, which made the next such file look like a commit. The file store now creates no directory below a missing mount, and a version counts only beside its manifest list | `DirectoryCommitTest.versionBelowAMountPoint*` |
 | None: a new leader ended a job after 20 s if the mount point had entries | The logged mounts make it wait | `StoreTasksTest.newLeaderWaitsForAMountWhoseMountPointHasEntries` |
 
 **Rejected,** by reasoning. The inode alone takes a restored warehouse for a missing mount. The mount point alone does so on the machine that exports the file system.

@@ -66,6 +66,10 @@ public final class Termination {
     }
   }
 
+  public static boolean isSignalled() {
+    return isSignalled;
+  }
+
   /** Throws CANCELLED after a signal. */
   public static void checkSignal() {
     if (isSignalled) {

@@ -110,6 +110,21 @@ class StrayFileTest {
     killRunAndRunAgain(true);
   }
 
+  @Test
+  void liveRunCleansARunThatIsKilledBesideIt() throws Exception {
+    cluster.startStandalone(cluster.createStore());
+    FaultyStore killedStore = cluster.createStore();
+    killedStore.crashAfterWriteTo(".parquet");
+    try (Coordinator run = cluster.startStandalone(killedStore)) {
+      run.getJobService().submitJob(createRequest("INSERT INTO t SELECT 1 a"));
+      try (Worker _ = cluster.startWorker(killedStore, run)) {
+        waitUntil("the run is killed", killedStore::hasCrashed);
+      }
+    }
+
+    waitUntil("its files are deleted", () -> cluster.listFiles("warehouse/t").isEmpty());
+  }
+
   /** The job's first data file fills a quota that covers these directories. */
   private void fillQuota(List<String> directoryNames, Duration timeout) throws Exception {
     Interceptor quota =

@@ -219,6 +219,8 @@ class JobLifecycleTest {
     assertThat(cluster.getRecords(LogRecord.JobCleaned.class)).hasSize(1);
     cluster.handleEvent(new Event.HistoryWriteFinished(ManualCluster.JOB_ID, true));
     cluster.pauseLeader(24 * 3_600_000);
+    assertThat(cluster.getScheduler().getJobIds()).isEmpty();
+    cluster.pauseLeader(29L * 24 * 3_600_000);
     assertThat(cluster.getScheduler().createSnapshot()).isEmpty();
   }
 

@@ -41,6 +41,8 @@ class JobRetentionTest {
     assertThat(cluster.getScheduler().findJobIdByKey("job")).isEqualTo("job");
     cluster.handleEvent(new Event.HistoryWriteFinished("job", true));
     cluster.pauseLeader(1000);
+    assertThat(cluster.getScheduler().findJobIdByKey("job")).isNull();
+    cluster.pauseLeader(30 * DAY_MILLIS);
     assertThat(cluster.getScheduler().createSnapshot()).isEmpty();
   }
 

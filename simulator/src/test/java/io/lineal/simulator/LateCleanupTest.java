@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.model.Counter;
@@ -11,7 +12,9 @@ import io.lineal.simulator.model.SimulatedWorker;
 import io.lineal.simulator.model.Simulation;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -35,11 +38,42 @@ class LateCleanupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Cleanup needs the job's record, which the log keeps for a day",
-      withExceptions = AssertionError.class)
   void deletesAFileThatAWorkerWritesAfterADayBeforeItRegisters() {
     assertLateFileDeleted(Duration.ofHours(25), false);
+  }
+
+  @Test
+  void aReturningWorkerRestartsTheCleanupOfAJobWhoseReportHasLeftTheLog() {
+    assertCleanupRestartsAfterLaterJobs(900);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Cleanup needs the job's record, and the log keeps a bounded number of them",
+      withExceptions = AssertionError.class)
+  void aReturningWorkerRestartsTheCleanupOfAForgottenJob() {
+    assertCleanupRestartsAfterLaterJobs(1100);
+  }
+
+  private static void assertCleanupRestartsAfterLaterJobs(int laterJobCount) {
+    ManualCluster cluster = new ManualCluster(0);
+    List<String> jobIds =
+        IntStream.rangeClosed(0, laterJobCount).mapToObj(index -> "job" + index).toList();
+    for (String jobId : jobIds) {
+      cluster.submitJob(jobId, createWrite());
+      cluster.handleEvent(new Event.CancelJob(1, jobId));
+      cluster.handleEvent(new Event.HistoryWriteFinished(jobId, true));
+    }
+    for (int pass = 0; pass < 3; pass++) {
+      jobIds.forEach(jobId -> cluster.handleEvent(new Event.CleanupFinished(jobId, true)));
+      cluster.pauseLeader(Duration.ofDays(1).toMillis());
+    }
+    cluster.commands.clear();
+
+    cluster.endedJobIds.add(jobIds.getFirst());
+    cluster.addWorker();
+
+    assertThat(cluster.getCommands(Command.CleanJob.class)).hasSize(1);
   }
 
   @Test

@@ -36,7 +36,7 @@ public final class KnownMounts {
       if (snapshot.isAtOrBelow(mountPoint) && !current.contains(mountPoint)) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
-            "The file system of %s is no longer mounted at %s. Mount it, or restart the coordinators if it was moved"
+            "The file system of %s is no longer mounted at %s. Mount it, or restart the coordinators and workers if it was moved"
                 .formatted(directoryUri, mountPoint));
       }
     }

@@ -517,6 +517,21 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  void versionBelowAMountPointIsNoCommitBesideAnEarlierStrayVersion() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    String firstUri = intent.key().replace("/v2.", "/v1.");
+    byte[] first = warehouse.store.readObject(firstUri);
+    Files.move(directory, directory.resolveSibling("disk"));
+    warehouse.store.putIfAbsent(firstUri, first);
+    warehouse.store.putIfAbsent(intent.key(), intent.content());
+
+    assertFailure(
+        ErrorCode.TABLE_NOT_FOUND, "mount", () -> warehouse.committer.publishCommit(intent));
+  }
+
+  @Test
   void appendIsNotWrittenBelowTheMountPointOfItsDataDirectory() throws IOException {
     Path bulk = directory.resolveSibling("bulk");
     warehouse.commitRow(CREATE, "a", 1);

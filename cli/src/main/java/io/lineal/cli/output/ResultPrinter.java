@@ -1,6 +1,7 @@
 package io.lineal.cli.output;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.lineal.cli.Termination;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -8,6 +9,8 @@ import io.lineal.client.JobStatus;
 import io.lineal.client.ResultJson;
 import io.lineal.core.Serialization;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
@@ -25,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,6 +40,8 @@ public final class ResultPrinter {
   private static final int TABLE_BLOCK_ROW_COUNT = 10_000;
   private static final int TABLE_BLOCK_CELL_COUNT = 100_000;
   private static final int TABLE_BLOCK_CHARACTER_COUNT = 4_000_000;
+
+  private static final int UNINTERRUPTED_ROW_COUNT = 100;
 
   private static final Pattern CSV_SPECIAL_CHARACTER = Pattern.compile("[\",\r\n]|^\\s|\\s$|^$");
 
@@ -77,15 +83,34 @@ public final class ResultPrinter {
     printer.output.flush();
   }
 
+  /**
+   * A signal or a closed pipe ends the output. A short result survives a signal that raced with the
+   * job's end.
+   */
+  private void readRows(Consumer<List<@Nullable Object>> consumer) {
+    AtomicLong rowCount = new AtomicLong();
+    service.readResult(
+        jobId,
+        0,
+        row -> {
+          if (rowCount.incrementAndGet() > UNINTERRUPTED_ROW_COUNT && Termination.isSignalled()) {
+            throw new LinealException(
+                ErrorCode.CANCELLED, "A signal ended the command before it had printed all rows");
+          }
+          if (rowCount.get() % UNINTERRUPTED_ROW_COUNT == 0) {
+            TerminalText.checkOutput();
+          }
+          consumer.accept(row);
+        });
+  }
+
   private void printTable() {
     List<String> header = schema.stream().map(Field::name).toList();
     List<List<String>> block = new ArrayList<>(List.of(header));
     int maxRowCount =
         Math.clamp(TABLE_BLOCK_CELL_COUNT / Math.max(header.size(), 1), 1, TABLE_BLOCK_ROW_COUNT);
     AtomicLong characterCount = new AtomicLong();
-    service.readResult(
-        jobId,
-        0,
+    readRows(
         row -> {
           if (block.size() > maxRowCount || characterCount.get() > TABLE_BLOCK_CHARACTER_COUNT) {
             output.print(TerminalText.formatTable(block));
@@ -105,9 +130,7 @@ public final class ResultPrinter {
   private void printCsv() {
     output.println(
         schema.stream().map(field -> quoteCsvField(field.name())).collect(Collectors.joining(",")));
-    service.readResult(
-        jobId,
-        0,
+    readRows(
         row ->
             output.println(
                 IntStream.range(0, row.size())
@@ -126,9 +149,7 @@ public final class ResultPrinter {
             .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
             .disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)) {
       generator.writeStartArray();
-      service.readResult(
-          jobId,
-          0,
+      readRows(
           row -> {
             try {
               writeJsonValue(generator, keys, row);

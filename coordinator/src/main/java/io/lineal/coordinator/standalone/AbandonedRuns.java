@@ -10,6 +10,8 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Ends the jobs of killed runs in the same warehouse, and deletes what they left. */
 final class AbandonedRuns {
@@ -23,6 +25,7 @@ final class AbandonedRuns {
   private final LeaderContext context;
   private final RunDirectory ownRun;
   private final KeyedRuns keyedRuns;
+  private final Set<String> attemptedRunUris = new HashSet<>();
 
   AbandonedRuns(LeaderContext context, RunDirectory ownRun, KeyedRuns keyedRuns) {
     this.context = context;
@@ -33,6 +36,19 @@ final class AbandonedRuns {
   /** A run that cannot be cleaned stays for the next attempt, and does not stop this one. */
   void cleanRuns() {
     ownRun.listSiblings().forEach(run -> Threads.runLoggingFailure(() -> cleanRunIfAbandoned(run)));
+  }
+
+  /**
+   * Cleans the runs whose lock shows that they have died since the last call. A heartbeat is no
+   * evidence here, because all are old after an outage of the store.
+   */
+  void cleanNewlyKilledRuns() {
+    ownRun.listSiblings().stream()
+        .filter(
+            run ->
+                !attemptedRunUris.contains(run.uri())
+                    && Files.exists(RunLock.getLockPath(run.uri())))
+        .forEach(run -> Threads.runLoggingFailure(() -> cleanRunIfAbandoned(run)));
   }
 
   private void cleanRunIfAbandoned(RunDirectory run) {
@@ -67,6 +83,7 @@ final class AbandonedRuns {
   }
 
   private boolean discardJobs(RunDirectory run) {
+    attemptedRunUris.add(run.uri());
     LOG.log(Level.INFO, "Cleaning the abandoned run " + run.uri());
     try (Leader leader =
         new Standby(context.createForAbandonedRun(new StateLayout(run.uri()))).forceTakeover()) {

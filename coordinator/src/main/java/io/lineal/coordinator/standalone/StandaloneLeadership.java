@@ -29,22 +29,30 @@ public final class StandaloneLeadership implements Leadership {
   private final RunLock lock;
   private final KeyedRuns keyedRuns;
   private final ScheduledExecutorService executor = Threads.createScheduledExecutor("run");
+  private final ScheduledExecutorService cleanupExecutor =
+      Threads.createScheduledExecutor("killed-runs");
   private final Future<Leader> term;
 
   /** Cleans abandoned runs, then starts the term in the background while the job is planned. */
   public StandaloneLeadership(LeaderContext context, ControlServer controlServer) {
     run = new RunDirectory(context.store(), context.layout().rootUri());
     keyedRuns = new KeyedRuns(run);
+    AbandonedRuns abandonedRuns = new AbandonedRuns(context, run, keyedRuns);
     lock = RunLock.createLock(run.uri());
     try {
       run.writeHeartbeat();
-      new AbandonedRuns(context, run, keyedRuns).cleanRuns();
+      abandonedRuns.cleanRuns();
     } catch (RuntimeException e) {
       lock.close();
       throw e;
     }
     term = executor.submit(() -> startTerm(context, controlServer));
     Threads.repeatTask(executor, HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, run::writeHeartbeat);
+    Threads.repeatTask(
+        cleanupExecutor,
+        HEARTBEAT_INTERVAL,
+        HEARTBEAT_INTERVAL,
+        abandonedRuns::cleanNewlyKilledRuns);
   }
 
   /** Lists the live and the killed runs that would share a warehouse with {@code runUri}. */
@@ -90,6 +98,7 @@ public final class StandaloneLeadership implements Leadership {
   /** If this fails, the state directory stays, and the next run in the warehouse cleans it. */
   @Override
   public void close() {
+    Threads.awaitShutdown(List.of(cleanupExecutor));
     executor.close();
     try (lock) {
       Threads.runLoggingFailure(this::removeState);

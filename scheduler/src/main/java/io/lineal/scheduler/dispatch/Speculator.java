@@ -16,6 +16,7 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  * its tasks among all workers. To any other it is a duplicate, and the first success is accepted.
  */
 public final class Speculator {
+  private record Step(long count, long timeMillis) {}
+
+  private static final double SECOND_DUPLICATE_DELAY_MILLIS = 10_000;
+
   private final Timers timers;
   private final WorkerPool workers;
   private final FailureDetector detector;
   private final ReplicaMap replicas;
   private final CopySpeeds copySpeeds;
   private final Dispatcher dispatcher;
+  private final Map<Execution, Step> lastSteps = new WeakHashMap<>();
 
   public Speculator(
       Timers timers,
@@ -73,6 +79,7 @@ public final class Speculator {
     for (TaskClaims.Claim claim : List.copyOf(run.claims.getClaims())) {
       Execution execution = findSoleExecution(claim);
       if (execution == null) {
+        reviewDuplicatedClaim(run, claim);
         continue;
       }
       double delayMillis = getDelayMillis(run, execution);
@@ -91,6 +98,36 @@ public final class Speculator {
         }
       }
     }
+  }
+
+  /** A duplicate can hang too. Each further one needs an idle slot and four times the delay. */
+  private void reviewDuplicatedClaim(StageRun run, TaskClaims.Claim claim) {
+    double minDelayMillis =
+        Math.max(SECOND_DUPLICATE_DELAY_MILLIS, run.estimateMillis(claim.tasks()))
+            * Math.pow(4, claim.executions().size() - 2);
+    if (claim.executions().stream()
+            .mapToDouble(execution -> measureHangMillis(run, execution))
+            .min()
+            .orElseThrow()
+        > minDelayMillis) {
+      Worker worker = findOtherWorker(run, claim);
+      if (worker != null && worker.hasFreeSlot()) {
+        duplicateClaim(run, claim, claim.executions().getLast());
+      }
+    }
+  }
+
+  /** Returns for how long an execution that waits for no source or copy has made no step. */
+  private double measureHangMillis(StageRun run, Execution execution) {
+    Step step =
+        lastSteps.merge(
+            execution,
+            new Step(execution.getStepCount(), timers.getNowMillis()),
+            (last, current) -> last.count() == current.count() ? last : current);
+    return execution.findReport() == null && execution.getWaits().isEmpty()
+        ? Math.min(
+            getDelayMillis(run, execution), (double) (timers.getNowMillis() - step.timeMillis()))
+        : 0;
   }
 
   /**

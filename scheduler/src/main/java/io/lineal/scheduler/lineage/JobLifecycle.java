@@ -108,7 +108,18 @@ public final class JobLifecycle {
     job.addTimelineEvent(
         TimelineKind.FAILOVER, null, "The leader of epoch " + ids.getEpoch() + " took over.");
     timers.scheduleAction(ADOPTION_DELAY_MILLIS, job::endAdoptionWait);
-    timers.scheduleAction(config.registrationTimeoutMillis(), () -> endRegistrationWait(job));
+    long deadlineMillis = timers.getNowMillis() + config.registrationTimeoutMillis();
+    timers.scheduleAction(
+        config.registrationTimeoutMillis(),
+        () -> {
+          // No worker can register while the leader is paused.
+          if (timers.getNowMillis() - deadlineMillis > config.reactionMillis()) {
+            timers.scheduleAction(
+                config.registrationTimeoutMillis(), () -> endRegistrationWait(job));
+          } else {
+            endRegistrationWait(job);
+          }
+        });
   }
 
   /**

@@ -9,7 +9,8 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.state.JobTable;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.SequencedSet;
  */
 public final class JobRetention {
   static final long JOB_RETENTION_MILLIS = 24 * 3_600_000;
+  private static final long LATE_WRITE_RETENTION_MILLIS = 30 * JOB_RETENTION_MILLIS;
   private static final int MAX_RETAINED_JOB_COUNT = 1000;
   private static final long RETRY_DELAY_MILLIS = 2_000;
 
@@ -74,31 +76,57 @@ public final class JobRetention {
     }
     writtenJobIds.add(event.jobId());
     while (retainedBytes > SchedulerConfig.MAX_ENDED_JOB_BYTES && !writtenJobIds.isEmpty()) {
-      String jobId = writtenJobIds.removeFirst();
-      outbox.emitRecord(new LogRecord.JobArchived(jobId));
-      archivedBytes += measureJob(jobId);
+      archiveJob(writtenJobIds.removeFirst());
     }
   }
 
-  /** Forgets the oldest jobs that are cleaned and in history. */
+  /**
+   * Forgets the oldest jobs that are cleaned and in history. One to whose tables a paused worker
+   * may still write is only archived, so that the worker's return can restart its cleanup.
+   */
   public void forgetExpiredJobs() {
     int excessCount = jobTable.getCleanedJobIds().size() - MAX_RETAINED_JOB_COUNT;
-    List<String> expiredJobIds = new ArrayList<>();
-    for (String jobId : jobTable.getCleanedJobIds()) {
-      if (expiredJobIds.size() >= excessCount
-          && archivedBytes <= SchedulerConfig.MAX_ENDED_JOB_BYTES
-          && timers.getNowMillis() - getJob(jobId).endTimeMillis() < JOB_RETENTION_MILLIS) {
+    Deque<String> lateWriteJobIds = new ArrayDeque<>();
+    for (String jobId : List.copyOf(jobTable.getCleanedJobIds())) {
+      boolean hasRoom = archivedBytes <= SchedulerConfig.MAX_ENDED_JOB_BYTES;
+      LogRecord.JobEnded record = Objects.requireNonNull(jobTable.findEndedJob(jobId));
+      long ageMillis = timers.getNowMillis() - record.job().endTimeMillis();
+      if (excessCount <= 0 && hasRoom && ageMillis < JOB_RETENTION_MILLIS) {
         break;
       }
-      if (!cleanup.isCleaning(jobId)
-          && (writtenJobIds.remove(jobId) || jobTable.isArchived(jobId))) {
-        expiredJobIds.add(jobId);
-        long size = Objects.requireNonNull(encodedSizes.remove(jobId));
-        retainedBytes -= size;
-        archivedBytes -= jobTable.isArchived(jobId) ? size : 0;
+      boolean mayGetLateFiles =
+          record.lateWritesPossible()
+              && !record.job().targets().isEmpty()
+              && ageMillis < LATE_WRITE_RETENTION_MILLIS;
+      if (hasRoom && mayGetLateFiles) {
+        if (writtenJobIds.remove(jobId)) {
+          archiveJob(jobId);
+        }
+        lateWriteJobIds.add(jobId);
+        excessCount--;
+      } else if (tryForgetJob(jobId)) {
+        excessCount--;
       }
     }
-    expiredJobIds.forEach(jobId -> outbox.emitRecord(new LogRecord.JobForgotten(jobId)));
+    while (lateWriteJobIds.size() > MAX_RETAINED_JOB_COUNT) {
+      tryForgetJob(lateWriteJobIds.remove());
+    }
+  }
+
+  private void archiveJob(String jobId) {
+    outbox.emitRecord(new LogRecord.JobArchived(jobId));
+    archivedBytes += measureJob(jobId);
+  }
+
+  private boolean tryForgetJob(String jobId) {
+    if (cleanup.isCleaning(jobId) || !(writtenJobIds.remove(jobId) || jobTable.isArchived(jobId))) {
+      return false;
+    }
+    long size = Objects.requireNonNull(encodedSizes.remove(jobId));
+    retainedBytes -= size;
+    archivedBytes -= jobTable.isArchived(jobId) ? size : 0;
+    outbox.emitRecord(new LogRecord.JobForgotten(jobId));
+    return true;
   }
 
   /** Returns the encoded size of all ended jobs that the log has. */

@@ -1,6 +1,7 @@
 package io.lineal.storage.file;
 
 import io.lineal.core.DiskSpace;
+import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,9 @@ public final class AtomicFiles {
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final DurableDirectories DIRECTORIES =
       new DurableDirectories(AtomicFiles::syncDirectory);
+
+  /** A write would otherwise create its directories below an empty mount point. */
+  private static final KnownMounts MOUNTS = new KnownMounts();
 
   private AtomicFiles() {}
 
@@ -66,6 +70,9 @@ public final class AtomicFiles {
       Predicate<Path> isPrivate)
       throws IOException {
     Path directory = Objects.requireNonNull(target.getParent());
+    if (!Files.isDirectory(directory)) {
+      MOUNTS.checkMounted(Uris.convertToUri(directory));
+    }
     // Also before the write, because a refused one would leave its new directories.
     if (minFreeBytes > 0) {
       DiskSpace.checkFreeSpace(findExistingAncestor(directory).toFile(), minFreeBytes);

@@ -121,15 +121,18 @@ public final class FencedLog {
    */
   public boolean takeOver(byte[] leaderInfo) {
     checkRole(false);
+    boolean isBehind = false;
     // Only once, so that the listing does not lose every race against a leader that still appends.
     if (gapCheckEpoch != getEpoch()) {
-      checkNoGap();
+      isBehind = checkNoGap();
       gapCheckEpoch = getEpoch();
     }
     // An earlier attempt that arrived late may have been superseded, so it must not count as ours.
     String attemptId = writerId + "#" + ++takeoverAttemptCount;
     // The number may be free only because it has been truncated.
-    if (!createEntry(LogObject.Kind.TAKEOVER, attemptId, leaderInfo) || isNextEntryTruncated()) {
+    if (!createEntry(LogObject.Kind.TAKEOVER, attemptId, leaderInfo)
+        || isBehind
+        || isNextEntryTruncated()) {
       return false;
     }
     advanceState(LogObject.Kind.TAKEOVER, leaderInfo);
@@ -228,8 +231,11 @@ public final class FencedLog {
     }
   }
 
-  /** A leader that took a missing entry for the end would repeat jobs that have ended. */
-  private void checkNoGap() {
+  /**
+   * A leader that took a missing entry for the end would repeat jobs that have ended. Returns
+   * whether entries follow the next one.
+   */
+  private boolean checkNoGap() {
     String nextUri = formatEntryUri(state.sequence() + 1);
     String lastUri =
         store.listObjects(entriesUri).stream()
@@ -238,12 +244,12 @@ public final class FencedLog {
             .max(Comparator.naturalOrder())
             .orElse(nextUri);
     // In this order: an entry is created before later ones, and deleted after its snapshot.
-    if (lastUri.compareTo(nextUri) > 0
-        && store.findObject(nextUri) == null
-        && !isNextEntryTruncated()) {
+    boolean isBehind = lastUri.compareTo(nextUri) > 0;
+    if (isBehind && store.findObject(nextUri) == null && !isNextEntryTruncated()) {
       throw LogObject.createCorruptionException(
           nextUri, "it is missing, although entry " + Uris.getFileName(lastUri) + " exists");
     }
+    return isBehind;
   }
 
   private boolean isNextEntryTruncated() {

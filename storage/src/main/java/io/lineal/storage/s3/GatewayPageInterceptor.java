@@ -1,24 +1,49 @@
 package io.lineal.storage.s3;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.utils.IoUtils;
 
 /** Turns the page that a gateway sends with HTTP 200 into a transient failure. */
 final class GatewayPageInterceptor implements ExecutionInterceptor {
+  private static final String REQUEST_ID = "x-amz-request-id";
+
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
-    if ((context.request() instanceof PutObjectRequest
-            || context.request() instanceof GetObjectRequest)
-        && context.httpResponse().isSuccessful()
-        && context.httpResponse().firstMatchingHeader("ETag").isEmpty()) {
+    SdkHttpResponse response = context.httpResponse();
+    boolean isPut = context.request() instanceof PutObjectRequest;
+    boolean isHead = context.request() instanceof HeadObjectRequest;
+    if (!response.isSuccessful()
+        || !(isPut || context.request() instanceof GetObjectRequest || isHead)) {
+      return;
+    }
+    // A static page has an ETag. Some stores send no request id, but none confirms with a body.
+    boolean isPage =
+        response.firstMatchingHeader(REQUEST_ID).isEmpty()
+            && (isPut
+                ? hasBody(context)
+                : response.firstMatchingHeader("Content-Type").orElse("").startsWith("text/html"));
+    if (isPage || (!isHead && response.firstMatchingHeader("ETag").isEmpty())) {
       context.responseBody().ifPresent(body -> IoUtils.closeQuietlyV2(body, null));
-      throw createException("ETag");
+      throw createException(isPage ? REQUEST_ID : "ETag");
+    }
+  }
+
+  private static boolean hasBody(Context.AfterTransmission context) {
+    try {
+      return context.responseBody().orElse(InputStream.nullInputStream()).read() >= 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -39,6 +39,9 @@ final class S3Retrier {
           "XAmzContentSHA256Mismatch",
           "RequestTimeTooSkewed",
           "ExpiredToken",
+          // The full quotas of MinIO and Ceph have the statuses 400 and 403.
+          "XMinioAdminBucketQuotaExceeded",
+          "QuotaExceeded",
           // A bucket that KMS encrypts can report throttling with status 400.
           "KMS.ThrottlingException");
   private static final long FIRST_DELAY_MILLIS = 10;

@@ -78,6 +78,33 @@ class FencedLogTest {
   }
 
   @Test
+  void standbyThatHasListedLaterEntriesDoesNotTrustAMissingSnapshot() {
+    FencedLog leader = startLeader("leader");
+    Store failingStore =
+        new ForwardingStore(store) {
+          private boolean hidesObjects;
+
+          @Override
+          public boolean putIfAbsent(String uri, byte[] content) {
+            hidesObjects = true;
+            return super.putIfAbsent(uri, content);
+          }
+
+          @Override
+          public ObjectInfo findObject(String uri) {
+            return hidesObjects ? null : super.findObject(uri);
+          }
+        };
+    FencedLog stale = new FencedLog(failingStore, DIRECTORY, "stale");
+    stale.readUpdate();
+    leader.appendEntry(new byte[] {1});
+    leader.writeSnapshot(new byte[] {7});
+    leader.appendEntry(new byte[] {2});
+
+    assertThat(stale.takeOver(new byte[0])).isFalse();
+  }
+
+  @Test
   void everyCorruptedByteIsDetected() {
     startLeader("leader").appendEntry(new byte[] {1, 2, 3});
     String uri = store.listObjects(DIRECTORY).getLast().uri();

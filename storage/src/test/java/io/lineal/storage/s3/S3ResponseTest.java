@@ -21,6 +21,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Responses that MinIO does not send. */
@@ -64,9 +65,11 @@ class S3ResponseTest {
     assertThat(isMissing).isTrue();
   }
 
-  @Test
-  void pageOfAGatewayIsNeitherAConfirmationNorAnObject() throws IOException {
-    String page = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 4\r\n\r\npage";
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ETag: \"6b36ec80-4\"\r\nContent-Type: text/html\r\n"})
+  void pageOfAGatewayIsNeitherAConfirmationNorAnObject(String headers) throws IOException {
+    String page =
+        "HTTP/1.1 200 OK\r\n" + headers + "Connection: close\r\nContent-Length: 4\r\n\r\npage";
 
     boolean isCreated =
         callStore(
@@ -112,6 +115,19 @@ class S3ResponseTest {
   void notFoundWithARequestIdNeedsNoSecondRequest() throws IOException {
     assertThat(findObject(List.of(formatError("404 No\r\nx-amz-request-id: 1", ""), HEAD, HEAD)))
         .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400 Bad, XMinioAdminBucketQuotaExceeded", "403 Forbidden, QuotaExceeded"})
+  void fullQuotaIsRetried(String status, String code) throws IOException {
+    String success = "HTTP/1.1 200 OK\r\nETag: \"v1\"\r\nContent-Length: 0\r\n\r\n";
+
+    boolean isCreated =
+        callStore(
+            List.of(formatError(status, code), success),
+            store -> store.putIfAbsent("s3://bucket/object", new byte[0]));
+
+    assertThat(isCreated).isTrue();
   }
 
   private static String formatError(String status, String code) {

@@ -159,6 +159,17 @@ public final class DirectoryCatalog implements MetadataCatalog {
         return CommitOutcome.UNDECIDED;
       }
     }
+    // A mount point can hold stray versions. The last read rules out a remount since the first.
+    if (hasKey
+        && location.startsWith(Uris.FILE_PREFIX)
+        && !(hasManifestList(proposed)
+            && Arrays.equals(store.readObject(proposal.key()), content))) {
+      // A later expiry may have deleted the manifest list.
+      if (listVersions().urisByVersion().higherKey(version) != null) {
+        return findOutcome(proposal);
+      }
+      throw CommitBlockedException.createForMissingTable(location);
+    }
     return content == null
         ? CommitOutcome.PENDING
         : hasKey ? CommitOutcome.APPLIED : CommitOutcome.IMPOSSIBLE;

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lineal.testing.process.LinealCommand;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -95,6 +98,31 @@ class LauncherTest {
         .isEqualTo(3);
     assertThat(signalStartingJvm("TERM", LAUNCHER, "--config=/dev/null", "query", "SELECT 1"))
         .isEqualTo(3);
+  }
+
+  @Test
+  void signalEndsThePrintingOfRows() throws IOException, InterruptedException {
+    Process query =
+        new ProcessBuilder(
+                LAUNCHER,
+                "query",
+                "SELECT id FROM range(500000)",
+                "--format=csv",
+                "--worker-cores=1")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try (BufferedReader rows = query.inputReader(StandardCharsets.UTF_8)) {
+      assertThat(rows.readLine()).isEqualTo("id");
+
+      LinealCommand.sendSignal("TERM", List.of(query.pid()));
+
+      // The command is blocked on its output, so this wait only lets it handle the signal.
+      var _ = query.waitFor(Duration.ofSeconds(1));
+      assertThat(rows.lines().count()).isLessThan(500_000);
+      assertThat(query.waitFor()).isEqualTo(3);
+    } finally {
+      query.destroyForcibly();
+    }
   }
 
   /** Returns the exit code of {@code env} with these arguments. */

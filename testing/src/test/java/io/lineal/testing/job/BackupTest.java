@@ -111,6 +111,21 @@ class BackupTest {
   }
 
   @Test
+  void backupHasTheResultFilesThatItsLogNames() throws IOException {
+    createVersionFile();
+    Path result =
+        Files.writeString(
+            Files.createDirectories(state.resolve("results/job")).resolve("0.parquet"), "rows");
+
+    runBackupWithFailingFind(0).getCheckedOutput();
+
+    Files.move(warehouse, directory.resolve("moved-warehouse"));
+    Files.move(state, directory.resolve("moved-state"));
+    runShell(restoreScript).getCheckedOutput();
+    assertThat(result).hasContent("rows");
+  }
+
+  @Test
   void persistentTraversalErrorFailsBackupAndRestore() throws IOException {
     createVersionFile();
 

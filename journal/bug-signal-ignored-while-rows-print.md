@@ -1,0 +1,8 @@
+# A signal did not stop the printing of rows
+
+Script `tools-3-signal-ignored-while-rows-print`, from a model that tested the operator's tools.
+
+- **Cause.** The only signal action cancelled the job, which had ended.
+- **Fix.** The printer checks for a signal, and for a closed pipe, from row 100 onward. The exit code after a signal is 3, or 4 if the job has committed.
+- **Limit.** A command whose reader has stopped reading still ends only 180 s after the signal.
+- **Test.** `LauncherTest.signalEndsThePrintingOfRows`.
