@@ -20,5 +20,10 @@ Scripts: `operator-10-small-files-fill-the-log-reserve`, `leads-4-shuffle-files-
   Not chosen: deciding from heartbeats, which count a running batch's files as foreign and can predate an outage.
 - **Third follow-up.** Both new codes are removed, because each narrowed a promise of the release. `DISK_TOO_SMALL` failed a job that a larger disk or a new worker would have resumed.
   Every failed write is again `DISK_FULL`, and free space only selects the remedy in its message.
-- **Open.** `stress-K21-full-disks-retry-until-timeout` fails again (`FailureAgreementTest.disksThatAreTooSmallFailAJobWithinAMinute`). No rule satisfies it and the promise:
-  for the first 60 s, its run equals one in which a larger worker joins at 61 s. A lower `progress.timeout_seconds` ends such a job sooner, with the full disk in the message.
+- **Fourth follow-up.** That made `stress-K21-full-disks-retry-until-timeout` fail again. A job with `checkpoint=never` now fails early only on a proof that no deletion of other files can help.
+  Heartbeats give each disk's total size, and a failed batch gives the size of its incomplete segment. The stage's inputs, its accepted output and the incomplete segments of disjoint tasks must exceed the sum of all disks,
+  after 30 s without a finished task, and no lost worker may be awaited. The code is `DISK_FULL`. The script passes in 36 s.
+  Tests in `FailureAgreementTest`: `disksThatAreTooSmallFailAJobWithinAMinute`, whose workers now report sizes, `aJobThatMayFitWaitsForSpace` and `aJobWaitsForTheDiskOfALostWorkersReplacement`.
+- **Its cost.** Such a job no longer resumes on a disk that is enlarged, or a worker that is added, after those 30 s. No rule that fails the script's job within 60 s can avoid that.
+  The bound is conservative: metadata, reserved blocks and disks that workers share count as usable, so a job that exceeds only the usable space still waits for the progress timeout.
+  Not chosen: moving segments to the store, which `checkpoint=never` forbids.

@@ -1,4 +1,4 @@
-# A short job exceeds 2.5 times after a silent loss (open)
+# A short job exceeds 2.5 times after a silent loss
 
 Known bugs K15 and K16. A model that ran stress tests saw a job of 3.3 s take 4.98 times as long. `benchmarks/worker_loss.py` measures it.
 
@@ -6,5 +6,7 @@ Known bugs K15 and K16. A model that ran stress tests saw a job of 3.3 s take 4.
   On both clusters, the first silent loss caused a rollback, and no later loss did.
 - **Cause.** A rollback waits for the lease of 10 s. `checkpoint=auto` minimizes the expected time, so it does not copy a short job's random stage until losses have raised its estimate of their rate.
   That agrees with the runs; their timelines were not kept.
-- **Not built.** A shorter lease turns pauses into rollbacks, which count toward `rollback.limit`. Always copying nondeterministic stages would replace the lease by the reaction time, at a cost to every short job.
-- **Test.** `FirstJobTest.aJobOfSecondsKeepsPromiseP5`, an expected failure.
+- **Fix.** P5 bounds every run, not the mean. On 20 or more workers, where one worker is at most 5%, a job copies its nondeterministic stages if a lease and a repetition of the job would exceed the bound.
+  In the timed model, the five runs with a loss take 0.97 to 1.32 times as long as the one without, instead of 3.6 to 3.9.
+- **Not built.** A shorter lease turns pauses into rollbacks, which count toward `rollback.limit`. Smaller clusters still copy nothing in a job of seconds, as `FirstJobTest` requires.
+- **Test.** `FirstJobTest.aJobOfSecondsKeepsPromiseP5`.

@@ -28,4 +28,15 @@ Then their worker lost power. One second later the checker applied the limit of 
 
 - **Fix.** The checker counts the wait without a running batch separately. Both limits are the documented ones, and the longer still covers the whole wait.
 - **Test.** `ScenarioTest.lossOfAnOwnerDoesNotShortenTheEarlierWaitsLimit`.
-- **Lead.** The queued task was a retry, without prefetched input, so an idle worker could have taken it at once. In a stage with owners it is treated as an owned task.
+- **Queued retries.** The queued task was a retry, without prefetched input, and was treated as owned because its stage had owners. Each execution now records whether its own tasks had an owner,
+  and an idle worker takes any other at once (`OwnershipTest.anIdleWorkerTakesAQueuedRetry`).
+
+## `NO_PROGRESS` just before a heartbeat (92081696)
+
+- **Refuted.** No queued retry waited beside an idle worker: the cluster has one slot.
+- **Cause.** The checker was wrong. The task passed its earlier position after 44 s, less than one heartbeat before the timeout. The checker forgot the outages at that moment, which the leader could not know of.
+- **Review.** A model that had not written the two changes above checked them. Counting outages agrees with the documented timeout, and the two limits of invariant 9 are the documented ones.
+  But repeated computation was never reset, so 15 s of it excused any later `NO_PROGRESS` of that job.
+- **Fix.** Both causes count from the last heartbeat with new computation that a leader received, until a leader decides to stop the job.
+- **Failed attempt.** Counting until the client hears of the end failed 3 of 100,000 schedules, whose heartbeat arrived during the log write.
+- **Test.** `ScenarioTest.progressThatArrivesAfterTheTimeoutEndsNoStall`.

@@ -17,4 +17,5 @@ Scripts: `stress-K4-unreserved-memory-kills-worker` (third case) and `stress-K5-
 - **Tests.** `HeapExhaustionTest`, `CrashIsolationTest`, `FailureAgreementTest.aJobThatKillsWorkersCostsAnotherJobNoRollback`. That test's fatal job now has a jar, as in the script.
 - **Jobs without a jar.** Giving every job's stages a trial passes `FailureAgreementTest.aJobWithoutAJarThatKillsWorkersCostsAnotherJobNoRollback`.
   Two concurrent main jobs then took 1.37, 1.04 and 1.25 times as long (three alternating runs on a machine whose load rose meanwhile; outputs not checked).
-  That change is not applied, because it has not run under the fault tests on real processes.
+  A stage's first batches take half of its time, so the applied form gives a job without a jar batches of one task during the trial.
+  A trial also leaves a worker that is suspected or has failed the task, which would otherwise cost 5 s per stage (`CrashIsolationTest.aTrialWithoutAJarHasSingleTasksAndLeavesAFaultyWorker`).

@@ -120,7 +120,7 @@ class ThousandWorkersTest {
   private static void sendHeartbeats(MessageChannel channel) {
     try {
       while (true) {
-        channel.sendMessage(new WorkerMessage.Heartbeat(0, 1L << 40, List.of()));
+        channel.sendMessage(new WorkerMessage.Heartbeat(0, 1L << 40, 0, List.of()));
         Thread.sleep(SchedulerConfig.DEFAULT.heartbeatIntervalMillis());
       }
     } catch (InterruptedException e) {

@@ -54,6 +54,25 @@ class CrashIsolationTest {
   }
 
   @Test
+  void aTrialWithoutAJarHasSingleTasksAndLeavesAFaultyWorker() {
+    ManualCluster cluster = startRandomJob();
+    cluster.completeBatches(_ -> true);
+    cluster.submitJob("other", createWrite(48));
+    cluster.advanceTime(250);
+    cluster.completeCheckpoints();
+    List<Assignment> trial = listAssignments(cluster, "other");
+    assertThat(trial).isNotEmpty().allMatch(next -> next.getBatch().tasks().getTaskCount() == 1);
+
+    trial.forEach(next -> cluster.reportFailure(next, ErrorCode.ACCESS_DENIED));
+    cluster.advanceTime(250);
+    cluster.completeCheckpoints();
+
+    assertThat(listAssignments(cluster, "other").stream().map(Assignment::workerId).distinct())
+        .hasSize(1)
+        .doesNotContain(trial.getFirst().workerId());
+  }
+
+  @Test
   void userCodeStartsAfterATimeoutIfTheCopiesStall() {
     ManualCluster cluster = startRandomJob();
     cluster.submitJob("user", createWrite(48).addJar());

@@ -26,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether a failure is attributed to the job or to a worker. */
 class FailureAgreementTest {
@@ -53,11 +52,7 @@ class FailureAgreementTest {
 
     reportFullDisks(cluster, 600);
 
-    assertThat(cluster.getStatus().state()).isEqualTo(JobState.RUNNING);
-    cluster.advanceTime(10_000);
-    cluster.completeBatches(_ -> true);
-    cluster.completeCommit();
-    assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
+    assertJobResumes(cluster);
   }
 
   @Test
@@ -74,23 +69,64 @@ class FailureAgreementTest {
     assertThat(cluster.getStatus().errorMessage()).contains("DISK_FULL");
   }
 
+  /** Each of the two tasks writes 1,000 bytes before it fails. */
+  private static ManualCluster startShuffle(
+      int workerCount, long totalDiskBytes, String checkpoint) {
+    ManualCluster cluster = new ManualCluster(workerCount);
+    cluster.setTotalDiskBytes(totalDiskBytes);
+    PlanBuilder plan = new PlanBuilder(2).setSetting("checkpoint", checkpoint);
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    return cluster;
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "The leader cannot know that no space and no worker will be added",
-      withExceptions = AssertionError.class)
   void disksThatAreTooSmallFailAJobWithinAMinute() {
-    ManualCluster cluster = new ManualCluster(2);
-    cluster.submitJob(createSingleTask().setSetting("checkpoint", "never"));
+    ManualCluster cluster = startShuffle(2, 999, "never");
 
     reportFullDisks(cluster, 60);
 
-    assertThat(cluster.getStatus().state()).isEqualTo(JobState.FAILED);
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(cluster.getStatus().errorMessage()).contains("2000 bytes", "1998 bytes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, never", "0, never", "999, auto"})
+  void aJobThatMayFitWaitsForSpace(long totalDiskBytes, String checkpoint) {
+    ManualCluster cluster = startShuffle(2, totalDiskBytes, checkpoint);
+
+    reportFullDisks(cluster, 600);
+
+    assertJobResumes(cluster);
+  }
+
+  @Test
+  void aJobWaitsForTheDiskOfALostWorkersReplacement() {
+    ManualCluster cluster = startShuffle(3, 999, "never");
+    cluster.killWorker(3);
+
+    reportFullDisks(cluster, 240);
+    cluster.addWorker();
+
+    assertJobResumes(cluster);
+  }
+
+  private static void assertJobResumes(ManualCluster cluster) {
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.RUNNING);
+    cluster.advanceTime(10_000);
+    cluster.completeBatches(_ -> true);
+    cluster.completeCommit();
+    assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   private static void reportFullDisks(ManualCluster cluster, int durationSeconds) {
     for (int second = 0; second < durationSeconds; second++) {
       List.copyOf(cluster.assignments)
-          .forEach(batch -> cluster.reportFailure(batch, ErrorCode.DISK_FULL));
+          .forEach(
+              batch ->
+                  cluster.reportFailure(
+                      batch, ErrorCode.DISK_FULL, 1000L * batch.getBatch().tasks().getTaskCount()));
       cluster.advanceTime(1000);
     }
   }
@@ -101,9 +137,6 @@ class FailureAgreementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A job without a jar is isolated only after its first batches have killed workers",
-      withExceptions = AssertionError.class)
   void aJobWithoutAJarThatKillsWorkersCostsAnotherJobNoRollback() {
     assertNoRollbackBesideFatalJob(false);
   }

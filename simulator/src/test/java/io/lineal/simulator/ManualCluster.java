@@ -66,6 +66,7 @@ final class ManualCluster {
   private Function<Command.FindCommit, Event> commitSearch =
       find -> new Event.CommitSearchFinished(find.job().jobId(), find.requestId(), null);
   private long durableRecordCount;
+  private long totalDiskBytes = 1L << 40;
   private long batchNanos = 1_000_000;
 
   ManualCluster(int workerCount, Protection... disabledProtections) {
@@ -169,7 +170,9 @@ final class ManualCluster {
       nowMillis += 250;
       responsiveWorkerIds.forEach(
           workerId ->
-              sendMessage(workerId, new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, List.of())));
+              sendMessage(
+                  workerId,
+                  new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, totalDiskBytes, List.of())));
       handleEvent(new Event.Tick());
     }
   }
@@ -197,6 +200,11 @@ final class ManualCluster {
   void killWorker(long workerId) {
     disconnectWorker(workerId);
     advanceTime(config.reconnectTimeoutMillis());
+  }
+
+  /** Sets the disk size that later heartbeats report. */
+  void setTotalDiskBytes(long byteCount) {
+    totalDiskBytes = byteCount;
   }
 
   /** Sets the duration that later successes report. */
@@ -234,15 +242,23 @@ final class ManualCluster {
     BatchProgress progress =
         new BatchProgress(assignment.getBatch().executionId(), cpuNanos, stepCount, List.of(waits));
     sendMessage(
-        assignment.workerId(), new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, List.of(progress)));
+        assignment.workerId(),
+        new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, totalDiskBytes, List.of(progress)));
   }
 
   void reportFailure(Assignment assignment, ErrorCode code) {
+    reportFailure(assignment, code, 0);
+  }
+
+  void reportFailure(Assignment assignment, ErrorCode code, long outputBytes) {
     assignments.remove(assignment);
     sendMessage(
         assignment.workerId(),
         new WorkerMessage.BatchFailed(
-            assignment.getBatch(), code, "test cause", BatchMetrics.ZERO));
+            assignment.getBatch(),
+            code,
+            "test cause",
+            new BatchMetrics(0, 0, 0, 0, 0, 0, outputBytes, 0, 0)));
   }
 
   void reportUnreachableSource(Assignment reader, long sourceId) {

@@ -4,6 +4,7 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.StageAttempt;
@@ -92,6 +93,31 @@ class OwnershipTest {
                 getPrefetchedRanges(1).values().stream()
                     .anyMatch(
                         range -> new TaskRange(range.end() - 80, range.end()).contains(tasks)));
+  }
+
+  @Test
+  void anIdleWorkerTakesAQueuedRetry() {
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    List<Assignment> running =
+        cluster.assignments.stream().filter(next -> next.workerId() == 1).limit(2).toList();
+    Assignment queued =
+        cluster
+            .findAssignment(next -> next.workerId() == 1 && !running.contains(next))
+            .orElseThrow();
+    cluster.reportFailure(queued, ErrorCode.CANCELLED);
+    Assignment retry = cluster.assignments.getLast();
+    assertThat(retry.workerId()).isEqualTo(1);
+
+    List<Long> newIds = List.of(cluster.addWorker(), cluster.addWorker(), cluster.addWorker());
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CancelBatch.class))
+        .contains(new CoordinatorMessage.CancelBatch(retry.getBatch()));
+    assertThat(cluster.assignments)
+        .anyMatch(
+            next ->
+                newIds.contains(next.workerId())
+                    && next.getBatch().tasks().overlaps(retry.getBatch().tasks()));
   }
 
   @Test

@@ -441,7 +441,7 @@ class RecoveryTest {
     cluster.submitJob(PlanBuilder.createAttributionJob(32).setSetting("checkpoint", "never"));
     cluster.completeStagesBelow(5);
 
-    cluster.sendMessage(1, new WorkerMessage.Heartbeat(1 << 30, 0, List.of()));
+    cluster.sendMessage(1, new WorkerMessage.Heartbeat(1 << 30, 0, 0, List.of()));
 
     assertThat(
             cluster.getMessages(CoordinatorMessage.FreeSegments.class).stream()

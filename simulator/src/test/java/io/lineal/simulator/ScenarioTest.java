@@ -40,6 +40,21 @@ class ScenarioTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {92_081_696, 100_119_521, 100_164_308})
+  void progressThatArrivesAfterTheTimeoutEndsNoStall(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
+  @Test
+  void aQueuedReaderDoesNotStarveTheRepairOfItsInput() {
+    assertThat(
+            ScheduleSummary.runSchedules(100_027_619, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
   @Test
   void lossOfAnOwnerDoesNotShortenTheEarlierWaitsLimit() {
     assertThat(

@@ -67,6 +67,7 @@ final class BatchExecution {
   private volatile @Nullable Thread thread;
   private volatile boolean cancelled;
   private @Nullable Context context;
+  private @Nullable ExchangeSink segmentSink;
   private @Nullable Path spillDirectory;
   private long spilledBytes;
   private long startNanos;
@@ -234,6 +235,7 @@ final class BatchExecution {
   private BatchOutcome writeSegment(Partitioning partitioning, long memoryBytes) {
     try (ExchangeSink sink =
         exchange.openSink(getId(), stage.getPlan(), partitioning.partitionCount(), memoryBytes)) {
+      segmentSink = sink;
       TaskResults results = executeTasks(sink);
       ExchangeSink.FinishedSegment output = sink.finishSegment();
       BatchMetrics metrics = collectMetrics(output.byteCount());
@@ -310,7 +312,8 @@ final class BatchExecution {
         failure instanceof LinealException
             ? String.valueOf(failure.getMessage())
             : failure.toString();
-    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(0));
+    long outputBytes = segmentSink == null ? 0 : segmentSink.getByteCount();
+    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(outputBytes));
   }
 
   private BatchMetrics collectMetrics(long outputBytes) {

@@ -8,6 +8,7 @@ import io.lineal.protocol.LeaderLink;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.Uris;
+import java.io.File;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -107,11 +108,13 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
 
   private void sendHeartbeat(Duration interval) {
     try {
-      long freeDiskBytes =
-          Objects.requireNonNull(exchange.getDirectory().getParent()).toFile().getUsableSpace();
+      File disk = Objects.requireNonNull(exchange.getDirectory().getParent()).toFile();
       state.sendMessage(
           new WorkerMessage.Heartbeat(
-              exchange.sumSegmentBytes(), freeDiskBytes, state.listProgress(interval)));
+              exchange.sumSegmentBytes(),
+              disk.getUsableSpace(),
+              disk.getTotalSpace(),
+              state.listProgress(interval)));
     } catch (OutOfMemoryError e) {
       // An exception would end the schedule, although the batch that exhausted the heap soon
       // releases it.

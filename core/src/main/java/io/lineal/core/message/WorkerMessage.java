@@ -42,8 +42,10 @@ public sealed interface WorkerMessage {
    *
    * @param segmentBytes the size of all segments on the worker
    * @param freeDiskBytes the space that is left for segments and spill files
+   * @param totalDiskBytes the size of their file system, or 0 if it reports none
    */
-  record Heartbeat(long segmentBytes, long freeDiskBytes, List<BatchProgress> batches)
+  record Heartbeat(
+      long segmentBytes, long freeDiskBytes, long totalDiskBytes, List<BatchProgress> batches)
       implements WorkerMessage {}
 
   /**
@@ -64,7 +66,7 @@ public sealed interface WorkerMessage {
    * The batch has stopped and its local files are deleted. {@code code} is CANCELLED for a
    * cancelled batch, and SEGMENT_UNAVAILABLE if an input segment is listed as lost, or all its
    * copies seem damaged. The leader retries the latter once the input is repaired, so a reader does
-   * not wait for that.
+   * not wait for that. The output bytes of {@code metrics} are those of its incomplete segment.
    */
   record BatchFailed(BatchId batch, ErrorCode code, String message, BatchMetrics metrics)
       implements WorkerMessage {}

@@ -45,6 +45,7 @@ public final class Dispatcher {
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final CrashIsolation isolation;
+  private final UserCodeTrials trials;
   private final BatchSelector selector;
   private final WorkStealer stealer;
   private final Map<JobRun, Ownership> ownerships = new LinkedHashMap<>();
@@ -61,7 +62,8 @@ public final class Dispatcher {
       FailureDetector detector,
       RunningJobs jobs,
       ReplicaMap replicas,
-      CrashIsolation isolation) {
+      CrashIsolation isolation,
+      UserCodeTrials trials) {
     this.ids = ids;
     this.timers = timers;
     this.workers = workers;
@@ -69,6 +71,7 @@ public final class Dispatcher {
     this.jobs = jobs;
     this.replicas = replicas;
     this.isolation = isolation;
+    this.trials = trials;
     selector = new BatchSelector(workers);
     stealer = new WorkStealer(timers, workers, jobs, selector);
   }
@@ -107,14 +110,14 @@ public final class Dispatcher {
     return new Ownership(workers, replicas, job);
   }
 
-  /** Makes the tasks of a batch that waits behind a slow one pending again, for the idle slots. */
+  /**
+   * Makes the tasks of a batch that waits behind a slow one pending again, for the idle slots.
+   * {@link WorkStealer} decides about owned tasks.
+   */
   private boolean tryRevokeQueuedBatch() {
     Execution queued = workers.findQueuedExecution();
     StageRun run = queued == null ? null : jobs.findCurrentRun(queued.getBatch().stage());
-    if (queued == null
-        || run == null
-        || !run.job.runnableStages.contains(run)
-        || run.claims.pending.owners.wereAssigned()) {
+    if (queued == null || run == null || !run.job.runnableStages.contains(run)) {
       return false;
     }
     List<Execution> executions = run.claims.getExecutions(queued.getBatch().tasks());
@@ -330,10 +333,15 @@ public final class Dispatcher {
   }
 
   /** Assigns pending tasks, or a duplicate of a claim. */
-  void assignBatch(StageRun run, TaskRange tasks, Worker worker, boolean immediate) {
+  void assignBatch(StageRun run, TaskRange selected, Worker worker, boolean immediate) {
+    TaskRange tasks =
+        run.claims.getExecutions(selected).isEmpty() ? trials.limitBatch(run, selected) : selected;
     run.announceRepair(tasks);
     BatchId batch = new BatchId(run.getId(), ids.allocateExecutionId(timers.getNowMillis()), tasks);
     Execution execution = new Execution(batch, worker, immediate);
+    if (run.claims.pending.owners.findRange(tasks.start()) != null) {
+      execution.markOwned();
+    }
     if (!run.claims.tryClaim(execution)) {
       throw new IllegalStateException(
           "The tasks of " + batch + " are neither pending nor one claim");

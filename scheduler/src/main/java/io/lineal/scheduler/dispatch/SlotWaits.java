@@ -41,6 +41,8 @@ public final class SlotWaits {
     for (JobRun job : jobs.getJobs()) {
       if (activeJobs.size() > (activeJobs.contains(job) ? 1 : 0)) {
         job.runnableStages.forEach(this::revokeDelayedBatches);
+        // A queued reader counts toward the job's share, which the repair of its input needs.
+        job.blockedStages.forEach(this::revokeDelayedBatches);
       }
       if (activeJobs.contains(job)) {
         job.endSlotWait();

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.dispatch;
 
+import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the first batches of a stage that may call user functions on one worker, whose crash would
+ * Runs the first batches of each stage, since any may crash a JVM, on one worker, whose crash would
  * roll back no other job. A stage is suspected only after a crash, and by then its first wave could
  * have killed every worker. Other jobs keep using that worker, so a trial waits for no long batch.
  */
@@ -47,9 +48,7 @@ public final class UserCodeTrials {
         .keySet()
         .removeIf(run -> !run.equals(jobs.findCurrentRun(run.getId())) || !needsTrial(run));
     for (JobRun job : jobs.getJobs()) {
-      if (!job.state.getSubmission().plan().jarUris().isEmpty()) {
-        job.runnableStages.forEach(this::startTrialIfNeeded);
-      }
+      job.runnableStages.forEach(this::updateTrial);
     }
     for (StageRun run : trials.keySet()) {
       Worker worker = findTrialWorker(run);
@@ -67,20 +66,39 @@ public final class UserCodeTrials {
             .anyMatch(ExposedSegments::needsCopies);
   }
 
-  private void startTrialIfNeeded(StageRun run) {
-    if (trials.containsKey(run)
-        || run.claims.pending.getCount() == 0
-        || !run.claims.getClaims().isEmpty()
-        || !needsTrial(run)) {
+  /** Starts a trial, or moves it from a worker that is suspected or has failed the next task. */
+  private void updateTrial(StageRun run) {
+    Trial trial = trials.get(run);
+    if (run.claims.pending.getCount() == 0
+        || (trial == null
+            ? !run.claims.getClaims().isEmpty() || !needsTrial(run)
+            : findTrialWorker(run) == null)) {
       return;
     }
+    Predicate<Worker> isUsable =
+        run.createWorkerFilter(run.getNextTaskIndex()).and(Worker::isEligible);
+    if (trial != null && isUsable.test(trial.worker())) {
+      return;
+    }
+    long endTimeMillis =
+        trial == null ? timers.getNowMillis() + TIMEOUT_MILLIS : trial.endTimeMillis();
     workers.getWorkers().stream()
-        .filter(run.createWorkerFilter(run.getNextTaskIndex()).and(Worker::isEligible))
+        .filter(isUsable)
         .min(
             Comparator.<Worker, Boolean>comparing(worker -> !worker.hasFreeSlot())
+                .thenComparing(workers::isSlow)
                 .thenComparingLong(worker -> exposed.countSegments(worker, run.job)))
-        .ifPresent(
-            worker -> trials.put(run, new Trial(worker, timers.getNowMillis() + TIMEOUT_MILLIS)));
+        .ifPresent(worker -> trials.put(run, new Trial(worker, endTimeMillis)));
+  }
+
+  /**
+   * Returns the part of the pending {@code tasks} that one batch may have. A stage's first batches
+   * take half of its time, so only user code is tried on that many tasks.
+   */
+  TaskRange limitBatch(StageRun run, TaskRange tasks) {
+    return findTrialWorker(run) != null && run.job.state.getSubmission().plan().jarUris().isEmpty()
+        ? new TaskRange(tasks.start(), tasks.start() + 1)
+        : tasks;
   }
 
   private @Nullable Worker findTrialWorker(StageRun run) {

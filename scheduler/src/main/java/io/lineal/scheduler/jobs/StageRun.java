@@ -44,6 +44,7 @@ public final class StageRun {
   public final RetryCounts failureCounts;
   public final RetryCounts crashCounts;
   public final TaskFailures failures;
+  public final IncompleteSegments incompleteSegments = new IncompleteSegments();
   public final StageReplication replication = new StageReplication();
 
   /** The workers that may cache the attempt's operators. */
@@ -160,6 +161,7 @@ public final class StageRun {
   public void resetRetryCounts(TaskRange acceptedTasks) {
     failureCounts.resetCounts(acceptedTasks);
     firstFailureMillis.clear();
+    incompleteSegments.removeSegments(acceptedTasks);
     crashCounts.resetCounts(acceptedTasks);
     interruptionCounts.resetCounts(acceptedTasks);
     interruptedSinceSuccess = false;

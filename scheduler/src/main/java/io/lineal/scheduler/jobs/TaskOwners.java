@@ -105,11 +105,6 @@ public final class TaskOwners {
     return share == null ? 0 : share.weight;
   }
 
-  /** Returns whether any task of the attempt has had an owner. */
-  public boolean wereAssigned() {
-    return assigned;
-  }
-
   public void addCandidate(Worker worker) {
     if (isOwner(worker)) {
       candidates.add(worker);

@@ -93,8 +93,13 @@ public final class WorkerExclusions {
   /** One worker decides only in a cluster of one, not while the others are absent or excluded. */
   boolean needsSecondWorker(Set<String> workerIds) {
     return workerIds.size() < 2
-        && (workers.expectsSeveralWorkers() || timers.getNowMillis() < returnDeadlineMillis)
+        && (workers.getConnectedWorkerCount() > 1 || expectsMoreWorkers())
         && !fitsOnlyOneOfSeveralWorkers();
+  }
+
+  /** Returns whether workers may still return after their loss or after a failover. */
+  public boolean expectsMoreWorkers() {
+    return workers.expectsReplacement() || timers.getNowMillis() < returnDeadlineMillis;
   }
 
   private boolean fitsOnlyOneOfSeveralWorkers() {

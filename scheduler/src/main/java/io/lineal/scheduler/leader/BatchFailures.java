@@ -5,6 +5,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -117,13 +118,47 @@ final class BatchFailures {
     }
     run.recordFailureTime(code, timers.getNowMillis());
     switch (code) {
-      case DISK_FULL -> replicas.markDiskFull(worker);
+      case DISK_FULL -> {
+        replicas.markDiskFull(worker);
+        run.incompleteSegments.addSegment(batch.tasks(), metrics.outputBytes());
+        failIfOutputExceedsDisks(run, description);
+      }
       case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE -> {}
       default -> {
         if (transientFailure) {
           countFailure(run, batch.tasks(), code, description);
         }
       }
+    }
+  }
+
+  /**
+   * Without checkpoints, a stage's output and its inputs must be on the workers' disks at once. If
+   * they exceed the disks' total size, no deletion of other files can resume the job.
+   */
+  private void failIfOutputExceedsDisks(StageRun run, String description) {
+    if (run.job.checkpointMode != Settings.CheckpointMode.NEVER
+        || !run.stage.isShuffle()
+        || !hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL)
+        || run.job.exclusions.expectsMoreWorkers()) {
+      return;
+    }
+    // The failed batches of a repair repeat accepted segments.
+    long requiredBytes =
+        run.attempt.getMetrics().outputBytes()
+            + (run.getMissingTaskCount() == 0 ? run.incompleteSegments.sumBytes() : 0)
+            + run.attempt.getInputs().stream()
+                .map(input -> run.job.state.getStage(input.stageId()).getAttempt())
+                .mapToLong(input -> input.getMetrics().outputBytes())
+                .sum();
+    double totalBytes = workers.getWorkers().stream().mapToDouble(Worker::getMaxDiskBytes).sum();
+    if ((double) requiredBytes > totalBytes) {
+      lifecycle.stopJob(
+          run.job,
+          ErrorCode.DISK_FULL,
+          ("Stage %d needs at least %d bytes of shuffle files, and the workers' disks have a total size of %d bytes."
+                  + " Use larger disks or more workers, or do not set checkpoint=never. The last time, %s")
+              .formatted(run.stage.getId(), requiredBytes, (long) totalBytes, description));
     }
   }
 

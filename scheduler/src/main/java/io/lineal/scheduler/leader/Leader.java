@@ -117,7 +117,7 @@ public final class Leader {
     trials = new UserCodeTrials(timers, workers, jobs, replicas);
     isolation = new CrashIsolation(timers, workers, jobs, replicas, trials);
     slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
-    dispatcher = new Dispatcher(ids, timers, workers, detector, jobs, replicas, isolation);
+    dispatcher = new Dispatcher(ids, timers, workers, detector, jobs, replicas, isolation, trials);
     speculator = new Speculator(timers, workers, detector, replicas, copySpeeds, dispatcher);
     membership =
         new Membership(
@@ -263,6 +263,7 @@ public final class Leader {
       case WorkerMessage.Heartbeat heartbeat -> {
         workers.correctQueue(worker, heartbeat.batches(), detector.getRule().reactionMillis());
         heartbeat.batches().forEach(progress -> handleProgress(worker, progress));
+        worker.setTotalDiskBytes(heartbeat.totalDiskBytes());
         if (heartbeat.freeDiskBytes() < heartbeat.segmentBytes() / DISK_RESERVE_DIVISOR) {
           replicas.markDiskFull(worker);
         }

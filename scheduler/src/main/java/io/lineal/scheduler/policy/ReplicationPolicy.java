@@ -27,6 +27,9 @@ public record ReplicationPolicy(
   /** The time of a copy of any size, which keeps short jobs on a quiet cluster free of copies. */
   private static final double COPY_LATENCY_SECONDS = 0.1;
 
+  /** The factor that promise P5 names. */
+  private static final double MAX_SLOWDOWN = 2.5;
+
   /** The two sides of the rule, in seconds of the job's time. */
   public record Comparison(double outageCount, double redoSeconds, double copySeconds) {
     public boolean isCopyCheaper() {
@@ -85,7 +88,7 @@ public record ReplicationPolicy(
     }
     // Repairs prolong the consumers, which then meet more outages, without end if they overlap.
     // The rate is that of the whole job, because one recent outage inflates a short forecast.
-    double jobSeconds = estimates.stream().mapToDouble(StageEstimate::seconds).sum();
+    double jobSeconds = getJobSeconds();
     double repairShare =
         forecasts.apply(jobSeconds).outageCount()
             / jobSeconds
@@ -102,6 +105,19 @@ public record ReplicationPolicy(
             ? Double.POSITIVE_INFINITY
             : protectedShare * forecast.outageCount() / (1 - repairShare);
     return new Comparison(outageCount, redoSeconds, copySeconds);
+  }
+
+  /**
+   * Returns whether one silent loss at the job's end would break P5, however unlikely it is: a
+   * rollback waits for the lease, and may repeat the whole job.
+   */
+  public boolean mayExceedSlowdownBound() {
+    double jobSeconds = getJobSeconds();
+    return 2 * jobSeconds + leaseSeconds > MAX_SLOWDOWN * jobSeconds;
+  }
+
+  private double getJobSeconds() {
+    return estimates.stream().mapToDouble(StageEstimate::seconds).sum();
   }
 
   /**

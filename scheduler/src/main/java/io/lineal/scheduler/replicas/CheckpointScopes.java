@@ -30,6 +30,9 @@ import java.util.Locale;
  * that it ends whatever the estimates say.
  */
 public final class CheckpointScopes {
+  /** The smallest cluster in which one worker is at most the 5% that promise P5 names. */
+  private static final int MIN_BOUNDED_WORKER_COUNT = 20;
+
   private final SchedulerConfig config;
   private final Timers timers;
   private final WorkerPool workers;
@@ -217,7 +220,10 @@ public final class CheckpointScopes {
             copySpeeds.estimateUploadMillis(run.getId(), bytesPerSlot).stream()
                 .map(millis -> millis / 1000)
                 .findFirst());
-    if (comparison.isCopyCheaper()) {
+    if (comparison.isCopyCheaper()
+        || (!run.stage.isDeterministic()
+            && workers.getConnectedWorkerCount() >= MIN_BOUNDED_WORKER_COUNT
+            && policy.mayExceedSlowdownBound())) {
       run.replication.copied = true;
       run.job.addTimelineEvent(TimelineKind.CHECKPOINT, stageId, describeDecision(comparison));
       markSegmentsChanged(run);
@@ -250,9 +256,10 @@ public final class CheckpointScopes {
                 comparison.redoSeconds());
     return String.format(
         Locale.ROOT,
-        "Copying the stage, which takes about %.1f s, because %s.",
+        "Copying the stage, which takes about %.1f s, because %s%s.",
         comparison.copySeconds(),
-        reason);
+        reason,
+        comparison.isCopyCheaper() ? "" : ", which is too long for a job this short");
   }
 
   /** Makes {@code checkpoint=auto} copy all of the job's existing and future segments. */

@@ -16,6 +16,7 @@ public final class Execution {
   private long assignmentTimeMillis;
   private long startTimeMillis = Long.MAX_VALUE;
   private boolean cancelled;
+  private boolean owned;
   private WorkerMessage.@Nullable BatchSucceeded report;
   private long reportTimeMillis;
   private long cpuNanos;
@@ -61,6 +62,17 @@ public final class Execution {
 
   public void markCancelled() {
     cancelled = true;
+  }
+
+  /**
+   * Returns whether its tasks had an owner when it was assigned, which those of a retry have not.
+   */
+  public boolean isOwned() {
+    return owned;
+  }
+
+  public void markOwned() {
+    owned = true;
   }
 
   /** Returns the success that waits for its checkpoint, or null while the batch is running. */

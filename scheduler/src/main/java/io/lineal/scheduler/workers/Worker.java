@@ -46,6 +46,7 @@ public final class Worker {
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
   private long planBytes;
+  private long totalDiskBytes;
   final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
 
   /** The executions that wait for a slot, judging by the order of assignments and reports. */
@@ -142,6 +143,15 @@ public final class Worker {
   /** Records that some job excludes it. */
   public void markExcludedUntil(long timeMillis) {
     excludedUntilMillis = Math.max(excludedUntilMillis, timeMillis);
+  }
+
+  public void setTotalDiskBytes(long byteCount) {
+    totalDiskBytes = byteCount;
+  }
+
+  /** Returns the size of its disk, which is infinite unless it has reported one. */
+  public double getMaxDiskBytes() {
+    return totalDiskBytes > 0 ? (double) totalDiskBytes : Double.POSITIVE_INFINITY;
   }
 
   public void addPlanBytes(long byteCount) {

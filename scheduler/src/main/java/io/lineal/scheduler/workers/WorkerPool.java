@@ -209,14 +209,14 @@ public final class WorkerPool {
     return null;
   }
 
-  /** Returns an execution that waits for a slot on one of the most loaded workers, or null. */
+  /** Returns a queued execution of unowned tasks on one of the most loaded workers, or null. */
   public @Nullable Execution findQueuedExecution() {
     for (Worker worker : eligibleWorkers.descendingMap().values()) {
       if (worker.getLoad() <= worker.getSlotCount()) {
         break;
       }
       for (Execution queued : worker.queue.reversed()) {
-        if (!queued.isCancelled()) {
+        if (!queued.isCancelled() && !queued.isOwned()) {
           return queued;
         }
       }
@@ -252,9 +252,9 @@ public final class WorkerPool {
     return workersByConnection.size();
   }
 
-  /** Returns whether it has several workers, or had them so recently that some may return. */
-  public boolean expectsSeveralWorkers() {
-    return getConnectedWorkerCount() > 1 || clock.getAsLong() < replacementDeadlineMillis;
+  /** Returns whether one of several workers has left so recently that it may be replaced. */
+  public boolean expectsReplacement() {
+    return clock.getAsLong() < replacementDeadlineMillis;
   }
 
   /** Returns the slots of all connected workers. */

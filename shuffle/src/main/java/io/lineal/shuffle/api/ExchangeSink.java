@@ -43,6 +43,11 @@ public final class ExchangeSink implements PageSink, AutoCloseable {
     writer.addPage(page, partitions);
   }
 
+  /** Returns the size that the segment has reached. */
+  public long getByteCount() {
+    return writer.getByteCount();
+  }
+
   public FinishedSegment finishSegment() {
     SegmentWriter.Result result = writer.finishSegment();
     LocalSegment segment = new LocalSegment(id, result.file(), result.byteCount(), result.index());

@@ -3,10 +3,12 @@ package io.lineal.simulator.model;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchProgress;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.simulator.check.BatchOutput;
@@ -46,10 +48,14 @@ public final class SimulatedClient {
   private @Nullable JobStatus statusAtBackup;
   private long undecidedSnapshotId;
   private long taskMillis;
-  private long repeatedMillis;
 
-  /** The time without any usable worker since the job last computed something new. */
-  private long outageMillis;
+  /** The time of repeated computation or without a usable worker, since a leader saw progress. */
+  private long stallMillis;
+
+  private long stallMillisAtStop;
+
+  /** By execution, the step count of its first new computation that no leader has seen. */
+  private final Map<ExecutionId, Long> unreportedStepCounts = new HashMap<>();
 
   private long startedBatchCount;
   private boolean cancelRequested;
@@ -285,16 +291,30 @@ public final class SimulatedClient {
     long computedMillis = (batchMillis - 1) % taskMillis + 1;
     List<Integer> task = List.of(batch.stage().stageId(), taskIndex);
     if (computedMillis <= maxComputedMillisByTask.getOrDefault(task, 0L)) {
-      repeatedMillis += stepMillis;
+      stallMillis += stepMillis;
     } else {
       maxComputedMillisByTask.put(task, computedMillis);
-      outageMillis = 0;
+      unreportedStepCounts.putIfAbsent(batch.executionId(), batchMillis);
     }
+  }
+
+  /** A stall ends for the leader only when a heartbeat with the new computation arrives. */
+  void recordReportedProgress(BatchProgress progress) {
+    Long newStepCount = unreportedStepCounts.get(progress.executionId());
+    if (newStepCount != null && progress.stepCount() >= newStepCount) {
+      unreportedStepCounts.remove(progress.executionId());
+      stallMillis = 0;
+    }
+  }
+
+  /** Progress that arrives after the leader's decision does not remove its cause. */
+  void recordStopDecision() {
+    stallMillisAtStop = Math.max(stallMillisAtStop, stallMillis);
   }
 
   /** Records time in which every worker was dead, paused or draining. */
   void recordOutage(long millis) {
-    outageMillis += millis;
+    stallMillis += millis;
   }
 
   /**
@@ -302,8 +322,7 @@ public final class SimulatedClient {
    * half the timeout.
    */
   private boolean hasCauseOfTimeout() {
-    return repeatedMillis + outageMillis
-        >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
+    return stallMillisAtStop >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
   }
 
   /** Returns the number of the job's batches that have started since the last call. */

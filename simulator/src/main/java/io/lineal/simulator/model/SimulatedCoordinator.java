@@ -192,12 +192,20 @@ public final class SimulatedCoordinator {
   private void handleEvent(Event event) {
     world.countEvent(Counter.EVENT);
     world.observer.accept(event);
+    if (event instanceof Event.MessageReceived(_, WorkerMessage.Heartbeat heartbeat)) {
+      for (SimulatedClient client : world.clientsByJobId.values()) {
+        heartbeat.batches().forEach(client::recordReportedProgress);
+      }
+    }
     scheduler.handleEvent(event, getClockMillis());
     applyEffects();
   }
 
   private void applyEffects() {
     for (LogRecord record : scheduler.takeLogRecords()) {
+      if (record instanceof LogRecord.StopRequested || record instanceof LogRecord.JobEnded) {
+        world.getClient(record.jobId()).recordStopDecision();
+      }
       world.observer.accept(record);
       RecordCounters.countRecord(world, record, epoch);
       if (world.checkInvariants) {

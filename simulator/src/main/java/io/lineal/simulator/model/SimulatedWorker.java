@@ -68,6 +68,7 @@ public final class SimulatedWorker {
         new WorkerMessage.Heartbeat(
             1000L * segments.size(),
             isDiskFull() ? 0 : Long.MAX_VALUE,
+            0,
             batches.values().stream()
                 .filter(SimulatedBatch::isStarted)
                 .map(SimulatedBatch::getProgress)

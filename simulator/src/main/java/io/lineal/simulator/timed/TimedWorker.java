@@ -70,7 +70,7 @@ final class TimedWorker {
     prefetches.values().forEach(TimedPrefetch::updateSources);
     List.copyOf(runningBatches.keySet()).forEach(this::updateSources);
     runningBatches.values().forEach(batch -> progress.add(batch.getProgress(intervalMillis)));
-    sendMessage(new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, progress));
+    sendMessage(new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0, progress));
   }
 
   private void sendMessage(WorkerMessage message) {

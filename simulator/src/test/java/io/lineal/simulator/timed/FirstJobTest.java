@@ -67,9 +67,6 @@ class FirstJobTest {
 
   /** With these seeds, the first of P5's bursts falls within the job's four seconds. */
   @Test
-  @ExpectedToFail(
-      value = "A rollback waits for the loss timeout, which outlasts the job",
-      withExceptions = AssertionError.class)
   void aJobOfSecondsKeepsPromiseP5() {
     double baseSeconds = runJobOfSeconds(KillPattern.NONE, 0);
 

@@ -79,6 +79,11 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     }
   }
 
+  /** Returns the size that the file has reached. */
+  public long getByteCount() {
+    return output.getOffset();
+  }
+
   public Result finishSegment() {
     flushRun();
     SegmentIndex index = new SegmentIndex(shuffle.getColumnCount(), List.copyOf(runs));
