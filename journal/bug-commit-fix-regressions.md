@@ -13,15 +13,22 @@ Found by a model that rechecked the fixes for [record copies](bug-sent-commit-le
 
 **Cost.** A leader that resolves an earlier leader's lost REST creation reads the metadata files at its location. `expire` makes one more request per external copy.
 
+**Fixed later.**
+
+- Unused files stayed if no metadata file listed an expired snapshot of the earlier table. Cleanup now reads the manifests of that table's last versions, and keeps everything only if they reach a file of the job or are missing
+  (`RestCommitTest.cleanupDeletesFailedAttemptsBesideADroppedTableWithoutItsHistory`, `cleanupKeepsARenamedTableWhoseCreationHasExpiredUnlisted`).
+  Skipping the check for a job that has succeeded was rejected: a restored job of an earlier release can succeed after its first table was renamed.
+- `recheck-90-failover-after-expiry-gives-unknown-outcome-without-a-commit`: a takeover looks like a restored log, whose commit may have expired without a trace. Each snapshot's summary now lists the sequence numbers
+  and job hashes of Lineal's previous 16 commits, in about 250 bytes (`RestoredStateContract.resumedJobCommitsAfterTheUntracedOverwritesOfOthers`).
+  Committing anyway was rejected: it would repeat that commit (`resumedJobDoesNotRepeatACommitThatHasLeftNoTrace`). So was a file that marks a job as unsent, which a restore or a delayed PUT could bring back.
+
 **Open.**
 
-- Unused files stay if no metadata file lists an expired snapshot of the earlier table (`RestCommitTest.cleanupDeletesFailedAttemptsBesideADroppedTableWithoutItsHistory`).
-  Skipping the check for a job that has succeeded was rejected: a restored job of an earlier release can succeed after its first table was renamed.
+- The list cannot identify another engine's commit (`DirectoryCommitTest.resumedJobCommitsAfterTheUntracedCommitOfAnotherEngine`). An unlisted number may also be a commit of Lineal that had expired before the next one.
 - `recheck-88-upgrade-fails-pending-first-table-with-data-directory`: a pending job of an earlier release has no metadata probe, and the empty parent of its new table looks like a mount point
-  (`DirectoryCommitTest.jobOfAnEarlierReleaseCreatesAFirstTableWithADataDirectory`). Writing the probe after a takeover was rejected: a standby without the mount would publish on its own disk.
-  A fix needs a mark in the plan, since that of a declared new table does not show its release.
-- `recheck-90-failover-after-expiry-gives-unknown-outcome-without-a-commit`: a takeover looks like a restored log, whose commit may have expired without a trace.
-  Committing anyway was rejected: it would repeat that commit (`resumedJobDoesNotRepeatACommitThatHasLeftNoTrace`).
+  (`DirectoryCommitTest.jobOfAnEarlierReleaseCreatesAFirstTableWithADataDirectory`). That release left nothing on the table's file system and nothing about its mounts in the log, so the two states are identical.
+  Writing the probe after a takeover, or exempting the plans of earlier releases, was rejected: a leader without the mount would publish on its own disk and report success.
+  The upgrade steps say to create the table's directory (`jobOfAnEarlierReleaseCreatesAFirstTableInItsEmptyDirectory`).
 
 **By design.** The lost creation still ends with `OUTCOME_UNKNOWN` if the winner has another location, or if the catalog has kept a metadata file of the rejected request. A renamed table looks the same.
 

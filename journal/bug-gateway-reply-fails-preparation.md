@@ -9,3 +9,5 @@ Script: `record-8-one-gateway-reply-fails-finished-job`, found by a model that c
 **Fix.** Any failed read of the table or namespace blocks the preparation, so a lasting error is reported 20 s later.
 
 **Test.** `RestCommitTest.replyOfAGatewayOnlyBlocksAPreparation`.
+
+A model that tested the core found that the check of a new table's name was left out (`core-5-gateway-reply-fails-table-creation`). Its requests now block the preparation too.

@@ -29,3 +29,6 @@ Tests: `StandaloneTest.appendThatIsMissingAfterACrashAtAnyWriteStaysMissing`, an
 `table history` of an existing table exited with 0 although a run that it could not resolve had a commit in flight. It now reads the logs of the runs that are left, waits 5 s for their open
 intents on that table, and otherwise exits with 4 after it has printed the history (`StandaloneRunTest.historyOfAnExistingTableIsNotFinalWhileACommitIsOpen`).
 Refusing for any run that is left was rejected, since live runs are normal.
+
+A model found by reading that the intents were matched by the name in the script, so `table history` exited with 0 under a `--table` alias or as `NAMESPACE.TABLE`. The same test reproduces it.
+They are now matched by the table's UUID, or by name or address where the table or the UUID is missing.

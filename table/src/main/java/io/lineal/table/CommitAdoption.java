@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.table.commit.EarlierCommits;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -71,19 +72,20 @@ final class CommitAdoption {
     long loggedSequenceNumber =
         loggedCommits.stream().mapToLong(TableCommit::sequenceNumber).max().orElse(0);
     TableBase base = request.target().base();
-    // A plan or log record before version 3 has no sequence number to compare snapshots with.
+    // A plan or log record before version 3 has a snapshot id in place of a sequence number.
     boolean hasSequenceNumber = loggedCommits.isEmpty() || loggedSequenceNumber > 0;
-    boolean readsHistory =
-        request.isResumed()
-            && hasSequenceNumber
-            && (base != null || !request.target().existedAtSubmit());
+    Long startSnapshotId =
+        loggedCommits.isEmpty()
+            ? request.target().baseSnapshotId()
+            : Long.valueOf(loggedCommits.getLast().snapshotId());
     SnapshotHistory history =
-        readsHistory
+        request.isResumed()
             ? SnapshotHistory.readHistory(
                 store,
                 table,
-                Math.max(loggedSequenceNumber, base == null ? 0 : base.lastSequenceNumber()))
-            : new SnapshotHistory(snapshots.listLaterSnapshots(), Set.of());
+                Math.max(loggedSequenceNumber, base == null ? 0 : base.lastSequenceNumber()),
+                startSnapshotId)
+            : new SnapshotHistory(loggedSequenceNumber, snapshots.listLaterSnapshots(), Set.of());
     Snapshot snapshot =
         snapshots.selectOwnSnapshots(history.snapshots()).stream()
             .filter(own -> own.sequenceNumber() > loggedSequenceNumber)
@@ -104,10 +106,13 @@ final class CommitAdoption {
           true);
     }
     Set<Long> unknownNumbers = new HashSet<>(history.unknownNumbers());
+    if (!unknownNumbers.isEmpty()) {
+      unknownNumbers.removeAll(EarlierCommits.listOtherJobsNumbers(table, request.jobId()));
+    }
     if ((!loggedCommits.isEmpty() && loggedCommits.getLast().adopted())
         ? snapshots.hasExpiredSnapshot()
-        : hasSequenceNumber
-            && (snapshots.hasExpiredCommitAfter(loggedSequenceNumber, unknownNumbers)
+        : (hasSequenceNumber || request.isResumed())
+            && (snapshots.hasExpiredCommitAfter(history.startNumber(), unknownNumbers)
                 || !unknownNumbers.isEmpty())) {
       throw new LinealException(
           ErrorCode.OUTCOME_UNKNOWN,

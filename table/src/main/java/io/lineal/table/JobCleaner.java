@@ -153,7 +153,8 @@ public final class JobCleaner {
                 target ->
                     Stream.of(
                         JobLayout.getMountProbeUri(target, job.id()),
-                        JobLayout.getMetadataProbeUri(target, job.id())))
+                        JobLayout.getMetadataProbeUri(target, job.id()),
+PendingCreations.getMarkerUri(JobLayout.getMetadataDirectory(target, job.id()))))
             .filter(candidateUris::remove)
             .toList();
     Set<String> lockUris = new HashSet<>();
@@ -294,7 +295,7 @@ public final class JobCleaner {
   /** Finds the unlogged commits of earlier releases, whose records have no copy. */
   private boolean mayHaveRenamedTable(Job job, TableTarget target, @Nullable TableMetadata table) {
     return job.logState() != LogState.UNINTERRUPTED
-        && RenamedTables.mayHaveJobSnapshot(
+        && RenamedTables.mayHaveJobSnapshot(store,
             RenamedTables.streamVersions(store, target, table)
                 .filter(
                     other ->

@@ -1,5 +1,11 @@
 package io.lineal.table;
 
+import io.lineal.storage.Uris;
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.core.table.JobLayout;
+import io.lineal.table.iceberg.Manifests;
+import java.util.ArrayList;
+import java.util.List;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.table.iceberg.IcebergErrors;
@@ -35,26 +41,55 @@ final class RenamedTables {
             .filter(table -> current == null || !Objects.equals(current.uuid(), table.uuid()));
   }
 
-  /** Returns whether a snapshot of one of {@code versions} is the job's, or expired unlisted. */
-  static boolean mayHaveJobSnapshot(Stream<TableMetadata> versions, String jobId) {
-    Map<String, Long> lastNumbersByUuid = new HashMap<>();
+  /** Returns whether a snapshot of one of {@code versions} is the job's, or expired unlisted and may have left files of the job in its table. */
+  static boolean mayHaveJobSnapshot(Store store, Stream<TableMetadata> versions, String jobId) {
+    Map<String, List<TableMetadata>> lastVersionsByUuid = new HashMap<>();
     Map<String, Set<Long>> otherJobsNumbersByUuid = new HashMap<>();
     for (TableMetadata version : (Iterable<TableMetadata>) versions::iterator) {
       if (hasJobSnapshot(version, jobId)) {
         return true;
       }
-      lastNumbersByUuid.merge(version.uuid(), version.lastSequenceNumber(), Math::max);
+      List<TableMetadata> lastVersions =
+          lastVersionsByUuid.computeIfAbsent(version.uuid(), _ -> new ArrayList<>());
+      lastVersions.add(version);
+      // A rejected commit leaves a file too, whose number follows that of the current version.
+      long lastNumber = getLastNumber(lastVersions);
+      lastVersions.removeIf(other -> other.lastSequenceNumber() < lastNumber - 1);
       version.snapshots().stream()
           .map(Snapshot::sequenceNumber)
           .filter(number -> number > 0)
           .forEach(
               otherJobsNumbersByUuid.computeIfAbsent(version.uuid(), _ -> new HashSet<>())::add);
     }
-    return lastNumbersByUuid.entrySet().stream()
+    return lastVersionsByUuid.entrySet().stream()
         .anyMatch(
             entry ->
                 otherJobsNumbersByUuid.getOrDefault(entry.getKey(), Set.of()).size()
-                    < entry.getValue());
+                    < getLastNumber(entry.getValue())
+                && entry.getValue().stream().filter(last -> !isSuperseded(store, last, entry.getValue())).anyMatch(last -> mayReachJobFile(store, last, jobId)));
+  }
+
+  private static long getLastNumber(List<TableMetadata> versions) {
+    return versions.stream().mapToLong(TableMetadata::lastSequenceNumber).max().orElse(0);
+  }
+
+  /** A successor's file alone may be of a rejected commit, but a deleted manifest list is not. */
+  private static boolean isSuperseded(Store store, TableMetadata version, List<TableMetadata> others) {
+    return others.stream().anyMatch(other -> other.lastUpdatedMillis() > version.lastUpdatedMillis())
+        && version.snapshots().stream()
+            .map(Snapshot::manifestListLocation)
+            .anyMatch(uri -> uri != null && store.findObject(Uris.normalizeUri(uri)) == null);
+  }
+
+  private static boolean mayReachJobFile(Store store, TableMetadata version, String jobId) {
+    try {
+      return new Manifests(store, version)
+          .collectReachableUris(version.snapshots()).stream()
+              .anyMatch(uri -> uri.contains("/" + JobLayout.JOB_DIRECTORY_PREFIX + jobId + "/"));
+    } catch (ObjectChangedException _) {
+      // The table has a later version, which may be at another location.
+      return true;
+    }
   }
 
   static boolean hasJobSnapshot(TableMetadata version, String jobId) {

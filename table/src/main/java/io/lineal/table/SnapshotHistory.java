@@ -17,13 +17,15 @@ import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshots of a table after some sequence number. Its earlier metadata files still list those
+ * The snapshots of a table after {@code startNumber}. Its earlier metadata files still list those
  * that have expired.
  *
  * @param unknownNumbers the sequence numbers that may belong to snapshots which were not found
  */
-record SnapshotHistory(List<Snapshot> snapshots, Set<Long> unknownNumbers) {
-  static SnapshotHistory readHistory(Store store, TableMetadata table, long sequenceNumber) {
+record SnapshotHistory(long startNumber, List<Snapshot> snapshots, Set<Long> unknownNumbers) {
+  /** Starts after {@code sequenceNumber}, or after {@code startSnapshotId} if that is found. */
+  static SnapshotHistory readHistory(Store store, TableMetadata table, long sequenceNumber, @Nullable Long startSnapshotId) {
+    long startNumber = sequenceNumber;
     List<Snapshot> snapshots = new ArrayList<>();
     Set<Long> unknownNumbers = new HashSet<>();
     LongStream.rangeClosed(sequenceNumber + 1, table.lastSequenceNumber())
@@ -41,9 +43,15 @@ record SnapshotHistory(List<Snapshot> snapshots, Set<Long> unknownNumbers) {
       // A number that no version lists was used up without a commit, as by a revocation.
       long lastNumber = version.lastSequenceNumber();
       unknownNumbers.removeIf(number -> number > lastNumber);
+      Snapshot start = startSnapshotId == null ? null : version.snapshot(startSnapshotId);
+      if (start != null) {
+        startNumber = Math.max(startNumber, start.sequenceNumber());
+        unknownNumbers.removeIf(number -> number <= start.sequenceNumber());
+        snapshots.removeIf(snapshot -> snapshot.sequenceNumber() <= start.sequenceNumber());
+      }
       version = unknownNumbers.isEmpty() ? null : findPreviousVersion(store, version);
     }
-    return new SnapshotHistory(snapshots, unknownNumbers);
+    return new SnapshotHistory(startNumber, snapshots, unknownNumbers);
   }
 
   /** Returns null if it was deleted, or if only the catalog can read it. */

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -77,10 +78,14 @@ public final class TableResolver {
   public @Nullable String findClashingTable(String name, String address, boolean includesPending) {
     String warehouse = Objects.requireNonNull(warehouseUri);
     if (TableDefinition.isCatalogUrl(warehouse)) {
+      try {
       MetadataCatalog catalog = getCatalog(name);
       return catalog.getAddress().equals(address) || catalog.loadMetadata() == null
           ? null
           : catalog.getAddress();
+      } catch (LinealException e) {
+        throw CommitBlockedException.translateReadFailure(e);
+      }
     }
     List<String> uris = List.of(warehouse);
     for (String uri :

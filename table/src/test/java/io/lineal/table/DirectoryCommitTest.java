@@ -446,11 +446,20 @@ class DirectoryCommitTest extends RestoredStateContract {
       value = "Without a metadata probe, an empty parent directory looks like a mount point",
       withExceptions = CommitBlockedException.class)
   void jobOfAnEarlierReleaseCreatesAFirstTableWithADataDirectory() throws IOException {
-    Files.createDirectories(directory);
+    assertJobOfAnEarlierReleaseCommits(directory);
+  }
+
+  @Test
+  void jobOfAnEarlierReleaseCreatesAFirstTableInItsEmptyDirectory() throws IOException {
+    assertJobOfAnEarlierReleaseCommits(directory.resolve("t"));
+  }
+
+  private void assertJobOfAnEarlierReleaseCommits(Path existingDirectory) throws IOException {
     TableTarget target = planWriteWithDataDirectory(directory.resolveSibling("bulk").toString());
     DataFile file = warehouse.stageFile(target, "a", 1);
     // An earlier release wrote only the probe in the data directory.
     new JobCleaner(warehouse.store).deleteDirectory(target.location());
+    Files.createDirectories(existingDirectory);
     warehouse.committer.writeMountProbe("a", target, true);
 
     CommitIntent intent =
@@ -464,10 +473,10 @@ class DirectoryCommitTest extends RestoredStateContract {
   @ExpectedToFail(
       value = "A takeover looks like a restored log whose commit has expired without a trace",
       withExceptions = LinealException.class)
-  void resumedJobCommitsAfterTheUntracedOverwritesOfOthers() throws Exception {
+  void resumedJobCommitsAfterTheUntracedCommitOfAnotherEngine() throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
-    warehouse.commitRow(OVERWRITE, "c", 3);
+    warehouse.commitForeignSnapshot(table -> table.newFastAppend());
     warehouse.commitRow(OVERWRITE, "d", 4);
     warehouse.commitRow(OVERWRITE, "e", 5);
     expireHistory();

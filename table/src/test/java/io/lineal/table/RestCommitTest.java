@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.table.TestWarehouse.assertFailure;
@@ -360,7 +361,7 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"/t, 200", "/t, 400", "/t, 404", "/analytics, 404"})
+  @CsvSource({"/t, 200", "/t, 400", "/t, 404", "/analytics, 404", "/config, 404", "/config, 200", "/tables, 200"})
   void replyOfAGatewayOnlyBlocksAPreparation(String pathSuffix, int status) {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);
@@ -466,9 +467,25 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An expired snapshot that no metadata file lists may have been the job's",
-      withExceptions = AssertionError.class)
+  void cleanupKeepsARenamedTableWhoseCreationHasExpiredUnlisted() throws Exception {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    warehouse.commitFiles(target, "a", file);
+    warehouse.commitRow(APPEND, "b", 2);
+    expireHistory();
+    writeMetadataFile(target);
+    // An earlier release wrote no copy of its record.
+    JobCleaner cleaner = new JobCleaner(warehouse.store);
+    cleaner.deleteDirectory(
+        RecordCopies.getCopyDirectory(JobLayout.getMetadataDirectory(target, "a")));
+    renameTable();
+    warehouse.commitRow(CREATE, "c", 3);
+
+    assertThat(cleaner.cleanTables("a", List.of(target), List.of())).isZero();
+    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Test
   void cleanupDeletesFailedAttemptsBesideADroppedTableWithoutItsHistory() throws Exception {
     assertThat(keepsFailedAttempt(false)).isFalse();
   }
@@ -540,6 +557,26 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
+  void creationWaitsForAnOpenOneInAnotherLetterCase() throws Exception {
+    TableTarget target =
+        warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
+    CommitIntent first = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    CommitIntent second = prepareAppend("b", 2);
+    proxy.addFaults("POST", Fault.DELAY_REQUEST);
+    assertFailure(ErrorCode.STORE_UNAVAILABLE, "504", () -> warehouse.committer.publishCommit(first));
+
+    assertBlocked(second, Evidence.UNSENT);
+    proxy.forwardDelayedRequests();
+
+    assertThat(warehouse.committer.publishCommit(second)).isFalse();
+    assertThat(warehouse.committer.publishCommit(first)).isTrue();
+    assertThat(warehouse.readIds()).containsExactly(1L);
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(first.commit()));
+    assertThat(warehouse.store.listObjects(target.location()))
+        .noneMatch(object -> object.uri().endsWith("_pending-creation"));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A REST catalog has no request that excludes a table of another name",
       withExceptions = AssertionError.class)
@@ -547,13 +584,14 @@ class RestCommitTest extends RestoredStateContract {
     TableTarget target =
         warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
     CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    warehouse.writeRecordCopy(intent);
+    proxy.addFaults("POST", Fault.REPLY_503);
+    var _ = catchThrowable(() -> warehouse.committer.publishCommit(intent));
+    new JobCleaner(warehouse.store)
+        .cleanTables(
+            "a", List.of(target), List.of(), intent.commit(), JobCleaner.LogState.UNINTERRUPTED);
     warehouse.commitRow(APPEND, "b", 2);
 
-    assertThat(
-            new RestCatalog(warehouse.store, intent.key())
-                .applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content())))
-        .isFalse();
+    assertThat(sendDelayedRequest(intent)).isFalse();
   }
 
   @Test

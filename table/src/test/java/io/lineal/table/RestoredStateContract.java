@@ -283,6 +283,59 @@ abstract class RestoredStateContract extends CommitContract {
         ErrorCode.OUTCOME_UNKNOWN, "expired snapshot", () -> prepareResumedCommit(target, "b"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedJobOfAnEarlierReleaseDoesNotRepeatAnExpiredCommit(boolean hasLoggedCommit)
+      throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND).withBase(null);
+    List<TableCommit> loggedCommits =
+        hasLoggedCommit ? List.of(commitAsEarlierRelease(target)) : List.of();
+    warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    expireHistory();
+    deleteOldVersions();
+
+    assertFailure(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "expired snapshot",
+        () -> prepareResumedCommit(target, "b", loggedCommits));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedJobOfAnEarlierReleaseIgnoresAnExpiryBeforeItsSubmit(boolean hasLoggedCommit)
+      throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    expireHistory();
+    deleteOldVersions();
+    TableTarget target = warehouse.planWrite(APPEND).withBase(null);
+    List<TableCommit> loggedCommits =
+        hasLoggedCommit ? List.of(commitAsEarlierRelease(target)) : List.of();
+
+    assertThat(prepareResumedCommit(target, "b", loggedCommits).commit().adopted()).isFalse();
+  }
+
+  /** Returns the commit without its sequence number, as log version 2 has it. */
+  private TableCommit commitAsEarlierRelease(TableTarget target) {
+    TableCommit commit = warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 9));
+    return new TableCommit("t", commit.snapshotId(), 1, commit.recordUri(), false);
+  }
+
+  @Test
+  void resumedJobCommitsAfterTheUntracedOverwritesOfOthers() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    warehouse.commitRow(OVERWRITE, "d", 4);
+    warehouse.commitRow(OVERWRITE, "e", 5);
+    expireHistory();
+    deleteOldVersions();
+
+    assertThat(prepareResumedCommit(target, "b").commit().adopted()).isFalse();
+  }
+
   @Test
   void resumedJobCommitsAfterTheExpiredAppendsOfOthers() throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
@@ -360,6 +413,10 @@ abstract class RestoredStateContract extends CommitContract {
   }
 
   CommitIntent prepareResumedCommit(TableTarget target, String jobId) {
+    return prepareResumedCommit(target, jobId, List.of());
+  }
+
+  private CommitIntent prepareResumedCommit(TableTarget target, String jobId, List<TableCommit> loggedCommits) {
     return warehouse.committer.prepareCommit(
         new CommitRequest(
             jobId,
@@ -367,7 +424,7 @@ abstract class RestoredStateContract extends CommitContract {
             List.of(warehouse.stageFile(target, jobId, 2)),
             List.of(),
             Map.of(),
-            List.of(),
+            loggedCommits,
             true));
   }
 

@@ -40,9 +40,10 @@ public final class TableCommand {
       throws IOException, InterruptedException {
     List<String> openRunUris = KilledRuns.resolveRuns(options.findWarehouseUri(), scratchRoot);
     try (Stores store = Stores.create()) {
+      TableMaintenance table = options.openTable(store);
       List<TableCommit> openCommits =
-          KilledRuns.awaitOpenCommits(store, openRunUris, options.getName());
-      List<SnapshotInfo> snapshots = listSnapshots(options.openTable(store), openRunUris);
+          KilledRuns.awaitOpenCommits(store, openRunUris, table::isTargetOf);
+      List<SnapshotInfo> snapshots = listSnapshots(table, openRunUris);
       List<List<String>> rows =
           new ArrayList<>(
               List.of(

@@ -1,5 +1,7 @@
 package io.lineal.cli.launch;
 
+import java.util.function.Predicate;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.CoordinatorConfig;
 import io.lineal.coordinator.standalone.OpenCommits;
@@ -45,24 +47,24 @@ public final class KilledRuns {
   }
 
   /**
-   * Returns the commits to {@code tableName} that these runs leave undecided. A live run, or
+   * Returns the commits to a table that these runs leave undecided. A live run, or
    * another process that recovers a killed one, gets some seconds to decide its commit.
    */
   public static List<TableCommit> awaitOpenCommits(
-      Store store, List<String> runUris, String tableName) throws InterruptedException {
-    List<TableCommit> commits = listOpenCommits(store, runUris, tableName);
+      Store store, List<String> runUris, Predicate<CommitIntent> isToTable) throws InterruptedException {
+    List<TableCommit> commits = listOpenCommits(store, runUris, isToTable);
     long startNanos = System.nanoTime();
     while (!commits.isEmpty() && System.nanoTime() - startNanos < DECISION_TIMEOUT.toNanos()) {
       Thread.sleep(POLL_INTERVAL);
       commits =
-          listOpenCommits(store, runUris, tableName).stream().filter(commits::contains).toList();
+          listOpenCommits(store, runUris, isToTable).stream().filter(commits::contains).toList();
     }
     return commits;
   }
 
   private static List<TableCommit> listOpenCommits(
-      Store store, List<String> runUris, String tableName) {
-    List<TableCommit> commits = new ArrayList<>();
+      Store store, List<String> runUris, Predicate<CommitIntent> isToTable) {
+    List<CommitIntent> commits = new ArrayList<>();
     for (String runUri : runUris) {
       try {
         commits.addAll(OpenCommits.listCommits(store, runUri));
@@ -74,7 +76,8 @@ public final class KilledRuns {
       }
     }
     return commits.stream()
-        .filter(commit -> commit.tableName().equalsIgnoreCase(tableName))
+        .filter(isToTable)
+        .map(CommitIntent::commit)
         .toList();
   }
 

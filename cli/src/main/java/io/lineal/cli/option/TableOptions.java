@@ -38,10 +38,6 @@ public final class TableOptions {
   @Option(names = "--format", defaultValue = "text", description = "text or json.")
   ReportFormat format;
 
-  public String getName() {
-    return name;
-  }
-
   public TableMaintenance openTable(Store store) {
     return new TableMaintenance(
         store, name, Assignments.mergeValues(command, "--table", tables), warehouse);

@@ -100,7 +100,8 @@ public final class RecordCopies {
         .anyMatch(jobDirectory -> !listSentUris(store, jobDirectory).isEmpty());
   }
 
-  private static List<String> listSentUris(Store store, String jobDirectory) {
+  /** Returns the copies in a job's directory that are not withdrawn. */
+  public static List<String> listSentUris(Store store, String jobDirectory) {
     Set<String> uris =
         store.listObjects(getCopyDirectory(jobDirectory)).stream()
             .map(Store.ObjectInfo::uri)

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import java.util.LinkedHashMap;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -83,8 +84,9 @@ public final class SnapshotWriter {
     String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
     byte[] recordContent = record.encodeRecord(recordUri);
     StoreErrors.runRequest(recordUri, () -> putRecord(catalog, recordUri, recordContent));
-    TableMetadata updated =
-        TableChanges.addSnapshot(table, snapshot, record.createSummary(recordUri, recordContent));
+    Map<String, String> summary = new LinkedHashMap<>(record.createSummary(recordUri, recordContent));
+    summary.put(EarlierCommits.PROPERTY, EarlierCommits.formatEntries(table));
+    TableMetadata updated = TableChanges.addSnapshot(table, snapshot, summary);
     MetadataCatalog.Proposal proposal = catalog.proposeChange(base, updated);
     return new CommitIntent(
         new TableCommit(

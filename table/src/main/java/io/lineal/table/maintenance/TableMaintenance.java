@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.core.table.CommitIntent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.ObjectChangedException;
@@ -68,6 +69,17 @@ public final class TableMaintenance {
         .sorted(SNAPSHOT_ORDER)
         .map(snapshot -> SnapshotInfo.create(snapshot, table.currentSnapshot()))
         .toList();
+  }
+
+  /** Returns whether an intent changes this table. Its job may use another name or address. */
+  public boolean isTargetOf(CommitIntent intent) {
+    TableMetadata table = catalog.loadMetadata();
+    String uuid = intent.commit().tableUuid();
+    if (table != null && uuid != null) {
+      return uuid.equals(table.uuid());
+    }
+    return intent.commit().tableName().equalsIgnoreCase(name)
+        || (intent.key() + "/").startsWith(catalog.getAddress() + "/");
   }
 
   /** Verifies a snapshot; null selects the one that queries of the table read. */

@@ -1,5 +1,6 @@
 package io.lineal.testing.job;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.launch.ScratchDirectory;
@@ -125,15 +126,23 @@ class StandaloneRunTest {
       assertThat(run.waitForExit().exitCode()).isEqualTo(137);
       Path lockFile = directory.resolve("scratch").toFile().listFiles()[0].toPath().resolve("lock");
 
-      LinealCommand.Result result;
+      String alias = "--table=alias=" + catalog.getUrl() + "?table=analytics.t";
       // Another process holds this lock while it recovers the run.
       try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
         channel.lock();
-        result = LINEAL.runCommand("table", "history", "t", warehouse, scratch);
+        List<LinealCommand.Execution> commands = new ArrayList<>();
+        for (String name : List.of("t", "analytics.t", "alias")) {
+          commands.add(LINEAL.startCommand(List.of("table", "history", name, warehouse, scratch, alias)));
+        }
+        assertThat(commands)
+            .map(LinealCommand.Execution::waitForExit)
+            .allSatisfy(
+                result -> {
+                  assertThat(result.output()).containsOnlyOnce("append");
+                  assertThat(result.exitCode()).isEqualTo(4);
+                });
       }
 
-      assertThat(result.output()).containsOnlyOnce("append");
-      assertThat(result.exitCode()).isEqualTo(4);
       catalog.setGate(_ -> 0);
       assertThat(LINEAL.runCommand("table", "history", "t", warehouse, scratch).exitCode())
           .isZero();
