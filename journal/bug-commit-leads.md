@@ -4,6 +4,9 @@ Noted without a script by models that tested commits and tables, or read the cod
 
 | Lead | Result | Test |
 | --- | --- | --- |
+| Cleanup deletes the `data_directory` of a table that was moved aside and created again | Confirmed and [fixed](bug-cleanup-trusted-the-log.md) | `DirectoryCommitTest.cleanupKeepsTheDataDirectoryOfATableThatWasMovedAndCreatedAgain` |
+| A delayed REST request for a snapshot without a parent applies after a rollback | Confirmed and [fixed](bug-guessed-commit-outcome.md) | `RestCommitTest.delayedReplacementDoesNotApplyAfterARollback` |
+| The parent of a directory that another writer created is not synced | Confirmed by reading and [fixed](bug-unsynced-parent-directory.md) | `DurableDirectoriesTest` |
 | Expiry of a table that was created through a link | Refused by its real path. The check now compares directories, not paths | `DirectoryCommitTest.tableThatWasCreatedThroughALink*` |
 | Expiry of files that an earlier release wrote through a link | Deleted a backup's files once the link led there. It now deletes below the table's location | `DirectoryCommitTest.expiryDeletesNothingInTheBackup*` |
 | Statistics files never expire | Confirmed. The expiry's intent now lists them | `DirectoryCommitTest.expiryDeletesTheStatisticsFiles*` |

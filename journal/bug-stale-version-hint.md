@@ -19,3 +19,6 @@ its own next check.
 
 **Tests.** `CommitFaultTest.versionHintFollowsEveryCommitAndNeverGoesBack`,
 `StoreContract.putIfVersionReplacesOnlyTheExpectedVersion`, `DirectoryCommitTest.historyRepairsTheVersionHintOfAKilledRun`.
+
+A model that tested the operator's tools found that a restored table had no hint if Spark had made its last commit (`tools-4-restore-leaves-table-without-version-hint`).
+`table history` repaired the hint only after a commit of Lineal. It now also writes a missing one (`TableMaintenanceTest.historyWritesAMissingHintAfterTheCommitOfAnotherEngine`).

@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.table.commit.EarlierCommits;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -10,6 +9,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.EarlierCommits;
 import io.lineal.table.commit.RecordCopies;
 import java.util.HashSet;
 import java.util.List;

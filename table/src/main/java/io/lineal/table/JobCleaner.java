@@ -153,13 +153,12 @@ public final class JobCleaner {
                 target ->
                     Stream.of(
                         JobLayout.getMountProbeUri(target, job.id()),
-                        JobLayout.getMetadataProbeUri(target, job.id()),
-PendingCreations.getMarkerUri(JobLayout.getMetadataDirectory(target, job.id()))))
+                        JobLayout.getMetadataProbeUri(target, job.id())))
             .filter(candidateUris::remove)
             .toList();
     Set<String> lockUris = new HashSet<>();
     directoryUris.stream()
-        .map(CleanupLock::getLockUri)
+        .flatMap(uri -> Stream.of(CleanupLock.getLockUri(uri), PendingCreations.getMarkerUri(uri)))
         .filter(candidateUris::remove)
         .forEach(lockUris::add);
     targets.forEach(target -> removeNamedUris(candidateUris, job, target));
@@ -295,7 +294,8 @@ PendingCreations.getMarkerUri(JobLayout.getMetadataDirectory(target, job.id())))
   /** Finds the unlogged commits of earlier releases, whose records have no copy. */
   private boolean mayHaveRenamedTable(Job job, TableTarget target, @Nullable TableMetadata table) {
     return job.logState() != LogState.UNINTERRUPTED
-        && RenamedTables.mayHaveJobSnapshot(store,
+        && RenamedTables.mayHaveJobSnapshot(
+            store,
             RenamedTables.streamVersions(store, target, table)
                 .filter(
                     other ->

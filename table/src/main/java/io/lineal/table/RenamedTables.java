@@ -1,17 +1,17 @@
 package io.lineal.table;
 
-import io.lineal.storage.Uris;
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.core.table.JobLayout;
-import io.lineal.table.iceberg.Manifests;
-import java.util.ArrayList;
-import java.util.List;
 import io.lineal.core.table.TableTarget;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.StoreFileIO;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -41,7 +41,10 @@ final class RenamedTables {
             .filter(table -> current == null || !Objects.equals(current.uuid(), table.uuid()));
   }
 
-  /** Returns whether a snapshot of one of {@code versions} is the job's, or expired unlisted and may have left files of the job in its table. */
+  /**
+   * Returns whether a snapshot of one of {@code versions} is the job's, or expired unlisted and may
+   * have left files of the job in its table.
+   */
   static boolean mayHaveJobSnapshot(Store store, Stream<TableMetadata> versions, String jobId) {
     Map<String, List<TableMetadata>> lastVersionsByUuid = new HashMap<>();
     Map<String, Set<Long>> otherJobsNumbersByUuid = new HashMap<>();
@@ -65,8 +68,10 @@ final class RenamedTables {
         .anyMatch(
             entry ->
                 otherJobsNumbersByUuid.getOrDefault(entry.getKey(), Set.of()).size()
-                    < getLastNumber(entry.getValue())
-                && entry.getValue().stream().filter(last -> !isSuperseded(store, last, entry.getValue())).anyMatch(last -> mayReachJobFile(store, last, jobId)));
+                        < getLastNumber(entry.getValue())
+                    && entry.getValue().stream()
+                        .filter(last -> !isSuperseded(store, last, entry.getValue()))
+                        .anyMatch(last -> mayReachJobFile(store, last, jobId)));
   }
 
   private static long getLastNumber(List<TableMetadata> versions) {
@@ -74,8 +79,10 @@ final class RenamedTables {
   }
 
   /** A successor's file alone may be of a rejected commit, but a deleted manifest list is not. */
-  private static boolean isSuperseded(Store store, TableMetadata version, List<TableMetadata> others) {
-    return others.stream().anyMatch(other -> other.lastUpdatedMillis() > version.lastUpdatedMillis())
+  private static boolean isSuperseded(
+      Store store, TableMetadata version, List<TableMetadata> others) {
+    return others.stream()
+            .anyMatch(other -> other.lastUpdatedMillis() > version.lastUpdatedMillis())
         && version.snapshots().stream()
             .map(Snapshot::manifestListLocation)
             .anyMatch(uri -> uri != null && store.findObject(Uris.normalizeUri(uri)) == null);

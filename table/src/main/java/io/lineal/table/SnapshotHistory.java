@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 record SnapshotHistory(long startNumber, List<Snapshot> snapshots, Set<Long> unknownNumbers) {
   /** Starts after {@code sequenceNumber}, or after {@code startSnapshotId} if that is found. */
-  static SnapshotHistory readHistory(Store store, TableMetadata table, long sequenceNumber, @Nullable Long startSnapshotId) {
+  static SnapshotHistory readHistory(
+      Store store, TableMetadata table, long sequenceNumber, @Nullable Long startSnapshotId) {
     long startNumber = sequenceNumber;
     List<Snapshot> snapshots = new ArrayList<>();
     Set<Long> unknownNumbers = new HashSet<>();

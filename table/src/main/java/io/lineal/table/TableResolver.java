@@ -1,12 +1,12 @@
 package io.lineal.table;
 
-import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.files.Globs;
+import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
@@ -79,10 +79,10 @@ public final class TableResolver {
     String warehouse = Objects.requireNonNull(warehouseUri);
     if (TableDefinition.isCatalogUrl(warehouse)) {
       try {
-      MetadataCatalog catalog = getCatalog(name);
-      return catalog.getAddress().equals(address) || catalog.loadMetadata() == null
-          ? null
-          : catalog.getAddress();
+        MetadataCatalog catalog = getCatalog(name);
+        return catalog.getAddress().equals(address) || catalog.loadMetadata() == null
+            ? null
+            : catalog.getAddress();
       } catch (LinealException e) {
         throw CommitBlockedException.translateReadFailure(e);
       }

@@ -1,11 +1,11 @@
 package io.lineal.table;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
@@ -361,7 +361,15 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"/t, 200", "/t, 400", "/t, 404", "/analytics, 404", "/config, 404", "/config, 200", "/tables, 200"})
+  @CsvSource({
+    "/t, 200",
+    "/t, 400",
+    "/t, 404",
+    "/analytics, 404",
+    "/config, 404",
+    "/config, 200",
+    "/tables, 200"
+  })
   void replyOfAGatewayOnlyBlocksAPreparation(String pathSuffix, int status) {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);
@@ -563,7 +571,8 @@ class RestCommitTest extends RestoredStateContract {
     CommitIntent first = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
     CommitIntent second = prepareAppend("b", 2);
     proxy.addFaults("POST", Fault.DELAY_REQUEST);
-    assertFailure(ErrorCode.STORE_UNAVAILABLE, "504", () -> warehouse.committer.publishCommit(first));
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE, "504", () -> warehouse.committer.publishCommit(first));
 
     assertBlocked(second, Evidence.UNSENT);
     proxy.forwardDelayedRequests();

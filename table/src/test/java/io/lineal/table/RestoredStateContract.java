@@ -416,7 +416,8 @@ abstract class RestoredStateContract extends CommitContract {
     return prepareResumedCommit(target, jobId, List.of());
   }
 
-  private CommitIntent prepareResumedCommit(TableTarget target, String jobId, List<TableCommit> loggedCommits) {
+  private CommitIntent prepareResumedCommit(
+      TableTarget target, String jobId, List<TableCommit> loggedCommits) {
     return warehouse.committer.prepareCommit(
         new CommitRequest(
             jobId,

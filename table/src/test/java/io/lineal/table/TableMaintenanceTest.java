@@ -108,6 +108,18 @@ class TableMaintenanceTest {
         .contains("{1=id, 3=region}", "{1=id, 2=region}");
   }
 
+  @Test
+  void historyWritesAMissingHintAfterTheCommitOfAnotherEngine() throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitForeignSnapshot(table -> table.newFastAppend());
+    Path hint = findFile(".*/version-hint.text");
+    Files.delete(hint);
+
+    assertThat(maintenance.listHistory()).hasSize(2);
+
+    assertThat(hint).hasContent("2");
+  }
+
   private Path findFile(String pattern) throws Exception {
     try (Stream<Path> files = Files.walk(directory)) {
       return files.filter(file -> file.toString().matches(pattern)).findAny().orElseThrow();

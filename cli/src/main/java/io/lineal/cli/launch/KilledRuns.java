@@ -1,13 +1,12 @@
 package io.lineal.cli.launch;
 
-import java.util.function.Predicate;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.CoordinatorConfig;
 import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.coordinator.standalone.StandaloneLeadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the commits of killed standalone runs, for a command that runs no job itself. */
@@ -47,11 +47,12 @@ public final class KilledRuns {
   }
 
   /**
-   * Returns the commits to a table that these runs leave undecided. A live run, or
-   * another process that recovers a killed one, gets some seconds to decide its commit.
+   * Returns the commits to a table that these runs leave undecided. A live run, or another process
+   * that recovers a killed one, gets some seconds to decide its commit.
    */
   public static List<TableCommit> awaitOpenCommits(
-      Store store, List<String> runUris, Predicate<CommitIntent> isToTable) throws InterruptedException {
+      Store store, List<String> runUris, Predicate<CommitIntent> isToTable)
+      throws InterruptedException {
     List<TableCommit> commits = listOpenCommits(store, runUris, isToTable);
     long startNanos = System.nanoTime();
     while (!commits.isEmpty() && System.nanoTime() - startNanos < DECISION_TIMEOUT.toNanos()) {
@@ -75,10 +76,7 @@ public final class KilledRuns {
         }
       }
     }
-    return commits.stream()
-        .filter(isToTable)
-        .map(CommitIntent::commit)
-        .toList();
+    return commits.stream().filter(isToTable).map(CommitIntent::commit).toList();
   }
 
   /** Includes the runs that are alive, or that another process is cleaning. */

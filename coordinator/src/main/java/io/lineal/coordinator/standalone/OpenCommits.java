@@ -1,9 +1,8 @@
 package io.lineal.coordinator.standalone;
 
-import io.lineal.core.table.CommitIntent;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.leader.LogCodec;
-import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.Store;
 import io.lineal.storage.log.FencedLog;

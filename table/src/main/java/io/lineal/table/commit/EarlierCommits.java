@@ -13,7 +13,7 @@ import org.apache.iceberg.TableMetadata;
  * newest first. It shows a resumed job that an expired snapshot was not its own.
  */
 public final class EarlierCommits {
-  static final String PROPERTY = "lineal.earlier-commits";
+  public static final String PROPERTY = "lineal.earlier-commits";
 
   private static final int MAX_ENTRY_COUNT = 16;
 
@@ -40,7 +40,9 @@ public final class EarlierCommits {
 
   private static Stream<String> streamEntries(Snapshot snapshot) {
     String jobId =
-        snapshot.summary() == null ? null : snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY);
+        snapshot.summary() == null
+            ? null
+            : snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY);
     return jobId == null
         ? Stream.empty()
         : Stream.concat(

@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import java.util.LinkedHashMap;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -22,6 +21,7 @@ import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,7 +84,8 @@ public final class SnapshotWriter {
     String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
     byte[] recordContent = record.encodeRecord(recordUri);
     StoreErrors.runRequest(recordUri, () -> putRecord(catalog, recordUri, recordContent));
-    Map<String, String> summary = new LinkedHashMap<>(record.createSummary(recordUri, recordContent));
+    Map<String, String> summary =
+        new LinkedHashMap<>(record.createSummary(recordUri, recordContent));
     summary.put(EarlierCommits.PROPERTY, EarlierCommits.formatEntries(table));
     TableMetadata updated = TableChanges.addSnapshot(table, snapshot, summary);
     MetadataCatalog.Proposal proposal = catalog.proposeChange(base, updated);

@@ -213,6 +213,10 @@ public final class DirectoryCatalog implements MetadataCatalog {
     }
   }
 
+  public boolean hasVersionHint() {
+    return store.findObject(getHintUri()) != null;
+  }
+
   /** Only logs a failure: the commits stand, and their jobs' cleanup repairs the hint. */
   public void tryUpdateVersionHint() {
     try {

@@ -1,6 +1,7 @@
 package io.lineal.table.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -93,7 +94,9 @@ public final class RestNames {
         return entries;
       }
       String body = response.getSuccessBody();
-      JsonNode page = IcebergErrors.translateErrors(url, () -> Serialization.JSON.readTree(body));
+      JsonNode page =
+          IcebergErrors.translateErrors(
+              url, () -> Serialization.JSON.readValue(body, ObjectNode.class));
       page.path(field).forEach(entries::add);
       String token = page.path("next-page-token").asText("");
       if (token.isEmpty()) {

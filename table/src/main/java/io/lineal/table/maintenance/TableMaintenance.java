@@ -1,8 +1,8 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.table.TableResolver;
@@ -59,10 +59,11 @@ public final class TableMaintenance {
     TableMetadata table = loadTable();
     // Users check here whether a killed run has committed, and other engines must then agree.
     if (catalog instanceof DirectoryCatalog directory
-        && table.currentSnapshot() != null
-        && SnapshotInfo.create(table.currentSnapshot(), null)
-            .summary()
-            .containsKey(ConsistencyRecord.JOB_ID_PROPERTY)) {
+        && (!directory.hasVersionHint()
+            || (table.currentSnapshot() != null
+                && SnapshotInfo.create(table.currentSnapshot(), null)
+                    .summary()
+                    .containsKey(ConsistencyRecord.JOB_ID_PROPERTY)))) {
       directory.tryUpdateVersionHint();
     }
     return table.snapshots().stream()

@@ -1,6 +1,5 @@
 package io.lineal.testing.job;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.launch.ScratchDirectory;
@@ -13,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -132,7 +132,8 @@ class StandaloneRunTest {
         channel.lock();
         List<LinealCommand.Execution> commands = new ArrayList<>();
         for (String name : List.of("t", "analytics.t", "alias")) {
-          commands.add(LINEAL.startCommand(List.of("table", "history", name, warehouse, scratch, alias)));
+          commands.add(
+              LINEAL.startCommand(List.of("table", "history", name, warehouse, scratch, alias)));
         }
         assertThat(commands)
             .map(LinealCommand.Execution::waitForExit)
