@@ -96,7 +96,7 @@ final class ChangeAnalyzer {
         new SharedRelation("changed rows", Relation.create(builder.getPlan(), names, columns));
     changes
         .source()
-        .setWrite(new SharedPlan.Write(Namespace.getKey(statement.table()), true, address));
+        .setWrite(new SharedPlan.Write(Namespace.getKey(statement.table()), true, false, address));
     return new Changes(findRemovedRows(changes), findAddedRows(changes), deriveFilePredicate());
   }
 

@@ -109,7 +109,10 @@ final class WriteAnalyzer {
     rows.source()
         .setWrite(
             new SharedPlan.Write(
-                Namespace.getKey(name), content != null && target.mode().keepsRows(), null));
+                Namespace.getKey(name),
+                content != null && target.mode().keepsRows(),
+                target.mode() == WriteMode.OVERWRITE_PARTITIONS,
+                null));
     setContent(
         commitGroup,
         TableChange.describeWrite(statement, target),

@@ -93,6 +93,7 @@ final class DrawBinder {
     if (write != null && write.keepsRows()) {
       // Like stored rows, these do not record the draws of the statement that wrote them.
       forgetDraws(result);
+      repeatedSeeds.addWrite(write, rows, result.origins());
     }
     keyedPlans.put(shared, result);
     shared.setPlan(result.plan());

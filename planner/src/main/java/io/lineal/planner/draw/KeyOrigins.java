@@ -121,6 +121,20 @@ record KeyOrigins(Set<Origin> origins) {
                             pair.getFirst().sources(), pair.getLast().sources()));
   }
 
+  /** Like {@link #agreesWith}, for two evaluations of one view, with writes between them. */
+  boolean agreesAcrossWrites(KeyOrigins other) {
+    return findRelatedSalts(other).equals(other.findRelatedSalts(this));
+  }
+
+  private Set<Long> findRelatedSalts(KeyOrigins other) {
+    Set<Long> otherSources = other.getSources();
+    return origins.stream()
+        .filter(
+            origin -> origin.salt() != 0 && !Collections.disjoint(origin.sources(), otherSources))
+        .map(Origin::salt)
+        .collect(Collectors.toSet());
+  }
+
   private Set<Long> getSources() {
     return Set.copyOf(Lists.flatMap(origins, Origin::sources));
   }

@@ -10,7 +10,9 @@ import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,15 @@ final class RepeatedSeeds {
   /** A call, and the expressions that decide for which rows it is evaluated. */
   private record Use(Call call, List<Object> guards) {}
 
+  /** A write that can restore removed rows, which then have the keys {@code written}. */
+  private record Reinsertion(KeyOrigins input, KeyOrigins written) {
+    boolean changesKeysBetween(KeyOrigins first, KeyOrigins second) {
+      return first.sharesSourceWith(written) != second.sharesSourceWith(written)
+          && first.sharesSourceWith(input)
+          && second.sharesSourceWith(input);
+    }
+  }
+
   private static final Set<String> CONDITIONALS =
       Set.of("and", "or", "case", "if", "coalesce", "nvl", "ifnull", "nvl2", "nanvl");
 
@@ -29,6 +40,21 @@ final class RepeatedSeeds {
       ". For equal values, select one call as a column of a subquery or view; for independent ones, use different seeds";
 
   private final Map<KeyOrigins, List<SourcePosition>> callsByOrigins = new LinkedHashMap<>();
+  private final List<Reinsertion> reinsertions = new ArrayList<>();
+  private final Map<String, KeyOrigins> lastChangesByTable = new HashMap<>();
+
+  /** Registers a write that adds {@code rows} to the earlier rows of its table. */
+  void addWrite(SharedPlan.Write write, KeyedPlan rows, KeyOrigins written) {
+    if (write.address() != null) {
+      lastChangesByTable.put(write.tableName(), written);
+      return;
+    }
+    KeyOrigins lastChange = lastChangesByTable.get(write.tableName());
+    boolean precedesChange = lastChange != null && !rows.origins().sharesSourceWith(lastChange);
+    if ((write.replacesPartitions() || precedesChange) && rows.earlierCalls().isEmpty()) {
+      reinsertions.add(new Reinsertion(rows.origins(), written));
+    }
+  }
 
   /** Registers a call over the rows of {@code input}, and compares their keys with other calls'. */
   void addCall(Call call, KeyedPlan input) {
@@ -51,6 +77,15 @@ final class RepeatedSeeds {
                   "is repeated at line %d, column %d over rows of the same table, but after other joins, unions, generators or aggregations, so the calls would not be equal%s"
                       .formatted(other.line(), other.column(), ADVICE));
             }
+          }
+          boolean repeatsView =
+              positions.contains(position) && !input.earlierCalls().contains(position);
+          if ((repeatsView && !origins.agreesAcrossWrites(input.origins()))
+              || reinsertions.stream()
+                  .anyMatch(write -> write.changesKeysBetween(origins, input.origins()))) {
+            throw DrawSequence.createError(
+                call,
+                "is evaluated before and after a statement that writes the same rows again with other keys, so the calls would not be equal. Move that statement before or after both, or use different seeds");
           }
         });
     callsByOrigins.computeIfAbsent(input.origins(), _ -> new ArrayList<>()).add(position);

@@ -24,7 +24,11 @@ public final class SharedPlan {
    * @param address for DELETE, UPDATE and MERGE, the column that identifies the changed row; it is
    *     NULL for an inserted one
    */
-  public record Write(String tableName, boolean keepsRows, @Nullable ColumnReference address) {}
+  public record Write(
+      String tableName,
+      boolean keepsRows,
+      boolean replacesPartitions,
+      @Nullable ColumnReference address) {}
 
   private final String name;
   private final @Nullable Mask mask;

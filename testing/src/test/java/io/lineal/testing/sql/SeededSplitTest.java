@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -229,6 +230,41 @@ class SeededSplitTest {
                 WHERE id >= 0"""))
         .as(script)
         .containsExactly("%1$d|%1$d|true".formatted(appendsRows ? 2 * ROW_COUNT : ROW_COUNT));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | INSERT OVERWRITE t TABLE t
+          false | INSERT OVERWRITE t SELECT id, k, string(rand(7)) FROM t
+          false | CREATE OR REPLACE TABLE copy AS TABLE t; COMMIT; CREATE OR REPLACE TABLE t AS TABLE copy
+          false | INSERT OVERWRITE t PARTITION (k = 9) SELECT -1, 'v'; COMMIT
+          true  | INSERT OVERWRITE t SELECT DISTINCT * FROM t
+          true  | INSERT OVERWRITE t SELECT id, k, name FROM t JOIN names USING (k)
+          true  | INSERT OVERWRITE t PARTITION (k = 0) SELECT id, 'u' FROM t WHERE k = 0; COMMIT
+          true  | CREATE OR REPLACE TABLE copy AS SELECT * FROM t WHERE k = 0; DELETE FROM t WHERE k = 0; INSERT INTO t TABLE copy
+          false | DELETE FROM t WHERE id < 0; INSERT INTO t SELECT -1, k, name FROM names; INSERT INTO t SELECT -2, k, v FROM t
+          """)
+  void splitAroundARewriteIsExactOrRefused(boolean mayBeRefused, String rewrite) {
+    for (String rows : List.of("(SELECT *, rand(7) r FROM t)", "drawn")) {
+      warehouse.runJob("CREATE OR REPLACE TABLE t PARTITIONED BY (k) AS " + ROWS);
+      String script =
+          """
+          CREATE TEMP VIEW drawn AS SELECT *, rand(7) r FROM t;
+          CREATE OR REPLACE TABLE archive AS SELECT id FROM %1$s WHERE r < 0.6; %2$s;
+          INSERT OVERWRITE t SELECT id, k, v FROM %1$s WHERE r >= 0.6;
+          SELECT count(*), count(DISTINCT id) FROM (TABLE archive UNION ALL SELECT id FROM t) WHERE id >= 0"""
+              .formatted(rows, rewrite);
+
+      try {
+        assertThat(warehouse.readRows(script)).as(script).containsExactly("600|600");
+      } catch (LinealException e) {
+        assertThat(e).hasMessageContaining("would not be equal");
+        assertThat(mayBeRefused).as("%s%n%s", script, e).isTrue();
+      }
+    }
   }
 
   /** Each query has at least 600 rows. */
