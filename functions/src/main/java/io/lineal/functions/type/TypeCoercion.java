@@ -246,7 +246,8 @@ public final class TypeCoercion {
         || type.children().stream().anyMatch(field -> containsMap(field.type()));
   }
 
-  private static boolean convertsString(DataType source, DataType target) {
+  /** Returns whether a cast to the common type {@code target} parses a string at any depth. */
+  public static boolean convertsString(DataType source, DataType target) {
     return source.kind() == TypeKind.STRING
         ? target.kind() != TypeKind.STRING
         : IntStream.range(0, source.children().size())

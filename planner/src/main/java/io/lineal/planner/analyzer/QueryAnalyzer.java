@@ -4,6 +4,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.functions.type.TypeCoercion;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Values;
@@ -106,9 +107,9 @@ final class QueryAnalyzer {
     List<ColumnReference> columns = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       int index = i;
-      if (isFloatColumn(Lists.map(rows, row -> row.get(index).type()))) {
-        types.set(i, DataType.FLOAT);
-      }
+      List<DataType> valueTypes = Lists.map(rows, row -> row.get(index).type());
+      types.set(
+          i, chooseColumnType(valueTypes, types.get(i), "Column " + (i + 1) + " of VALUES", call));
       rows.forEach(
           row -> row.set(index, context.factory().createCast(row.get(index), types.get(index))));
       names.add("col" + (i + 1));
@@ -118,6 +119,21 @@ final class QueryAnalyzer {
               .createColumn(names.get(i), types.get(i), Lists.map(rows, row -> row.get(index))));
     }
     return Relation.create(new Values(rows, columns), names, columns);
+  }
+
+  /**
+   * Returns the type of a column of VALUES or UNPIVOT. Unlike {@code common}, it never parses a
+   * string.
+   */
+  static DataType chooseColumnType(
+      List<DataType> types, DataType common, String column, SqlNode node) {
+    if (types.stream().anyMatch(type -> TypeCoercion.convertsString(type, common))) {
+      throw SqlErrors.createInvalid(
+          node,
+          "%s has the incompatible types %s; add a CAST"
+              .formatted(column, Lists.removeDuplicates(types)));
+    }
+    return isFloatColumn(types) ? DataType.FLOAT : common;
   }
 
   /** In Spark's VALUES, unlike its UNION, integers beside a FLOAT become FLOAT. */

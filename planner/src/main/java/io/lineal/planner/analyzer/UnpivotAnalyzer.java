@@ -25,20 +25,30 @@ final class UnpivotAnalyzer {
         new ExpressionAnalyzer(
             context, context.createScope(input), builder, Clause.createPlain("UNPIVOT"));
     List<Expression> sources = new ArrayList<>();
-    List<Expression> rows = new ArrayList<>();
+    List<String> names = new ArrayList<>();
     for (SqlNode itemNode : unpivot.columns()) {
       if (!(Syntax.unwrap(itemNode) instanceof Syntax.SelectItem item)
           || !(item.expression() instanceof SqlIdentifier column)) {
         throw SqlErrors.createInvalid(itemNode, "UNPIVOT needs a column name here");
       }
       sources.add(analyzer.analyzeExpression(column));
-      String name = item.aliases().isEmpty() ? column.names.getLast() : item.aliases().getFirst();
+      names.add(item.aliases().isEmpty() ? column.names.getLast() : item.aliases().getFirst());
+    }
+    List<DataType> types = Lists.map(sources, Expression::type);
+    DataType common = SqlErrors.callAt(node, () -> context.factory().findCommonType(types));
+    DataType type =
+        QueryAnalyzer.chooseColumnType(types, common, "The value column of UNPIVOT", node);
+    List<Expression> rows = new ArrayList<>();
+    for (int i = 0; i < sources.size(); i++) {
+      // The array casts to the common type, and also checks the names of struct fields.
+      Expression value =
+          type.equals(common) ? sources.get(i) : context.factory().createCast(sources.get(i), type);
       rows.add(
           analyzer.createStruct(
-              itemNode,
+              node,
               List.of(
-                  new NamedValue(unpivot.nameColumn(), new Literal(name, DataType.STRING)),
-                  new NamedValue(unpivot.valueColumn(), sources.getLast()))));
+                  new NamedValue(unpivot.nameColumn(), new Literal(names.get(i), DataType.STRING)),
+                  new NamedValue(unpivot.valueColumn(), value))));
     }
     List<NamedValue> fields =
         new Generator(analyzer, node, "UNPIVOT", false)

@@ -31,6 +31,7 @@ public final class ExpressionFactory {
       Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "in");
   private static final Set<String> TRY_OPERATORS =
       Set.of("try_add", "try_subtract", "try_multiply", "try_divide", "try_mod");
+  private static final Set<String> DAY_SHIFTS = Set.of("date_add", "dateadd", "date_sub");
   private static final int MAX_FOLDED_LENGTH = 1 << 16;
 
   private final Functions functions;
@@ -75,6 +76,13 @@ public final class ExpressionFactory {
   public Expression createCall(
       String function, List<Expression> arguments, @Nullable SourcePosition position) {
     Functions.Signature signature = functions.resolveFunction(function, arguments);
+    // Spark skips the date only in these functions if the days are a column of untyped NULLs.
+    if (DAY_SHIFTS.contains(signature.name())
+        && arguments.size() == 2
+        && arguments.getLast().type().equals(DataType.NULL)
+        && arguments.stream().noneMatch(Expressions::isVolatile)) {
+      return Expressions.createNull(signature.resultType());
+    }
     boolean deterministic = signature.determinism() == Determinism.DETERMINISTIC;
     Call call =
         new Call(

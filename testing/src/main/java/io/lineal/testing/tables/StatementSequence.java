@@ -100,10 +100,10 @@ final class StatementSequence implements Sequence {
     runWrite("static", statements.createSameDefinition(lineal.loadMetadata(expectedName)));
     compareMetadata(false);
     compareOldRows();
-    replaceTypes();
     for (int i = 0; catalog != null && i < stepCount / 2; i++) {
       runConcurrentWrites(catalog);
     }
+    replaceTypes();
     runScript();
     compareNarrowTypes();
   }
@@ -145,6 +145,9 @@ final class StatementSequence implements Sequence {
       compareRows("", "");
     } finally {
       server.setGate(_ -> 0);
+      if (sparkCommit.state() == Future.State.FAILED) {
+        log.add("During Lineal's commit: " + sparkCommit.exceptionNow());
+      }
     }
     if (sparkCommit.state() == Future.State.FAILED) {
       throw new AssertionError(sparkCommit.exceptionNow());
