@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
@@ -81,17 +82,18 @@ final class PlanningRun {
     } finally {
       isCancelled = true;
       if (!task.isDone()) {
-        Thread.ofVirtual().name("planner-permit").start(() -> releasePermitWhenIdle(task, thread));
+        Thread.ofVirtual().name("planner-permit").start(() -> releasePermitWhenIdle(thread));
       }
     }
   }
 
   /** A call to a hung mount cannot be interrupted, and must not keep other jobs from planning. */
-  private void releasePermitWhenIdle(FutureTask<JobPlan> task, Thread thread) {
+  private void releasePermitWhenIdle(Thread thread) {
     long cpuNanos;
     do {
       cpuNanos = getCpuNanos(thread);
-    } while (!Futures.awaitCompletion(task, IDLE_TIMEOUT) && getCpuNanos(thread) != cpuNanos);
+      Uninterruptibles.joinUninterruptibly(thread, IDLE_TIMEOUT);
+    } while (thread.isAlive() && getCpuNanos(thread) != cpuNanos);
     releasePermit();
   }
 

@@ -245,6 +245,8 @@ class JobLogTest {
 
     waitUntil("the coordinator leads again", leader::isLeader);
     assertThat(service.getClusterStatus().epoch()).isEqualTo(3);
+    // Nothing waits for the abandoned thread, so its write would race with the directory's removal.
+    leaderStore.failWritesTo("/warehouse/");
   }
 
   @Test

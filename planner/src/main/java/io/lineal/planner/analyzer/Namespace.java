@@ -215,12 +215,13 @@ final class Namespace {
         .values()
         .removeIf(
             view ->
-                view.dependencies().stream()
+                changed.isView() ? view.dependencies().contains(changed) : view.dependencies().stream()
+                    .filter(item -> !item.isView())
                     .anyMatch(
                         item ->
                             changed.equals(
                                 new Dependency(
-                                    item.getLowerCaseKey(), item.isView(), item.version()))));
+                                    item.getLowerCaseKey(), false, item.version()))));
   }
 
   private void addDependencies(Set<Dependency> added) {

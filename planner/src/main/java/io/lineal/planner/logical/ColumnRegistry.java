@@ -1,5 +1,9 @@
 package io.lineal.planner.logical;
 
+import java.util.Objects;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -34,7 +38,11 @@ public final class ColumnRegistry {
   private record Definition(
       String name, List<? extends Expression> sources, @Nullable SourcePosition position) {}
 
+  /** The calls and columns in a definition. Each stage searches them once per inherited origin. */
+  private record Inputs(Set<SourcePosition> origins, Collection<ColumnReference> columns) {}
+
   private final List<Definition> definitions = new ArrayList<>();
+  private final Map<Integer, Inputs> inputsByIndex = new HashMap<>();
 
   public ColumnReference createColumn(
       String name, DataType type, List<? extends Expression> sources) {
@@ -95,7 +103,7 @@ public final class ColumnRegistry {
    * columns}, nearest first; empty if it reaches none.
    */
   public List<String> findPath(Collection<ColumnReference> columns, SourcePosition origin) {
-    Set<ColumnReference> visited = new HashSet<>();
+    BitSet visited = new BitSet();
     Deque<String> path = new ArrayDeque<>();
     for (ColumnReference column : columns) {
       if (searchPath(column, origin, visited, path)) {
@@ -108,17 +116,17 @@ public final class ColumnRegistry {
   private boolean searchPath(
       ColumnReference column,
       SourcePosition origin,
-      Set<ColumnReference> visited,
+      BitSet visited,
       Deque<String> path) {
-    if (!visited.add(column)) {
+    if (visited.get(column.index())) {
       return false;
     }
+    visited.set(column.index());
     Definition definition = definitions.get(column.index());
+    Inputs inputs = inputsByIndex.computeIfAbsent(column.index(), _ -> findInputs(definition));
     boolean found =
-        origin.equals(definition.position())
-            || Expressions.findVolatileCalls(definition.sources()).stream()
-                .anyMatch(call -> origin.equals(call.volatilePosition()))
-            || Expressions.getColumns(definition.sources()).stream()
+        inputs.origins().contains(origin)
+            || inputs.columns().stream()
                 .anyMatch(source -> searchPath(source, origin, visited, path));
     // A select item without an alias is named after its text, which the origin already shows.
     boolean named = !definition.name().isEmpty() && !definition.name().endsWith(")");
@@ -126,6 +134,16 @@ public final class ColumnRegistry {
       path.addFirst(definition.name());
     }
     return found;
+  }
+
+  private static Inputs findInputs(Definition definition) {
+    Set<SourcePosition> origins = new HashSet<>();
+    if (definition.position() != null) {
+      origins.add(definition.position());
+    }
+    Expressions.findVolatileCalls(definition.sources())
+        .forEach(call -> origins.add(Objects.requireNonNull(call.volatilePosition())));
+    return new Inputs(origins, Expressions.getColumns(definition.sources()));
   }
 
   private ColumnReference addDefinition(Definition definition, DataType type) {

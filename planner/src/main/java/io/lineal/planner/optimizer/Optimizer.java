@@ -28,10 +28,12 @@ public final class Optimizer {
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
   private final long broadcastThreshold;
+  private final SharedPlanSplitter splitter;
 
   public Optimizer(ColumnRegistry registry, ExpressionFactory factory, Settings settings) {
     this.registry = registry;
     this.factory = factory;
+    splitter = new SharedPlanSplitter(registry);
     broadcastThreshold = settings.getValue(Settings.BROADCAST_THRESHOLD);
   }
 
@@ -60,7 +62,7 @@ public final class Optimizer {
    * Applies the filters of the readers, which must be simplified, to {@code shared} or its copies.
    */
   private List<QueryOutput> simplifySharedPlan(SharedPlan shared, List<QueryOutput> outputs) {
-    SharedPlanSplitter.Split split = new SharedPlanSplitter(registry).splitPlan(shared, outputs);
+    SharedPlanSplitter.Split split = splitter.splitPlan(shared, outputs);
     Map<SharedRead, SharedRead> replacements = split.replacements();
     UnaryOperator<LogicalNode> replaceRead =
         node -> node instanceof SharedRead read ? replacements.getOrDefault(read, read) : node;

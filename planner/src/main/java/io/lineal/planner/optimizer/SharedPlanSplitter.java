@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
@@ -31,13 +32,22 @@ import java.util.Set;
  * on rows that its own readers reject, the other readers get a copy of the plan. The copies share
  * the parts that must be evaluated once.
  */
-record SharedPlanSplitter(ColumnRegistry registry) {
+final class SharedPlanSplitter {
   /**
    * @param replacements the reads of the copies, by the reads that they replace
    * @param commonParts the new shared plans that the original and all copies read
    */
   record Split(Map<SharedRead, SharedRead> replacements, List<SharedPlan> commonParts) {
     static final Split NONE = new Split(Map.of(), List.of());
+  }
+
+  private final ColumnRegistry registry;
+
+  /** Kept until a split adds reads, because it takes a pass over the whole script. */
+  private @Nullable Set<ColumnReference> cachedUsedColumns;
+
+  SharedPlanSplitter(ColumnRegistry registry) {
+    this.registry = registry;
   }
 
   /** Changes {@code shared} so that it reads the common parts of the result. */
@@ -48,7 +58,8 @@ record SharedPlanSplitter(ColumnRegistry registry) {
       return Split.NONE;
     }
     if (Plans.listNodes(shared.getPlan()).stream().anyMatch(SharedAggregateGuards::needsGuards)) {
-      guardAggregate(shared, filters, findUsedColumns(shared, outputs));
+      guardAggregate(shared, filters, findUsedColumns(outputs));
+      cachedUsedColumns = null;
     }
     List<SharedPlan> commonParts = new ArrayList<>();
     LogicalNode copiedPart =
@@ -57,7 +68,10 @@ record SharedPlanSplitter(ColumnRegistry registry) {
     if (fallibleColumns.isEmpty()) {
       return Split.NONE;
     }
-    Set<ColumnReference> usedColumns = findUsedColumns(shared, outputs);
+    if (cachedUsedColumns == null) {
+      cachedUsedColumns = findUsedColumns(outputs);
+    }
+    Set<ColumnReference> usedColumns = cachedUsedColumns;
     Map<Set<ColumnReference>, List<SharedRead>> readsByColumns = new LinkedHashMap<>();
     Map<ColumnReference, Set<Expression>> filtersByColumn = new HashMap<>();
     filters.forEach(
@@ -72,6 +86,7 @@ record SharedPlanSplitter(ColumnRegistry registry) {
         .allMatch(own -> own.contains(Expressions.TRUE) || own.containsAll(filters.values()))) {
       return Split.NONE;
     }
+    cachedUsedColumns = null;
     shared.setPlan(copiedPart);
     Map<SharedRead, SharedRead> replacements = new LinkedHashMap<>();
     for (List<SharedRead> reads : readsByColumns.values().stream().skip(1).toList()) {
@@ -126,14 +141,13 @@ record SharedPlanSplitter(ColumnRegistry registry) {
     return new SharedRead(parts.getLast(), plan.getColumns(), plan.getColumns());
   }
 
-  /** Returns the columns of the reads of {@code shared} that remain after pruning. */
-  private static Set<ColumnReference> findUsedColumns(
-      SharedPlan shared, List<QueryOutput> outputs) {
+  /** Returns the columns of all shared reads that remain after pruning. */
+  private static Set<ColumnReference> findUsedColumns(List<QueryOutput> outputs) {
     List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
     Map<SharedPlan, LogicalNode> originals =
         Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
     List<LogicalNode> pruned = Lists.map(ColumnPruner.pruneOutputs(outputs), QueryOutput::plan);
-    Set<SharedRead> reads = SharedFilters.findFilters(shared, pruned).keySet();
+    List<SharedRead> reads = Lists.flatMap(Lists.concat(pruned, Lists.map(Plans.listSharedPlans(pruned), SharedPlan::getPlan)), Plans::listSharedReads);
     originals.forEach(SharedPlan::setPlan);
     return Set.copyOf(Lists.flatMap(reads, SharedRead::columns));
   }
