@@ -63,12 +63,15 @@ public final class JobHistory {
    */
   public void persistJob(JobRecord record) {
     String jobId = record.status().jobId();
-    if (!isOutcomeStored(record)) {
-      String key = record.status().submissionKey();
+    String key = record.status().submissionKey();
+    boolean isStored = isOutcomeStored(record);
+    // A backup can have the job without its key. Both are written, so that the key expires first.
+    if (!isStored || (key != null && store.findObject(getKeyUri(key)) == null)) {
+      JobRecord stored = isStored ? findPersistedJob(jobId) : null;
       if (key != null) {
         writeObject(getKeyUri(key), jobId);
       }
-      writeObject(getJobUri(jobId), record);
+      writeObject(getJobUri(jobId), stored == null ? record : stored);
       summaries.remove(jobId);
     }
     jobIds.add(jobId);

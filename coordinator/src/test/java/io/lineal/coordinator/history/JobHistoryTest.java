@@ -53,6 +53,18 @@ class JobHistoryTest {
   }
 
   @Test
+  void restoresAKeyThatABackupHasMissed() {
+    String jobId = storeJob(1, "nightly");
+    store.deleteObjects(
+        List.of(store.listObjects(layout.getSubmissionKeyDirectory()).getFirst().uri()));
+    JobHistory history = new JobHistory(store, layout);
+
+    history.persistJob(history.findJob(jobId));
+
+    assertThat(history.findJobByKey("nightly")).isEqualTo(history.findJob(jobId));
+  }
+
+  @Test
   void damagedJobIsReportedAndDoesNotHideTheOthers() throws IOException {
     String damagedJobId = storeJob(1, "damaged");
     Files.writeString(

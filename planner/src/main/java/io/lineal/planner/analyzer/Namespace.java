@@ -215,13 +215,15 @@ final class Namespace {
         .values()
         .removeIf(
             view ->
-                changed.isView() ? view.dependencies().contains(changed) : view.dependencies().stream()
-                    .filter(item -> !item.isView())
-                    .anyMatch(
-                        item ->
-                            changed.equals(
-                                new Dependency(
-                                    item.getLowerCaseKey(), false, item.version()))));
+                changed.isView()
+                    ? view.dependencies().contains(changed)
+                    : view.dependencies().stream()
+                        .filter(item -> !item.isView())
+                        .anyMatch(
+                            item ->
+                                changed.equals(
+                                    new Dependency(
+                                        item.getLowerCaseKey(), false, item.version()))));
   }
 
   private void addDependencies(Set<Dependency> added) {

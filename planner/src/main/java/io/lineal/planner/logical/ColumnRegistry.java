@@ -1,9 +1,5 @@
 package io.lineal.planner.logical;
 
-import java.util.Objects;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -12,10 +8,14 @@ import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -114,10 +114,7 @@ public final class ColumnRegistry {
   }
 
   private boolean searchPath(
-      ColumnReference column,
-      SourcePosition origin,
-      BitSet visited,
-      Deque<String> path) {
+      ColumnReference column, SourcePosition origin, BitSet visited, Deque<String> path) {
     if (visited.get(column.index())) {
       return false;
     }

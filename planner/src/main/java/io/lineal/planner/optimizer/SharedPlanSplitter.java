@@ -1,6 +1,5 @@
 package io.lineal.planner.optimizer;
 
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shared plan computes every reader's columns for every reader's rows. If such a column can fail
@@ -147,7 +147,10 @@ final class SharedPlanSplitter {
     Map<SharedPlan, LogicalNode> originals =
         Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
     List<LogicalNode> pruned = Lists.map(ColumnPruner.pruneOutputs(outputs), QueryOutput::plan);
-    List<SharedRead> reads = Lists.flatMap(Lists.concat(pruned, Lists.map(Plans.listSharedPlans(pruned), SharedPlan::getPlan)), Plans::listSharedReads);
+    List<SharedRead> reads =
+        Lists.flatMap(
+            Lists.concat(pruned, Lists.map(Plans.listSharedPlans(pruned), SharedPlan::getPlan)),
+            Plans::listSharedReads);
     originals.forEach(SharedPlan::setPlan);
     return Set.copyOf(Lists.flatMap(reads, SharedRead::columns));
   }
