@@ -15,7 +15,7 @@ Found by a model that tested the core. Each job succeeded, and its rows were gon
 A check in every request of the file store would read the mount table each time, and would not help a new process.
 
 **Cost.** About five reads of the mount table per output directory; not timed. A job's attachment in the log and in history has two more fields.
-A mount that is removed on purpose needs a restart of the coordinators before jobs write at its path. If a warehouse is restored onto a machine without that mount, its pending jobs that create a table wait until their timeout.
+A mount that is removed on purpose needs a restart of the coordinators and workers before jobs write at its path. If a warehouse is restored onto a machine without that mount, its pending jobs that create a table wait until their timeout.
 
 **Still open.** Another file system in place of the warehouse looks like a restored one, so a new leader ends its job after 20 s.
 `history-7-standby-without-mount-reports-false-success` requires that end. A process that starts without the mount still accepts a new table there.

@@ -250,6 +250,18 @@ class JobLogTest {
   }
 
   @Test
+  void jobsOfAHungWarehouseBlockNoOtherWarehouse() throws InterruptedException {
+    cluster.startWorker(cluster.createStore(), leader);
+    leaderStore.blockWritesTo("/hung/");
+    for (int index = 0; index < 16; index++) {
+      service.submitJob(new JobRequest(KEYED_APPEND.sql(), Map.of(), cluster.getUri("hung")));
+    }
+    waitUntil("all mount probes hang", () -> leaderStore.getBlockedWriteCount() >= 16);
+
+    runJob(KEYED_APPEND);
+  }
+
+  @Test
   void standbyReplacesALeaderThatAloneCannotWriteADataDirectory() {
     Coordinator standby = cluster.startCoordinator(cluster.createStore());
     cluster.startWorker(cluster.createStore(), leader, standby);

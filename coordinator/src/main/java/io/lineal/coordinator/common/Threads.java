@@ -25,7 +25,7 @@ public final class Threads {
   }
 
   /** Returns an executor that queues tasks beyond {@code threadCount}, and keeps no idle thread. */
-  public static ExecutorService createBoundedExecutor(String name, int threadCount) {
+  public static ThreadPoolExecutor createBoundedExecutor(String name, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -84,10 +85,11 @@ public final class Leader implements AutoCloseable {
   private final ExecutorService loopExecutor = createExecutor("leader", 2);
 
   /**
-   * Each catalog and bucket has its own threads, so one that hangs delays no other. An intent holds
-   * its table's metadata, so it does not wait for the preparation of others either.
+   * Each catalog, bucket and local warehouse has its own threads, so one that hangs delays no
+   * other. An intent holds its table's metadata, so it does not wait for the preparation of others
+   * either.
    */
-  private final Map<List<String>, ExecutorService> commitExecutors = new HashMap<>();
+  private final Map<List<String>, ThreadPoolExecutor> commitExecutors = new HashMap<>();
 
   private final ExecutorService historyExecutor = createExecutor("history", 4);
   private final ExecutorService cleanupExecutor =
@@ -288,16 +290,29 @@ public final class Leader implements AutoCloseable {
     Threads.awaitShutdown(executors);
   }
 
-  private ExecutorService createExecutor(String name, int threadCount) {
-    executors.add(Threads.createBoundedExecutor(name, threadCount));
-    return executors.getLast();
+  private ThreadPoolExecutor createExecutor(String name, int threadCount) {
+    ThreadPoolExecutor executor = Threads.createBoundedExecutor(name, threadCount);
+    executors.add(executor);
+    return executor;
   }
 
   /** Called on the event thread. {@code tableUri} is a table's URL, directory or metadata file. */
-  private void executeCommitTask(String name, String tableUri, Supplier<Event> task) {
+  private void executeCommitTask(
+      String name, JobSubmission job, String tableUri, Supplier<Event> task) {
+    // Finding the mount of a local table could hang, so its parent directory stands for it.
+    Stream<String> servers =
+        tableUri.startsWith(Uris.FILE_PREFIX)
+            ? listDirectoryUris(StoreTasks.listTargets(job)).stream()
+                .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
+                .distinct()
+            : Stream.of(Uris.getServerUri(tableUri));
+    commitExecutors
+        .values()
+        .removeIf(
+            idle -> idle.getPoolSize() == 0 && idle.getQueue().isEmpty() && executors.remove(idle));
     ExecutorService executor =
         commitExecutors.computeIfAbsent(
-            List.of(name, Uris.getServerUri(tableUri)), _ -> createExecutor(name, 16));
+            Stream.concat(Stream.of(name), servers).toList(), _ -> createExecutor(name, 16));
     // The end of the term may have missed a new executor.
     if (!endCause.isDone()) {
       executeTask(executor, () -> events.postEvent(task.get()));
@@ -355,19 +370,22 @@ public final class Leader implements AutoCloseable {
       case Command.WriteMountProbes write ->
           executeCommitTask(
               "probe",
+              write.job(),
               Uris.FILE_PREFIX,
               () -> runWriteStep(write.job(), true, () -> storeTasks.writeMountProbes(write)));
       case Command.PrepareCommit prepare ->
           executeCommitTask(
               "commit",
+              prepare.job(),
               prepare.target().getAddress(),
               () -> runWriteStep(prepare.job(), false, () -> storeTasks.prepareCommit(prepare)));
       case Command.FindCommit find ->
           executeCommitTask(
-              "commit", find.target().getAddress(), () -> storeTasks.findCommit(find));
+              "commit", find.job(), find.target().getAddress(), () -> storeTasks.findCommit(find));
       case Command.PublishCommit publish ->
           executeCommitTask(
               "publish",
+              publish.job(),
               publish.intent().key(),
               () -> runWriteStep(publish.job(), false, () -> commitResolver.apply(publish)));
       case Command.CleanJob clean -> startPass(clean);
@@ -380,13 +398,7 @@ public final class Leader implements AutoCloseable {
   /** Runs a step that writes to the job's tables, and records whether it hangs or fails. */
   private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
     List<TableTarget> targets = StoreTasks.listTargets(job);
-    List<String> tableUris =
-        Stream.concat(
-                targets.stream().map(TableTarget::location),
-                targets.stream()
-                    .filter(RecordCopies::hasExternalData)
-                    .map(TableTarget::dataLocation))
-            .toList();
+    List<String> tableUris = listDirectoryUris(targets);
     runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
     Event event;
     try {
@@ -411,6 +423,13 @@ public final class Leader implements AutoCloseable {
                   : last);
     }
     return event;
+  }
+
+  private static List<String> listDirectoryUris(List<TableTarget> targets) {
+    return Stream.concat(
+            targets.stream().map(TableTarget::location),
+            targets.stream().filter(RecordCopies::hasExternalData).map(TableTarget::dataLocation))
+        .toList();
   }
 
   private void startPass(Command.CleanJob command) {
