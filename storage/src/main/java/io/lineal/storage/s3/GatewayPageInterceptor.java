@@ -1,5 +1,7 @@
 package io.lineal.storage.s3;
 
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -23,8 +25,9 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
     SdkHttpResponse response = context.httpResponse();
     boolean isPut = context.request() instanceof PutObjectRequest;
     boolean isHead = context.request() instanceof HeadObjectRequest;
+    boolean isDeletion = context.request() instanceof DeleteObjectsRequest;
     if (!response.isSuccessful()
-        || !(isPut || context.request() instanceof GetObjectRequest || isHead)) {
+        || !(isPut || context.request() instanceof GetObjectRequest || isHead || isDeletion)) {
       return;
     }
     // A static page has an ETag. Some stores send no request id, but none confirms with a body.
@@ -33,7 +36,7 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
             && (isPut
                 ? hasBody(context)
                 : response.firstMatchingHeader("Content-Type").orElse("").startsWith("text/html"));
-    if (isPage || (!isHead && response.firstMatchingHeader("ETag").isEmpty())) {
+    if (isPage || (!isHead && !isDeletion && response.firstMatchingHeader("ETag").isEmpty())) {
       context.responseBody().ifPresent(body -> IoUtils.closeQuietlyV2(body, null));
       throw createException(isPage ? REQUEST_ID : "ETag");
     }
@@ -51,6 +54,10 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
   public void afterExecution(Context.AfterExecution context, ExecutionAttributes attributes) {
     if (context.response() instanceof ListObjectsV2Response page && page.isTruncated() == null) {
       throw createException("IsTruncated");
+    }
+    if (context.response() instanceof HeadObjectResponse head
+        && (head.contentLength() == null || head.lastModified() == null)) {
+      throw createException("Content-Length or Last-Modified");
     }
   }
 

@@ -109,6 +109,8 @@ final class S3Retrier {
       return ErrorCode.STORE_UNAVAILABLE;
     }
     return switch (response.statusCode()) {
+      // S3 names another region with 301 or 307, so these are a gateway's redirects.
+      case 302, 303 -> ErrorCode.STORE_UNAVAILABLE;
       case 401, 403 -> ErrorCode.ACCESS_DENIED;
       case 404 -> isMissing(response) ? ErrorCode.INVALID_ARGUMENT : ErrorCode.STORE_UNAVAILABLE;
       case 501 -> ErrorCode.STORE_UNSUPPORTED;

@@ -1,5 +1,8 @@
 package io.lineal.storage.s3;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.lineal.core.error.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -130,6 +133,27 @@ class S3ResponseTest {
     assertThat(isCreated).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"200 OK", "302 Found\r\nLocation: /login", "303 See Other"})
+  void emptyReplyOfAGatewayToAHeadRequestIsRetried(String status) throws IOException {
+    assertThat(findObject(List.of(formatError(status, ""), HEAD)).size()).isEqualTo(1234);
+  }
+
+  @Test
+  void pageOfAGatewayDoesNotConfirmADeletion() {
+    String page =
+        "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: text/html\r\nContent-Length: 7\r\n\r\n<html/>";
+    Function<Store, Boolean> deleteObject =
+        store -> {
+          store.deleteObjects(List.of("s3://bucket/object"));
+          return true;
+        };
+
+    assertThatThrownBy(
+            () -> callStore(List.of(page, formatError("403 No", "AccessDenied")), deleteObject))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ACCESS_DENIED);
+  }
+
   private static String formatError(String status, String code) {
     String body = code.isEmpty() ? "" : "<Error><Code>" + code + "</Code></Error>";
     return "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
@@ -166,10 +190,15 @@ class S3ResponseTest {
                 .takeWhile(line -> !line.isEmpty())
                 .toList();
         String response =
-            lines.getFirst().contains("/bucket/object ")
+            lines.getFirst().matches(".*/bucket(/object |/?\\?delete).*")
                 ? responses.remove()
                 : formatError("404 Not Found", "NoSuchKey");
         socket.getOutputStream().write(response.getBytes(US_ASCII));
+        if (lines.getFirst().matches("(PUT|POST) .*")) {
+          // Closing with an unread body would reset the connection before the response is read.
+          socket.shutdownOutput();
+          var _ = catchThrowable(socket.getInputStream()::readAllBytes);
+        }
       } catch (IOException _) {
         return;
       }
