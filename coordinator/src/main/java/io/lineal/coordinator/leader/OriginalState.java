@@ -13,17 +13,17 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Keeps the leader of a copied state directory from cleaning a job that the original still runs.
+ * Keeps the leader of a copied state directory from resuming or cleaning a job that the original still runs.
  * The clock only saves that job from a failure; its commit is protected by the cleanup lock.
  */
 record OriginalState(Store store, String ownStateUri) {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMinutes(2);
 
   /** Throws if the job belongs to another state directory, and a coordinator runs there. */
-  void checkInactive(EndedJob job) {
+  void checkInactive(String attachment, String rootUri) {
     String stateUri =
         Objects.requireNonNullElse(
-            JobAttachment.decodeText(job.attachment()).stateUri(), job.rootUri());
+            JobAttachment.decodeText(attachment).stateUri(), rootUri);
     if (stateUri.equals(ownStateUri) || Uris.isSameDirectory(stateUri, ownStateUri)) {
       return;
     }

@@ -72,6 +72,8 @@ final class StoreTasks {
   Event writeMountProbes(Command.WriteMountProbes command) {
     String jobId = command.job().jobId();
     try {
+      // A copy would not delete its probes, and the original may have cleaned the job already.
+      originalState.checkInactive(command.job().attachment(), command.job().rootUri());
       List<TableTarget> targets = listTargets(command.job());
       // An existing table shows the mount of its own directory.
       boolean needsCheck =
@@ -259,7 +261,7 @@ final class StoreTasks {
     String jobId = command.job().status().jobId();
     timeouts.removeJob(jobId);
     try {
-      originalState.checkInactive(command.job());
+      originalState.checkInactive(command.job().attachment(), command.job().rootUri());
       // An empty mount point looks like a cleaned table.
       boolean hadMounts = hasMounts(command.job());
       deleteJobFiles(command.job(), command.deleteResult());
