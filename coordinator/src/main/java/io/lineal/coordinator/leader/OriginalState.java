@@ -5,7 +5,6 @@ import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.scheduler.api.EndedJob;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.time.Duration;
@@ -13,8 +12,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Keeps the leader of a copied state directory from resuming or cleaning a job that the original still runs.
- * The clock only saves that job from a failure; its commit is protected by the cleanup lock.
+ * Keeps the leader of a copied state directory from resuming or cleaning a job that the original
+ * still runs. The clock only saves that job from a failure; its commit is protected by the cleanup
+ * lock.
  */
 record OriginalState(Store store, String ownStateUri) {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMinutes(2);
@@ -22,8 +22,7 @@ record OriginalState(Store store, String ownStateUri) {
   /** Throws if the job belongs to another state directory, and a coordinator runs there. */
   void checkInactive(String attachment, String rootUri) {
     String stateUri =
-        Objects.requireNonNullElse(
-            JobAttachment.decodeText(attachment).stateUri(), rootUri);
+        Objects.requireNonNullElse(JobAttachment.decodeText(attachment).stateUri(), rootUri);
     if (stateUri.equals(ownStateUri) || Uris.isSameDirectory(stateUri, ownStateUri)) {
       return;
     }

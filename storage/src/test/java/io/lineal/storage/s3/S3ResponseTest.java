@@ -1,12 +1,12 @@
 package io.lineal.storage.s3;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.lineal.core.error.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import java.io.BufferedReader;
