@@ -15,3 +15,5 @@ Script: `connectors-7-unlisted-differences-from-spark`. Found by a model that te
 Cost: `IN ((query))` with several rows now fails, as in Spark. Tests: `WriteStatementTest`, and `queries.txt` of `SqlSemanticsTest`.
 
 Refuted lead: `MERGE ... INSERT VALUES (...)` without a column list is a syntax error in Spark 4.3.0 too, at the same token.
+
+Refuted lead: CSV inference reads `10:00:00 BST` as UTC+6, Java's Bangladesh time. Spark 4.3.0 infers the same type and instant.
