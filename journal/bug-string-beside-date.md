@@ -11,7 +11,7 @@ Found by a model that ran the comparisons with Spark on new seeds.
 
 `make_timestamp` with 531,386,244 seconds (`--seed 92000 --samples 60`) is Spark's defect: it truncates the microseconds to 32 bits, and returns the second 5.236992.
 Lineal fails, as docs/functions.md promises for an overflow. No rule excuses it, so that seed still prints it. Seed 132000 prints the same defect in `try_make_timestamp`.
-Seed 133000 prints a documented failure: `||` evaluates a malformed array after a NULL one.
+Seed 133000 prints a documented failure: `||` evaluates a malformed array after a NULL one. Seed 135000 prints another: `round` evaluates its value beside a NULL scale.
 The query seeds from 131000 print two more failures of Spark alone: a partial sum of intervals overflows, and `percentile(DISTINCT x)` casts a row that its `FILTER` rejects.
 In a third query, which Spark cannot resolve, the layered reference sorts by a key of `ROLLUP` that Lineal computes from the other keys. Spark does so too in a reduced query.
 

@@ -76,10 +76,10 @@ public final class ExpressionFactory {
   public Expression createCall(
       String function, List<Expression> arguments, @Nullable SourcePosition position) {
     Functions.Signature signature = functions.resolveFunction(function, arguments);
-    // Spark skips the date only in these functions if the days are a column of untyped NULLs.
+    // Only in these functions, Spark skips the argument beside a column of untyped NULLs.
     if (DAY_SHIFTS.contains(signature.name())
         && arguments.size() == 2
-        && arguments.getLast().type().equals(DataType.NULL)
+        && Lists.map(arguments, Expression::type).contains(DataType.NULL)
         && arguments.stream().noneMatch(Expressions::isVolatile)) {
       return Expressions.createNull(signature.resultType());
     }
