@@ -95,14 +95,14 @@ final class StatementSequence implements Sequence {
         default -> runInSpark(statements.createSparkStatement(table));
       }
     }
+    for (int i = 0; catalog != null && i < stepCount / 2; i++) {
+      runConcurrentWrites(catalog);
+    }
     compareMetadata(true);
     // Unlike Spark, Lineal keeps the ancestry in this case, so it must be the last step.
     runWrite("static", statements.createSameDefinition(lineal.loadMetadata(expectedName)));
     compareMetadata(false);
     compareOldRows();
-    for (int i = 0; catalog != null && i < stepCount / 2; i++) {
-      runConcurrentWrites(catalog);
-    }
     replaceTypes();
     runScript();
     compareNarrowTypes();
