@@ -10,3 +10,5 @@ Known bugs K15 and K16. A model that ran stress tests saw a job of 3.3 s take 4.
   In the timed model, the five runs with a loss take 0.97 to 1.32 times as long as the one without, instead of 3.6 to 3.9.
 - **Not built.** A shorter lease turns pauses into rollbacks, which count toward `rollback.limit`. Smaller clusters still copy nothing in a job of seconds, as `FirstJobTest` requires.
 - **Test.** `FirstJobTest.aJobOfSecondsKeepsPromiseP5`.
+- **Real processes.** On six new clusters of 20 workers, alternately, the first silent loss took 4.5, 4.5 and 3.3 times as long before the fix, each with a rollback, and 1.1 times after it, with none.
+- **Cost.** Without a fault the job took 3.3, 3.3 and 4.6 s before, and 3.3, 7.2 and 3.6 s after. The host was contended in the slowest run of each.

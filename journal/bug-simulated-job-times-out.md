@@ -40,3 +40,15 @@ Then their worker lost power. One second later the checker applied the limit of 
 - **Fix.** Both causes count from the last heartbeat with new computation that a leader received, until a leader decides to stop the job.
 - **Failed attempt.** Counting until the client hears of the end failed 3 of 100,000 schedules, whose heartbeat arrived during the log write.
 - **Test.** `ScenarioTest.progressThatArrivesAfterTheTimeoutEndsNoStall`.
+
+## A paused worker counted as usable (101528645)
+
+The only worker was paused for 18 s, and the checker reported a wait beside a usable slot. While no worker runs, the waits now neither grow nor restart (`ScenarioTest.aPausedOnlyWorkerHasNoUsableSlot`).
+
+## An inherited stall outlasts new rows (101300435 and 101908127, open)
+
+Found by the stricter checker. A job had stalled for 24 s when its leader died. Its long task then passed its earlier position, and a pause of its worker completed the timeout of 30 s.
+
+- **Cause.** A new leader keeps the inherited time until a task is accepted, because the log has no step counts. A fix needs them in the log.
+- **Not chosen.** Dropping that time when a step count rises: the retries on a full disk do that too, so every failover would restart their timeout.
+- **Test.** `ScenarioTest.newRowsOfALongTaskEndAnInheritedStall`, an expected failure.

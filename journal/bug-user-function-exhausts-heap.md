@@ -19,3 +19,5 @@ Scripts: `stress-K4-unreserved-memory-kills-worker` (third case) and `stress-K5-
   Two concurrent main jobs then took 1.37, 1.04 and 1.25 times as long (three alternating runs on a machine whose load rose meanwhile; outputs not checked).
   A stage's first batches take half of its time, so the applied form gives a job without a jar batches of one task during the trial.
   A trial also leaves a worker that is suspected or has failed the task, which would otherwise cost 5 s per stage (`CrashIsolationTest.aTrialWithoutAJarHasSingleTasksAndLeavesAFaultyWorker`).
+  Two concurrent main jobs on 20 warm workers took 6.6 to 8.9 s (median 7.3) with it, and 6.6 to 11.3 s (median 7.7) without: six runs each, on alternating clusters, all verified. The noise hides a cost below about a fifth.
+  The first version visited every job for every stage at each event, and `FailoverTest` timed out with 1,000 jobs. The jobs that need protection are now found once per event.

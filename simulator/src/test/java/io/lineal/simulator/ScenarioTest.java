@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed quick subset of the schedules with commit faults or with competing jobs. */
 class ScenarioTest {
@@ -51,6 +52,25 @@ class ScenarioTest {
   void aQueuedReaderDoesNotStarveTheRepairOfItsInput() {
     assertThat(
             ScheduleSummary.runSchedules(100_027_619, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
+  @Test
+  void aPausedOnlyWorkerHasNoUsableSlot() {
+    assertThat(
+            ScheduleSummary.runSchedules(101_528_645, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The log has no step counts, so a new leader cannot tell new rows from repeated ones",
+      withExceptions = AssertionError.class)
+  void newRowsOfALongTaskEndAnInheritedStall() {
+    assertThat(
+            ScheduleSummary.runSchedules(101_300_435, 1, 1, RemovedProtection.NONE, true)
                 .getFailures())
         .isEmpty();
   }

@@ -10,6 +10,7 @@ import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +45,25 @@ public final class UserCodeTrials {
 
   /** Must precede each assignment of batches. */
   public void updateTrials() {
+    // Of any two, one is another job than a given stage's.
+    List<JobRun> exposedJobs =
+        jobs.getJobs().stream()
+            .filter(job -> job.getRuns().stream().anyMatch(ExposedSegments::needsCopies))
+            .limit(2)
+            .toList();
+    Predicate<StageRun> needsTrial =
+        run ->
+            run.attempt.getAcceptedTaskCount() == 0
+                && exposedJobs.size() > (exposedJobs.contains(run.job) ? 1 : 0);
     trials
         .keySet()
-        .removeIf(run -> !run.equals(jobs.findCurrentRun(run.getId())) || !needsTrial(run));
+        .removeIf(run -> !run.equals(jobs.findCurrentRun(run.getId())) || !needsTrial.test(run));
     for (JobRun job : jobs.getJobs()) {
-      job.runnableStages.forEach(this::updateTrial);
+      for (StageRun run : job.runnableStages) {
+        if (needsTrial.test(run)) {
+          updateTrial(run);
+        }
+      }
     }
     for (StageRun run : trials.keySet()) {
       Worker worker = findTrialWorker(run);
@@ -58,21 +73,11 @@ public final class UserCodeTrials {
     }
   }
 
-  private boolean needsTrial(StageRun run) {
-    return run.attempt.getAcceptedTaskCount() == 0
-        && jobs.getJobs().stream()
-            .filter(job -> !job.equals(run.job))
-            .flatMap(job -> job.getRuns().stream())
-            .anyMatch(ExposedSegments::needsCopies);
-  }
-
   /** Starts a trial, or moves it from a worker that is suspected or has failed the next task. */
   private void updateTrial(StageRun run) {
     Trial trial = trials.get(run);
     if (run.claims.pending.getCount() == 0
-        || (trial == null
-            ? !run.claims.getClaims().isEmpty() || !needsTrial(run)
-            : findTrialWorker(run) == null)) {
+        || (trial == null ? !run.claims.getClaims().isEmpty() : findTrialWorker(run) == null)) {
       return;
     }
     Predicate<Worker> isUsable =

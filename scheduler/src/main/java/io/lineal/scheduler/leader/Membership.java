@@ -107,8 +107,8 @@ final class Membership {
   }
 
   /**
-   * A batch that started after the worker's last message has fetched nothing from it, and would
-   * read each of its segments from the store. It has done little work, so it restarts after the
+   * A batch that started after the worker's last message, or still fetches its input, would read
+   * each of that worker's segments from the store. It has computed little, so it restarts after the
    * restores.
    */
   private void cancelDirectReaders(long lastContactMillis) {
@@ -118,7 +118,9 @@ final class Membership {
         if (replicas.isWaitingForRestores(run)) {
           run.claims.revokeExecutions(
               execution ->
-                  execution.findReport() == null && !execution.hasStartedBefore(lastContactMillis));
+                  execution.findReport() == null
+                      && (!execution.hasStartedBefore(lastContactMillis)
+                          || execution.getStepCount() == 0));
         }
       }
     }

@@ -54,6 +54,8 @@ final class ProgressChecker {
     if (world.workers.stream()
         .allMatch(worker -> worker.isDraining() || !worker.process.isRunning())) {
       clients.forEach(client -> client.recordOutage(INTERVAL_MILLIS));
+      // No slot is usable, so the waits neither grow nor restart.
+      return;
     }
     List<JobStatus> jobs =
         clients.stream()

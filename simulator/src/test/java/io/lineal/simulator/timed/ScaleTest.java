@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large clusters in virtual time. All bounds are on counts and on simulated time. */
 class ScaleTest {
@@ -91,7 +90,6 @@ class ScaleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The job takes about 2,190 s", withExceptions = AssertionError.class)
   void restoringCheckpointsEndsTheJobWithinHalfAnHour() {
     assertThat(runOn40Workers("always", KillPattern.SPREAD).status().wallSeconds())
         .isLessThan(1800);
@@ -106,9 +104,6 @@ class ScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Running readers read a lost worker's checkpoints directly",
-      withExceptions = AssertionError.class)
   void allReadersWaitForRestoresInsteadOfReadingFromTheStore() {
     assertThat(runOn40Workers("always", KillPattern.BURSTS).storeRequestCount())
         .isLessThan(MAX_BURST_REQUEST_COUNT);
