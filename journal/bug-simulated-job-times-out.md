@@ -43,7 +43,7 @@ Then their worker lost power. One second later the checker applied the limit of 
 
 ## A paused worker counted as usable (101528645)
 
-The only worker was paused for 18 s, and the checker reported a wait beside a usable slot. While no worker runs, the waits now neither grow nor restart (`ScenarioTest.aPausedOnlyWorkerHasNoUsableSlot`).
+The only worker was paused for 18 s, and the checker reported a wait beside a usable slot. While every idle worker is paused, that wait now neither grows nor restarts (`ScenarioTest.aPausedWorkerHasNoUsableSlot`).
 
 ## An inherited stall outlasts new rows (101300435 and 101908127, open)
 

@@ -56,11 +56,10 @@ class ScenarioTest {
         .isEmpty();
   }
 
-  @Test
-  void aPausedOnlyWorkerHasNoUsableSlot() {
-    assertThat(
-            ScheduleSummary.runSchedules(101_528_645, 1, 1, RemovedProtection.NONE, true)
-                .getFailures())
+  @ParameterizedTest
+  @ValueSource(longs = {101_528_645, 102_218_153})
+  void aPausedWorkerHasNoUsableSlot(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
         .isEmpty();
   }
 

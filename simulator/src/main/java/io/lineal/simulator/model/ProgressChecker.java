@@ -54,8 +54,6 @@ final class ProgressChecker {
     if (world.workers.stream()
         .allMatch(worker -> worker.isDraining() || !worker.process.isRunning())) {
       clients.forEach(client -> client.recordOutage(INTERVAL_MILLIS));
-      // No slot is usable, so the waits neither grow nor restart.
-      return;
     }
     List<JobStatus> jobs =
         clients.stream()
@@ -67,10 +65,15 @@ final class ProgressChecker {
     // The worker that is reserved for one job has no usable slot for another, unless it is idle.
     boolean hasIsolation = jobs.stream().anyMatch(ProgressChecker::isIsolated);
     int busySlotCount = hasIsolation ? 1 : slotCount;
-    boolean hasUsableSlot =
+    List<SimulatedWorker> idleWorkers =
         world.workers.stream()
-            .anyMatch(
-                worker -> !worker.isDraining() && worker.listBatches(true).size() < busySlotCount);
+            .filter(
+                worker -> !worker.isDraining() && worker.listBatches(true).size() < busySlotCount)
+            .toList();
+    boolean hasUsableSlot = !idleWorkers.isEmpty();
+    // Beside paused workers alone, a wait neither grows nor restarts.
+    long idleMillis =
+        idleWorkers.stream().anyMatch(worker -> worker.process.isRunning()) ? INTERVAL_MILLIS : 0;
     long batchCount = world.counts[Counter.ASSIGNED_SLOT.ordinal()];
     for (JobStatus job : jobs) {
       Wait wait = waitsByJob.computeIfAbsent(job.jobId(), _ -> new Wait());
@@ -81,10 +84,10 @@ final class ProgressChecker {
       long ownBatchCount = world.getClient(job.jobId()).takeStartedBatchCount();
       wait.idleSlotMillis =
           hasWaitingTask && hasUsableSlot && ownBatchCount == 0
-              ? wait.idleSlotMillis + INTERVAL_MILLIS
+              ? wait.idleSlotMillis + idleMillis
               : 0;
       wait.starvedIdleSlotMillis =
-          isStarved && wait.idleSlotMillis > 0 ? wait.starvedIdleSlotMillis + INTERVAL_MILLIS : 0;
+          isStarved && wait.idleSlotMillis > 0 ? wait.starvedIdleSlotMillis + idleMillis : 0;
       long stealMillis = STEAL_FACTOR * world.getClient(job.jobId()).getTaskMillis();
       Violation.checkThat(
           wait.starvedIdleSlotMillis <= MAX_WAIT_MILLIS
