@@ -4,7 +4,7 @@ Found by a model that ran the comparisons with Spark on new seeds.
 
 | Seed | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
-| 115000 | `try_add(day, '2024-03-10')` was NULL, and `day + '1'` the next day; Spark refuses both | `+` read the string as days, although `-` reads it as a date | Refused. Its rule in `accepted.txt` is gone |
+| 115000 | `try_add(day, '2024-03-10')` was NULL, and `day + '1'` the next day; Spark refuses both | `+` read the string as days, although `-` reads it as a date | `try_add` fails on a string that is no integer. `+` keeps its value |
 | 115000 | `sequence('2024-01-01', '2024-01-03')` gave timestamps; Spark refuses it | `TIMESTAMP` is the preferred type of a string | Refused |
 | 130000, queries | `corr` of one row with NaN was NaN; Spark gives NULL | One row was recognized by a variance of 0 | By the count |
 | 132000 | `date_add` of a malformed string and a column of untyped NULLs failed; Spark gives NULL | Only a literal NULL was evaluated first | As in Spark |
@@ -15,4 +15,6 @@ Seed 133000 prints a documented failure: `||` evaluates a malformed array after 
 The query seeds from 131000 print two more failures of Spark alone: a partial sum of intervals overflows, and `percentile(DISTINCT x)` casts a row that its `FILTER` rejects.
 In a third query, which Spark cannot resolve, the layered reference sorts by a key of `ROLLUP` that Lineal computes from the other keys. Spark does so too in a reduced query.
 
-**Cost.** `day + :count` needs `date_add`. **Tests.** `query_refusals.txt` and `query_results.txt` of `QueryResultTest`.
+**Undone.** Refusing every date plus a string broke `day + :count`, whose cast `ac5a70b3` documents and whose value is right.
+
+**Tests.** `query_refusals.txt` and `query_results.txt` of `QueryResultTest`.

@@ -138,17 +138,14 @@ final class DateTimeOperators {
     // Spark adds an untyped NULL as a day-time interval, so a date becomes a TIMESTAMP.
     Predicate<List<DataType>> addsNullToDate =
         types -> type.equals("DATE") && types.contains(DataType.NULL);
-    // Spark reads a string beside a date as a date, as in a subtraction, and refuses their sum.
-    Predicate<List<DataType>> addsStringAsDays =
-        types -> amount.equals("INT") && types.containsAll(List.of(DataType.DATE, DataType.STRING));
     // Spark refuses a string beside months, since it could denote a date or a timestamp.
     Predicate<List<DataType>> shiftsString =
         types -> amount.equals(YEAR_MONTH) && types.contains(DataType.STRING);
     defineOperator(family, "+", type, amount, type)
-        .refuseTypes(addsNullToDate.or(addsStringAsDays).or(shiftsString))
+        .refuseTypes(addsNullToDate.or(shiftsString))
         .implementPerCall(site -> addsMicros && hasFixedOffset(site) ? IntegerArithmetic.ADD : sum);
     defineOperator(family, "+", amount, type, type)
-        .refuseTypes(addsNullToDate.or(addsStringAsDays).or(shiftsString))
+        .refuseTypes(addsNullToDate.or(shiftsString))
         .implementKernel(
             Kernels.computeLong(row -> shift.shiftValue(row, row.getLong(1), row.getLong(0))));
     defineOperator(family, "-", type, amount, type)

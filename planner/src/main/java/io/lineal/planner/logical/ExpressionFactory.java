@@ -163,6 +163,8 @@ public final class ExpressionFactory {
     return TRY_OPERATORS.contains(signature.name())
         && arguments.get(index).type().equals(DataType.STRING)
         && !signature.argumentTypes().get(index).equals(DataType.STRING)
+        // Spark refuses a string as days, so this cast must keep the value or fail.
+        && !signature.argumentTypes().containsAll(List.of(DataType.DATE, DataType.INT))
         && (!(arguments.get(index) instanceof Literal)
             || Expressions.getColumns(arguments).isEmpty());
   }

@@ -1,5 +1,6 @@
 package io.lineal.testing.sql;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +37,14 @@ class QueryResultTest {
     assertThatThrownBy(() -> planQuery(sql, "1"))
         .hasMessageContaining(message)
         .hasFieldOrPropertyWithValue("code", code);
+  }
+
+  @Test
+  void tryAddFailsOnAStringThatIsNoNumberOfDays() {
+    String sql = "SELECT try_add(s, d) FROM VALUES (DATE '2024-01-01', '2024-03-10') t(d, s)";
+
+    assertThatThrownBy(() -> PlanRunner.runPlan(planQuery(sql, "1"), directory))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_CAST);
   }
 
   private JobPlan planQuery(String sql, String partitionCount) {
