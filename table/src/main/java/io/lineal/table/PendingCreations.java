@@ -1,5 +1,8 @@
 package io.lineal.table;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -13,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Marks the jobs that are creating a table in a REST catalog, which has no requirement that
  * excludes the name in another letter case. Unlike the copy of a record, which outlasts a dropped
- * table, a marker is deleted by its job's cleanup.
+ * table, a marker is deleted by its job's cleanup, or expires if that job's log is lost.
  */
 final class PendingCreations {
+  /** Each request renews its marker, and times out long before this. */
+  private static final Duration MARKER_LIFETIME = Duration.ofMinutes(10);
+
   private PendingCreations() {}
 
   static String getMarkerUri(String jobDirectory) {
@@ -23,7 +29,7 @@ final class PendingCreations {
   }
 
   static void writeMarker(Store store, String jobDirectory, String tableUrl) {
-    store.putIfAbsent(getMarkerUri(jobDirectory), tableUrl.getBytes(StandardCharsets.UTF_8));
+    store.putObject(getMarkerUri(jobDirectory), List.of(ByteBuffer.wrap(tableUrl.getBytes(StandardCharsets.UTF_8))));
   }
 
   /** Returns the URL of a sent creation that differs from {@code tableUrl} in letter case. */
@@ -38,10 +44,12 @@ final class PendingCreations {
     if (parentUri.endsWith("/") || !directoryName.matcher(Uris.getFileName(location)).matches()) {
       return null;
     }
+    long minTimeMillis = System.currentTimeMillis() - MARKER_LIFETIME.toMillis();
     try {
       return store.listDirectory(parentUri).directoryUris().stream()
           .filter(uri -> directoryName.matcher(Uris.getFileName(uri)).matches())
           .flatMap(uri -> store.listObjects(uri + "/metadata").stream())
+          .filter(object -> object.modifiedTimeMillis() > minTimeMillis)
           .map(object -> readSentMarker(store, object.uri()))
           .filter(Objects::nonNull)
           .filter(url -> !url.equals(tableUrl))

@@ -1,5 +1,7 @@
 package io.lineal.table;
 
+import java.nio.file.attribute.FileTime;
+import java.nio.file.Files;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.table.TestWarehouse.assertFailure;
@@ -562,6 +564,23 @@ class RestCommitTest extends RestoredStateContract {
     new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
 
     assertThat(warehouse.store.listObjects(target.location())).isEmpty();
+  }
+
+  @Test
+  void creationOfALostJobBlocksAnotherLetterCaseOnlyTemporarily() throws Exception {
+    TableTarget target =
+        warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
+    CommitIntent first = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    CommitIntent second = prepareAppend("b", 2);
+    proxy.addFaults("POST", Fault.REPLY_503);
+    assertFailure(ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(first));
+    assertBlocked(second, Evidence.UNSENT);
+
+    Files.setLastModifiedTime(
+        Uris.convertToPath(PendingCreations.getMarkerUri(JobLayout.getMetadataDirectory(target, "a"))),
+        FileTime.from(Instant.now().minusSeconds(601)));
+
+    assertThat(warehouse.committer.publishCommit(second)).isTrue();
   }
 
   @Test
