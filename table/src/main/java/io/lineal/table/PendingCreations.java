@@ -1,14 +1,14 @@
 package io.lineal.table;
 
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.RecordCopies;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,9 @@ final class PendingCreations {
   }
 
   static void writeMarker(Store store, String jobDirectory, String tableUrl) {
-    store.putObject(getMarkerUri(jobDirectory), List.of(ByteBuffer.wrap(tableUrl.getBytes(StandardCharsets.UTF_8))));
+    store.putObject(
+        getMarkerUri(jobDirectory),
+        List.of(ByteBuffer.wrap(tableUrl.getBytes(StandardCharsets.UTF_8))));
   }
 
   /** Returns the URL of a sent creation that differs from {@code tableUrl} in letter case. */

@@ -1,7 +1,5 @@
 package io.lineal.table;
 
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.table.TestWarehouse.assertFailure;
@@ -34,7 +32,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -573,11 +573,13 @@ class RestCommitTest extends RestoredStateContract {
     CommitIntent first = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
     CommitIntent second = prepareAppend("b", 2);
     proxy.addFaults("POST", Fault.REPLY_503);
-    assertFailure(ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(first));
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(first));
     assertBlocked(second, Evidence.UNSENT);
 
     Files.setLastModifiedTime(
-        Uris.convertToPath(PendingCreations.getMarkerUri(JobLayout.getMetadataDirectory(target, "a"))),
+        Uris.convertToPath(
+            PendingCreations.getMarkerUri(JobLayout.getMetadataDirectory(target, "a"))),
         FileTime.from(Instant.now().minusSeconds(601)));
 
     assertThat(warehouse.committer.publishCommit(second)).isTrue();
