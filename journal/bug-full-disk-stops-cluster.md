@@ -12,7 +12,7 @@ Scripts: `operator-10-small-files-fill-the-log-reserve`, `leads-4-shuffle-files-
   `recheck-45-brief-write-error-fails-job`: a short outage of a shared volume used up the count of `DISK_FAILED` in 0.5 s. That limit now also needs 30 s (`JobLifecycleTest`); a longer outage fails the job.
   `recheck-43-reserve-stalls-small-shuffle`: disks within the reserve stalled a job with default settings. The 30 s limit now also covers a job without a finished task, and jobs that all wait for space.
   Such a job no longer waits for an operator. A job with finished tasks and checkpoints enabled still waits until the progress timeout.
-- **Second follow-up.** The limits above had narrowed the promise that a job resumes when space returns, as the lead model's review found. Full and unwritable disks are again retried until the progress timeout,
+- **Second follow-up.** The limits above had narrowed the promise that a job resumes when space returns, as a model's review found. Full and unwritable disks are again retried until the progress timeout,
   so two brief outages no longer add up. `stress-K21-full-disks-retry-until-timeout` requires an end, which conflicts with that promise. The narrowest rule for both: a job with `checkpoint=never` fails with the new
   `DISK_TOO_SMALL` after 30 s only if the workers' own files fill their disks (under 2% other files) and no other job can end. No deletion can then return space; only a larger disk or a new worker would have helped.
   The reserve applies only on the log's disk, which `Registered` now names (protocol 3). That is decided by equal sizes, since subvolumes and overlays have their own device numbers.

@@ -1,6 +1,6 @@
 # The heap checks changed the results and speed of user functions
 
-A model that checked this round's fixes found these regressions of [the heap checks](bug-user-function-exhausts-heap.md). None is in a release.
+A model that checked the fixes for 0.3.0 found these regressions of [the heap checks](bug-user-function-exhausts-heap.md). None is in a release.
 
 ## `recheck-71-heap-refusal-leaves-partial-lookup-table`
 

@@ -1,6 +1,6 @@
 # Four incomplete fixes of commands and table copies
 
-Found by models that rechecked this round's fixes. No format changes.
+Found by models that rechecked the fixes for 0.3.0. No format changes.
 
 | Script | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Commit faults and progress in the checkers
 
-Testers found losses behind four kinds of fault that neither the harness nor the simulator injected, and starving jobs that no invariant forbade.
+Models that tested Lineal found losses behind four kinds of fault that neither the harness nor the simulator injected, and starving jobs that no invariant forbade.
 
 ## Decisions
 
