@@ -6,8 +6,8 @@ Known bug K19, which has no script. Found by a model that audited the guarantees
 
 **Cause.** The time of the last progress was not in the log.
 
-**Fix.** The leader logs a job's time without progress in steps, and the next one adds its own. It keeps the inherited time until a task is accepted
-or a table is published, because it cannot tell a running task's progress from a repetition. Rejected: logging a timestamp, with which a cluster that was down for an hour would fail all its jobs.
+**Fix.** The leader logs a job's time without progress in steps, and the next one adds its own. The first version kept the inherited time until a task was accepted
+or a table was published, which [failed jobs that advanced](bug-stalls-add-up-across-failover.md). Rejected: logging a timestamp, with which a cluster that was down for an hour would fail all its jobs.
 
 **Cost.** One record per 10 s for each stalled job. Each failover loses less than one step.
 

@@ -45,10 +45,24 @@ Then their worker lost power. One second later the checker applied the limit of 
 
 The only worker was paused for 18 s, and the checker reported a wait beside a usable slot. While every idle worker is paused, that wait now neither grows nor restarts (`ScenarioTest.aPausedWorkerHasNoUsableSlot`).
 
-## An inherited stall outlasts new rows (101300435 and 101908127, open)
+## An inherited stall outlasted new rows (101300435)
 
-Found by the stricter checker. A job had stalled for 24 s when its leader died. Its long task then passed its earlier position, and a pause of its worker completed the timeout of 30 s.
+Found by the stricter checker, and [fixed](bug-stalls-add-up-across-failover.md).
 
-- **Cause.** A new leader keeps the inherited time until a task is accepted, because the log has no step counts. A fix needs them in the log.
-- **Not chosen.** Dropping that time when a step count rises: the retries on a full disk do that too, so every failover would restart their timeout.
-- **Test.** `ScenarioTest.newRowsOfALongTaskEndAnInheritedStall`, an expected failure.
+## The checker takes the end of a repeated task for new rows (101908127, open)
+
+First attributed to the inherited stall, but the job processes no new rows from 17.4 s to 50.1 s, so its `NO_PROGRESS` is correct.
+
+- **Cause.** A batch of two tasks of 14,585 ms was lost after 17,200 ms. The checker recorded its step from 14,400 to 14,800 ms only for the second task.
+  It then took the last 185 ms of the first task's retry for new computation.
+- **Not applied.** The seed passes, with the old scheduler too, if `SimulatedClient.recordComputation` marks the previous task as complete. The checker would accept more schedules, so that needs an independent review.
+- **Test.** `ScenarioTest.checkerCountsTheRepeatedEndOfATaskAsRepeated`, an expected failure.
+
+## 1,000,000 schedules from seed 102,000,000
+
+Ten failed, on a working copy shortly before commit `d2d0d24b`. All ten pass now and are in `ScenarioTest`.
+
+| Seeds | Cause |
+| --- | --- |
+| 102218153 | The checker counted a paused worker as usable |
+| 102004433, 102232817, 102550034, 102571499, 102712859, 102857213, 102866771, 102991919, 102992354 | An inherited stall outlasted new rows |

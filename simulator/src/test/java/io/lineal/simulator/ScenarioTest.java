@@ -63,13 +63,32 @@ class ScenarioTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        101_300_435,
+        102_004_433,
+        102_232_817,
+        102_550_034,
+        102_571_499,
+        102_712_859,
+        102_857_213,
+        102_866_771,
+        102_991_919,
+        102_992_354
+      })
+  void newRowsOfALongTaskEndAnInheritedStall(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "The log has no step counts, so a new leader cannot tell new rows from repeated ones",
+      value = "The checker records a step that spans two tasks only for the second",
       withExceptions = AssertionError.class)
-  void newRowsOfALongTaskEndAnInheritedStall() {
+  void checkerCountsTheRepeatedEndOfATaskAsRepeated() {
     assertThat(
-            ScheduleSummary.runSchedules(101_300_435, 1, 1, RemovedProtection.NONE, true)
+            ScheduleSummary.runSchedules(101_908_127, 1, 1, RemovedProtection.NONE, true)
                 .getFailures())
         .isEmpty();
   }

@@ -74,8 +74,19 @@ public sealed interface LogRecord {
   /** The job ends with this error, unless its unresolved intent completes it. */
   record StopRequested(String jobId, ErrorCode code, String message) implements LogRecord {}
 
-  /** The job's time without progress, which the next leader continues to count. */
-  record StallMeasured(String jobId, long stallMillis) implements LogRecord {}
+  /**
+   * The job's time without progress, which the next leader continues to count until some work
+   * exceeds its watermark.
+   *
+   * @param newTasks the watermarks of tasks that were never accepted
+   * @param repairs the watermarks of repairs; empty if this leader has seen new rows
+   */
+  record StallMeasured(
+      String jobId,
+      long stallMillis,
+      List<ProgressWatermark> newTasks,
+      List<ProgressWatermark> repairs)
+      implements LogRecord {}
 
   record TimelineExtended(String jobId, TimelineEvent event) implements LogRecord {}
 

@@ -7,6 +7,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.ProgressWatermark;
 import io.lineal.scheduler.effects.Channel;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,10 @@ public final class JobRun {
   private boolean unloggedCommitsPossible;
 
   private long lastProgressMillis;
+
+  /** Whether this leader has seen progress other than a repair. */
+  private boolean newRowsInTerm;
+
   private @Nullable String lastError;
 
   private long lastAdoptionMillis;
@@ -165,8 +171,48 @@ public final class JobRun {
 
   public void markProgress() {
     lastProgressMillis = timers.getNowMillis();
+    newRowsInTerm = true;
     lastError = null;
     repairs.clear();
+  }
+
+  /** Continues the progress timeout of the earlier leaders. The job's runs must have been added. */
+  public void restoreProgress() {
+    LogRecord.StallMeasured stall = state.getStall();
+    lastProgressMillis = timers.getNowMillis() - stall.stallMillis();
+    restoreWatermarks(stall.newTasks(), run -> run.newTaskProgress);
+    restoreWatermarks(stall.repairs(), this::getRepairProgress);
+  }
+
+  private void restoreWatermarks(
+      List<ProgressWatermark> watermarks, Function<StageRun, StageProgress> getProgress) {
+    for (StageRun run : getRuns()) {
+      watermarks.stream()
+          .filter(watermark -> watermark.stage().equals(run.getId()))
+          .forEach(watermark -> getProgress.apply(run).restoreWatermark(watermark));
+    }
+  }
+
+  public List<ProgressWatermark> createNewTaskWatermarks() {
+    return getRuns().stream()
+        .map(StageRun::createNewTaskWatermark)
+        .filter(watermark -> !watermark.maxStepCounts().isEmpty())
+        .toList();
+  }
+
+  public List<ProgressWatermark> createRepairWatermarks() {
+    return getRuns().stream()
+        .filter(repairs::containsKey)
+        .map(run -> getRepairProgress(run).createWatermark(run.getId(), _ -> true))
+        .toList();
+  }
+
+  private StageProgress getRepairProgress(StageRun run) {
+    return repairs.computeIfAbsent(run, _ -> new StageProgress());
+  }
+
+  public boolean hasNewRowsInTerm() {
+    return newRowsInTerm;
   }
 
   /**
@@ -175,7 +221,7 @@ public final class JobRun {
    * alive.
    */
   public void recordRepair(StageRun run, Predicate<StageProgress> advance) {
-    if (advance.test(repairs.computeIfAbsent(run, _ -> new StageProgress()))) {
+    if (advance.test(getRepairProgress(run))) {
       lastProgressMillis = timers.getNowMillis();
     }
   }

@@ -98,13 +98,13 @@ public final class JobLifecycle {
   public void resumeJob(DurableJob state) {
     JobRun job = jobs.addJob(state);
     job.markResumed();
-    stalls.resumeJob(state);
     scopes.recallLosses(state);
     for (StageState stage : state.getStages()) {
       if (stage.findAttempt() != null) {
         replicas.addStage(jobs.addRun(job, stage));
       }
     }
+    stalls.resumeJob(job, timers.getNowMillis());
     job.addTimelineEvent(
         TimelineKind.FAILOVER, null, "The leader of epoch " + ids.getEpoch() + " took over.");
     timers.scheduleAction(ADOPTION_DELAY_MILLIS, job::endAdoptionWait);

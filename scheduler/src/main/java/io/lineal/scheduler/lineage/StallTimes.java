@@ -2,60 +2,55 @@ package io.lineal.scheduler.lineage;
 
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.jobs.JobRun;
-import io.lineal.scheduler.state.AttemptState;
-import io.lineal.scheduler.state.DurableJob;
-import io.lineal.scheduler.state.StageState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Adds up the time without progress over the terms of all leaders. Time without a leader does not
- * count. A new leader cannot tell whether a running task repeats earlier work, so it keeps the time
- * that it inherits until a task is accepted or a table is published.
+ * count. The log also has the watermarks by which a new leader tells progress from repeated work.
  */
 final class StallTimes {
   private static final long MAX_STEP_MILLIS = 10_000;
 
-  private record InheritedStall(long millis, long completedCount) {}
+  /**
+   * When the watermarks of each resumed job were last compared with the log. They are logged even
+   * without a stall, or work that restarts at each failover would be new to every leader.
+   */
+  private final Map<String, Long> comparisonMillisByJob = new HashMap<>();
 
-  private final Map<String, InheritedStall> inheritedStalls = new HashMap<>();
-
-  void resumeJob(DurableJob job) {
-    if (job.getStallMillis() > 0) {
-      inheritedStalls.put(
-          job.getId(), new InheritedStall(job.getStallMillis(), countCompletedWork(job)));
-    }
+  void resumeJob(JobRun job, long nowMillis) {
+    job.restoreProgress();
+    comparisonMillisByJob.put(job.getId(), nowMillis);
   }
 
   void removeJob(String jobId) {
-    inheritedStalls.remove(jobId);
+    comparisonMillisByJob.remove(jobId);
   }
 
   /** Returns the job's time without progress, and logs it in steps. */
   long updateStall(JobRun job, long nowMillis, long timeoutMillis) {
     long stallMillis = nowMillis - job.getLastProgressMillis();
-    InheritedStall inherited = inheritedStalls.get(job.getId());
-    if (inherited != null && countCompletedWork(job.state) > inherited.completedCount()) {
-      removeJob(job.getId());
-    } else if (inherited != null) {
-      stallMillis += inherited.millis();
-    }
     long stepMillis = Math.clamp(timeoutMillis / 10, 1, MAX_STEP_MILLIS);
     // The next leader leaves the job at least one step.
     long loggedMillis = Math.min(stallMillis / stepMillis * stepMillis, timeoutMillis - stepMillis);
-    if (loggedMillis != job.state.getStallMillis()) {
-      job.emitDecision(new LogRecord.StallMeasured(job.getId(), loggedMillis));
+    // A failover can restart a repair, which is repeated work only after a term without new rows.
+    boolean hasNewRows = job.hasNewRowsInTerm();
+    LogRecord.StallMeasured previous = job.state.getStall();
+    if (loggedMillis != previous.stallMillis()
+        || (hasNewRows && !previous.repairs().isEmpty())
+        || nowMillis - comparisonMillisByJob.getOrDefault(job.getId(), nowMillis) >= stepMillis) {
+      comparisonMillisByJob.replace(job.getId(), nowMillis);
+      LogRecord.StallMeasured current =
+          new LogRecord.StallMeasured(
+              job.getId(),
+              loggedMillis,
+              job.createNewTaskWatermarks(),
+              hasNewRows ? List.of() : job.createRepairWatermarks());
+      if (!current.equals(previous)) {
+        job.emitDecision(current);
+      }
     }
     return stallMillis;
-  }
-
-  private static long countCompletedWork(DurableJob job) {
-    long count = 0;
-    for (StageState stage : job.getStages()) {
-      AttemptState attempt = stage.findAttempt();
-      count += attempt == null ? 0 : attempt.getAcceptedTaskCount();
-      count += stage.findCommit() == null ? 0 : 1;
-    }
-    return count;
   }
 }

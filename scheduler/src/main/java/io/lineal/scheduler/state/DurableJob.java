@@ -195,8 +195,8 @@ public final class DurableJob {
     return timeline;
   }
 
-  public long getStallMillis() {
-    return stall == null ? 0 : stall.stallMillis();
+  public LogRecord.StallMeasured getStall() {
+    return stall == null ? new LogRecord.StallMeasured(getId(), 0, List.of(), List.of()) : stall;
   }
 
   public int getRollbackCount() {
