@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -247,6 +248,23 @@ class JobLogTest {
     assertThat(service.getClusterStatus().epoch()).isEqualTo(3);
     // Nothing waits for the abandoned thread, so its write would race with the directory's removal.
     leaderStore.failWritesTo("/warehouse/");
+  }
+
+  @Test
+  @Timeout(45)
+  void idleWarehousesKeepNoCommitThreads() throws InterruptedException {
+    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+    cluster.startWorker(cluster.createStore(), leader);
+    for (int index = 0; index < 3; index++) {
+      runJob(new JobRequest(KEYED_APPEND.sql(), Map.of(), cluster.getUri("warehouse" + index)));
+    }
+
+    waitUntil(
+        "the commit threads have ended",
+        () ->
+            Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches("(probe|commit|publish).*"))
+                .allMatch(earlierThreads::contains));
   }
 
   @Test

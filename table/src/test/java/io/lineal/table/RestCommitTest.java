@@ -554,6 +554,19 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A gateway may still forward a creation, which cannot be revoked",
+      withExceptions = AssertionError.class)
+  void creationThatTheCatalogRejectsIsRefused() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    proxy.addFaults("POST", Fault.REPLY_CATALOG_400);
+
+    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
+        .isInstanceOf(CommitRefusedException.class);
+  }
+
+  @Test
   void refusedCreationLeavesNoFile() throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
     CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));

@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -296,6 +297,13 @@ public final class Leader implements AutoCloseable {
     return executor;
   }
 
+  /** Their number is unbounded, so each may have threads only for its running tasks. */
+  private ThreadPoolExecutor createCommitExecutor(String name) {
+    ThreadPoolExecutor executor = createExecutor(name, 16);
+    executor.setKeepAliveTime(1, TimeUnit.MILLISECONDS);
+    return executor;
+  }
+
   /** Called on the event thread. {@code tableUri} is a table's URL, directory or metadata file. */
   private void executeCommitTask(
       String name, JobSubmission job, String tableUri, Supplier<Event> task) {
@@ -312,7 +320,7 @@ public final class Leader implements AutoCloseable {
             idle -> idle.getPoolSize() == 0 && idle.getQueue().isEmpty() && executors.remove(idle));
     ExecutorService executor =
         commitExecutors.computeIfAbsent(
-            Stream.concat(Stream.of(name), servers).toList(), _ -> createExecutor(name, 16));
+            Stream.concat(Stream.of(name), servers).toList(), _ -> createCommitExecutor(name));
     // The end of the term may have missed a new executor.
     if (!endCause.isDone()) {
       executeTask(executor, () -> events.postEvent(task.get()));

@@ -38,7 +38,8 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
                 : response.firstMatchingHeader("Content-Type").orElse("").startsWith("text/html"));
     if (isPage || (!isHead && !isDeletion && response.firstMatchingHeader("ETag").isEmpty())) {
       context.responseBody().ifPresent(body -> IoUtils.closeQuietlyV2(body, null));
-      throw createException(isPage ? REQUEST_ID : "ETag");
+      throw createException(
+          !isPage ? "ETag" : REQUEST_ID + (isPut ? "" : " and the Content-Type text/html"));
     }
   }
 
