@@ -19,7 +19,7 @@ public final class KnownMounts {
     this(MountSnapshot.PROCESS_MOUNT_TABLE);
   }
 
-  KnownMounts(Path mountTable) {
+  public KnownMounts(Path mountTable) {
     this.mountTable = mountTable;
     mountPoints.addAll(MountSnapshot.readAllMountPoints(mountTable));
   }

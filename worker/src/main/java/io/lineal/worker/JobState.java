@@ -43,7 +43,7 @@ final class JobState {
     this.resources = resources;
     plan = message.plan();
     JobLayout.listJobDataRoots(message.rootUri()).forEach(resources.store()::restrictToOwner);
-    mountCheck = new MountCheck(resources.store(), message.rootUri());
+    mountCheck = new MountCheck(resources.store(), message.rootUri(), resources.mountHistory());
     tableReaders = new TableReaders(plan, resources.store(), resources.exchange());
     this.exchange = exchange;
   }

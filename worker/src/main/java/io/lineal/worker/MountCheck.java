@@ -7,15 +7,50 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.KnownMounts;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Checks that this worker sees the coordinator's file store. Without the mount its writes would
  * succeed on its own disk, and it would report intact checkpoints as missing.
+ *
+ * <p>A mount that the worker once had is an outage, for which jobs wait. One that it never had is a
+ * misconfiguration, which fails them.
  */
-record MountCheck(Store store, String rootUri) {
+final class MountCheck {
+  private final Store store;
+  private final String rootUri;
+  private final MountHistory history;
+  private final Set<String> checkedDataLocations = ConcurrentHashMap.newKeySet();
+
+  /** Shared by all jobs of a worker, because a job's first batch may start during an outage. */
+  record MountHistory(KnownMounts mounts, Set<String> probedRootUris) {
+    MountHistory() {
+      this(new KnownMounts(), ConcurrentHashMap.newKeySet());
+    }
+  }
+
+  MountCheck(Store store, String rootUri, MountHistory history) {
+    this.store = store;
+    this.rootUri = rootUri;
+    this.history = history;
+  }
+
   void checkMount() {
-    if (rootUri.startsWith(Uris.FILE_PREFIX) && !ConditionalWrites.hasProbe(store, rootUri)) {
+    if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
+      return;
+    }
+    if (ConditionalWrites.hasProbe(store, rootUri)) {
+      history.probedRootUris().add(rootUri);
+    } else if (history.probedRootUris().contains(rootUri)) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "The worker no longer sees the coordinator's files in %s. Mount that file system again"
+              .formatted(rootUri));
+    } else {
+      history.mounts().checkMounted(rootUri);
       throw createFailure(rootUri);
     }
   }
@@ -25,8 +60,14 @@ record MountCheck(Store store, String rootUri) {
     if (!target.dataLocation().startsWith(Uris.FILE_PREFIX)) {
       return;
     }
+    if (checkedDataLocations.add(target.dataLocation())) {
+      // Records a mount that is newer than the worker.
+      history.mounts().checkMounted(target.dataLocation());
+    }
     Store.ObjectInfo probe = store.findObject(JobLayout.getMountProbeUri(target, jobId));
     if (probe == null) {
+      // A deleted table also has no probe, so only the mount table shows an outage.
+      history.mounts().checkMounted(target.dataLocation());
       throw createFailure(target.dataLocation());
     }
     if (probe.size() > 0) {

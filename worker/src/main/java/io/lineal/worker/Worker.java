@@ -52,7 +52,7 @@ public final class Worker implements AutoCloseable {
                 memory.getFetchBudget(),
                 memory.getPrefetchBudget()),
             store);
-    resources = new WorkerResources(store, exchange, memory, new CpuClock(), directory);
+    resources = new WorkerResources(store, exchange, memory, new CpuClock(), directory, new MountCheck.MountHistory());
     state = new WorkerState(config, resources, shutdownSignal::countDown);
     session = new LeaderSession(this::resolveAddress, state, exchange);
     link =

@@ -9,4 +9,5 @@ record WorkerResources(
     Exchange exchange,
     MemoryPlan memory,
     CpuClock cpuClock,
-    DataDirectory directory) {}
+    DataDirectory directory,
+    MountCheck.MountHistory mountHistory) {}

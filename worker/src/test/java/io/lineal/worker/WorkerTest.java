@@ -290,7 +290,30 @@ class WorkerTest {
             checkpoint
                 ? leader.receiveMessage(WorkerMessage.CheckpointFailed.class).code()
                 : leader.receiveMessage(BatchFailed.class).code())
-        .isEqualTo(ErrorCode.ACCESS_DENIED);
+        .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @Test
+  void missingStateIsAnOutageOnceAnyJobHasSeenIt() throws Exception {
+    Path probe = directory.resolve("put-if-absent-probe");
+    Files.delete(probe);
+    startBatch(PRODUCER, false);
+    assertThat(leader.receiveMessage(BatchFailed.class).code()).isEqualTo(ErrorCode.ACCESS_DENIED);
+    Files.createFile(probe);
+    runProducer();
+    leader.sendMessage(
+        new CoordinatorMessage.StartJob(
+            "next", createPlan(Settings.DEFAULT), Uris.convertToUri(directory), List.of()));
+    StageAttempt nextProducer = new StageAttempt("next", 1, 1);
+
+    Files.delete(probe);
+    startBatch(nextProducer, false);
+    assertThat(leader.receiveMessage(BatchFailed.class).code())
+        .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+
+    Files.createFile(probe);
+    BatchId retry = startBatch(nextProducer, false);
+    assertThat(leader.receiveMessage(BatchSucceeded.class).batch()).isEqualTo(retry);
   }
 
   @Test

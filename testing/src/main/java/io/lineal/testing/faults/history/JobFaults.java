@@ -70,7 +70,7 @@ final class JobFaults {
   boolean explainsError() {
     return switch (outcome.errorCode()) {
       case ACCESS_DENIED ->
-          countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum || hasUnmount();
+          countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum || hasMovedWarehouse();
       case OUTCOME_UNKNOWN -> isCommitUndecidable();
       case TABLE_NOT_FOUND -> hasRefusal(true) || hasLongUnmount();
       case TABLE_UNSUPPORTED -> hasRefusal(false);
@@ -147,12 +147,12 @@ final class JobFaults {
                                 || fault.kind() == CommitFaultKind.DELAY_COMMIT)));
   }
 
-  private boolean hasUnmount() {
+  /** The fault changes no mount table, so a worker cannot tell it from a deletion of the table. */
+  private boolean hasMovedWarehouse() {
     return commitFaults.stream()
         .anyMatch(
             fault ->
-                fault.kind() == CommitFaultKind.UNMOUNT_WAREHOUSE
-                    || fault.kind() == CommitFaultKind.UNMOUNT_STATE);
+                fault.kind() == CommitFaultKind.UNMOUNT_WAREHOUSE);
   }
 
   private boolean hasLongUnmount() {

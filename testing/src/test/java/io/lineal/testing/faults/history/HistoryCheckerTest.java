@@ -314,6 +314,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void unmountedStateExplainsNoFailure() {
+    addJob(3, JobState.FAILED, ErrorCode.ACCESS_DENIED, "t");
+    addRead("t", createRows(3));
+    events.add(new CommitFault(305, 306, CommitFaultKind.UNMOUNT_STATE, ""));
+    assertViolation("P4: job 3 is FAILED without a valid cause");
+  }
+
+  @Test
   void anUndecidedCommitMayBeVisibleButNeverVanishes() {
     addJob(3, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, "t");
     events.add(new CommitFault(305, 306, CommitFaultKind.COMPACT_AND_EXPIRE, "log"));
