@@ -24,5 +24,5 @@ whose server runs a statement of Spark before it handles Lineal's commit. It sti
 
 Table seed 130024 was a fault of the generator. Spark folded `c IS NULL` of a column without NULLs, and so converted a NaN that no row needed. Constants now depend on a hash of the row.
 The first REST sequences, from seed 132000, ran Spark's row changes after Lineal had given a partition column another type, and so a new id.
-Spark failed in 4 of 5 with `Cannot find field`, because the former partition field had lost its source. The concurrent steps now precede that replacement; nothing was tried to avoid Spark's failure.
+Spark failed in 4 of 5 with `Cannot find field`, because the former partition field had lost its source. The concurrent steps now precede that replacement; Spark's failure [stays open](bug-retyped-partition-column.md).
 They also precede the replacement that keeps its ancestry only in Lineal, after which a rollback differed (seed 134008).

@@ -52,7 +52,9 @@ public final class Worker implements AutoCloseable {
                 memory.getFetchBudget(),
                 memory.getPrefetchBudget()),
             store);
-    resources = new WorkerResources(store, exchange, memory, new CpuClock(), directory, new MountCheck.MountHistory());
+    resources =
+        new WorkerResources(
+            store, exchange, memory, new CpuClock(), directory, new MountCheck.MountHistory());
     state = new WorkerState(config, resources, shutdownSignal::countDown);
     session = new LeaderSession(this::resolveAddress, state, exchange);
     link =

@@ -24,8 +24,21 @@ class MountCheckTest {
     Path warehouse = Files.createDirectory(directory.resolve("warehouse")).toRealPath();
     Path mountTable = Files.createFile(directory.resolve("mountinfo"));
     Store store = Stores.create();
-    MountCheck check = new MountCheck(store, Uris.convertToUri(directory), new MountCheck.MountHistory(new KnownMounts(mountTable), new HashSet<>()));
-    TableTarget target = new TableTarget("t", Uris.convertToUri(warehouse.resolve("t")), TableTarget.WriteMode.CREATE, List.of(), Map.of(), List.of(), null, false);
+    MountCheck check =
+        new MountCheck(
+            store,
+            Uris.convertToUri(directory),
+            new MountCheck.MountHistory(new KnownMounts(mountTable), new HashSet<>()));
+    TableTarget target =
+        new TableTarget(
+            "t",
+            Uris.convertToUri(warehouse.resolve("t")),
+            TableTarget.WriteMode.CREATE,
+            List.of(),
+            Map.of(),
+            List.of(),
+            null,
+            false);
     String probeUri = JobLayout.getMountProbeUri(target, "job");
     Files.writeString(mountTable, "20 1 0:1 / " + warehouse + " rw - tmpfs none rw\n");
     store.putObject(probeUri, List.of());

@@ -12,17 +12,23 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Partitioning;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.StructProjection;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a write keeps of a table, and how it converts values. The expected values are Spark's. */
 class TableDefinitionWriteTest {
@@ -58,6 +64,26 @@ class TableDefinitionWriteTest {
   private static TableMetadata.Builder addBranch(TableMetadata table) {
     return TableMetadata.buildFrom(table)
         .setRef("audit", SnapshotRef.branchBuilder(table.currentSnapshot().snapshotId()).build());
+  }
+
+  /** Spark's writer of delete files needs this projection for every partition spec. */
+  @Test
+  @ExpectedToFail(
+      value = "The former partition field has no source column, because the column has a new id",
+      withExceptions = IllegalArgumentException.class)
+  void everySpecHasAProjectionAfterAPartitionColumnChangesItsType() {
+    warehouse.runJob("CREATE TABLE retyped_partition PARTITIONED BY (p) AS SELECT 1 id, 1 p");
+    warehouse.runJob(
+        "CREATE OR REPLACE TABLE retyped_partition PARTITIONED BY (p) AS SELECT 1 id, 'a' p");
+    TableMetadata metadata = warehouse.loadMetadata("retyped_partition");
+    Types.StructType partitionType =
+        Partitioning.partitionType(
+            new BaseTable(new StaticTableOperations(metadata, null, null), "retyped_partition"));
+
+    for (PartitionSpec spec : metadata.specs()) {
+      assertThat(StructProjection.create(partitionType, spec.partitionType()).projectedFields())
+          .isEqualTo(spec.fields().size());
+    }
   }
 
   @Test

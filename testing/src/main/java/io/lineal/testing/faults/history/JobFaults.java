@@ -150,9 +150,7 @@ final class JobFaults {
   /** The fault changes no mount table, so a worker cannot tell it from a deletion of the table. */
   private boolean hasMovedWarehouse() {
     return commitFaults.stream()
-        .anyMatch(
-            fault ->
-                fault.kind() == CommitFaultKind.UNMOUNT_WAREHOUSE);
+        .anyMatch(fault -> fault.kind() == CommitFaultKind.UNMOUNT_WAREHOUSE);
   }
 
   private boolean hasLongUnmount() {
