@@ -17,3 +17,22 @@ Found by a model that compared the promise of an exact split with its wording in
 - **Rejected.** Keeping the key in a partition overwrite: a copy into another partition would share its original's draws.
 - **Unchanged.** A copy that `INSERT INTO` adds beside its original is another row, even if the original is deleted later.
 - **Test.** `SeededSplitTest.splitAroundARewriteIsExactOrRefused`.
+
+## Rows that return through another table, and refreshed join inputs
+
+Scripts: `recheck-161-reinserted-rows-escape-split-check`, `recheck-162-staging-table-changes-split` and `recheck-163-dimension-refresh-changes-split`. Found by a model that tested the fix above.
+
+- **Symptom.** Up to about 150 of 600 rows were in neither part if, between the calls, removed rows returned by `MERGE`, by a guarded `INSERT`, after an overwrite or from a staging table, or if `DELETE` and `INSERT` refreshed a joined table.
+- **Cause.** The check compared the origins of keys, and an appended row's origin does not say where the row came from. Only `DELETE`, `UPDATE` and `MERGE` counted as removals, and `MERGE` never as an insertion.
+- **Fix.** `ReplacedRows` finds the writes between two calls in their plans. It refuses a removal and an insertion on one table if the inserted rows come from an earlier copy of that table, or if a view draws over a join with it. No key changes.
+- **Cost.** The planner does not know the data, so it also refuses such scripts if the inserted rows are new ones.
+- **Tests.** `SeededSplitTest.splitAroundARewriteIsExactOrRefused` and `splitOfAJoinAroundWritesIsExactOrRefused`.
+
+## Open: a salted view is refused
+
+Script: `recheck-164-seeded-view-refused-after-dimension-overwrite`. Found by the same model.
+
+- **Symptom.** A view that salts a join with `rand(42)` is refused if it is read before and after an overwrite of a joined table. It ran before these checks, and its totals do not depend on the draws.
+- **Cause.** The check does not tell a salt from a split, which loses rows without it.
+- **Rejected.** Exempting draws that no filter reads: a script can store the draws, and a later job can split by them.
+- **State.** The message now names this trigger and the remedy, `rand()`. `SeededSplitTest.readsASaltedJoinAroundAnOverwriteOfItsInput` is expected to fail.

@@ -96,7 +96,14 @@ final class ChangeAnalyzer {
         new SharedRelation("changed rows", Relation.create(builder.getPlan(), names, columns));
     changes
         .source()
-        .setWrite(new SharedPlan.Write(Namespace.getKey(statement.table()), true, false, address));
+        .setWrite(
+            new SharedPlan.Write(
+                Namespace.getKey(statement.table()),
+                true,
+                false,
+                hasClause(Match.SOURCE_ONLY),
+                clauses.stream().anyMatch(clause -> clause.deletes()),
+                address));
     return new Changes(findRemovedRows(changes), findAddedRows(changes), deriveFilePredicate());
   }
 

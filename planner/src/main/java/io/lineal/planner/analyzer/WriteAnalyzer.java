@@ -112,6 +112,8 @@ final class WriteAnalyzer {
                 Namespace.getKey(name),
                 content != null && target.mode().keepsRows(),
                 target.mode() == WriteMode.OVERWRITE_PARTITIONS,
+                true,
+                !target.mode().keepsRows() || target.mode() == WriteMode.OVERWRITE_PARTITIONS,
                 null));
     setContent(
         commitGroup,

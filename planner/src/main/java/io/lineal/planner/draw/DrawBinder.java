@@ -45,6 +45,7 @@ final class DrawBinder {
   private final Predicate<LogicalNode> usesKey;
   private final RowKeys keys;
   private final RepeatedSeeds repeatedSeeds = new RepeatedSeeds();
+  private final ReplacedRows replacedRows = new ReplacedRows();
   private final Map<SharedPlan, KeyedPlan> keyedPlans = new HashMap<>();
   private final Map<ColumnReference, String> tableNamesByAddress = new HashMap<>();
 
@@ -94,6 +95,9 @@ final class DrawBinder {
       // Like stored rows, these do not record the draws of the statement that wrote them.
       forgetDraws(result);
       repeatedSeeds.addWrite(write, rows, result.origins());
+    }
+    if (write != null) {
+      replacedRows.addWrite(shared, rows, result.origins());
     }
     keyedPlans.put(shared, result);
     shared.setPlan(result.plan());
@@ -223,6 +227,9 @@ final class DrawBinder {
         usesLeft = UniqueRows.isIdentifiedByLeft(join);
         usesRight = UniqueRows.isIdentifiedByRight(join);
         result = keys.addToJoin(join, left, right);
+        if (usesLeft == usesRight) {
+          replacedRows.addJoin(result.origins());
+        }
       }
       matchesSample =
           usesLeft != usesRight
@@ -320,6 +327,7 @@ final class DrawBinder {
   private Expression bindCalls(Expression expression, KeyedPlan input) {
     List<Call> calls = sequence.findCalls(List.of(expression));
     calls.forEach(call -> repeatedSeeds.addCall(call, input));
+    calls.forEach(call -> replacedRows.addCall(call, input));
     return calls.isEmpty() ? expression : sequence.bindCalls(expression, input.key());
   }
 

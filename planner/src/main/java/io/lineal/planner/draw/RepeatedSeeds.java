@@ -1,5 +1,6 @@
 package io.lineal.planner.draw;
 
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.SourcePosition;
@@ -83,12 +84,16 @@ final class RepeatedSeeds {
           if ((repeatsView && !origins.agreesAcrossWrites(input.origins()))
               || reinsertions.stream()
                   .anyMatch(write -> write.changesKeysBetween(origins, input.origins()))) {
-            throw DrawSequence.createError(
-                call,
-                "is evaluated before and after a statement that writes the same rows again with other keys, so the calls would not be equal. Move that statement before or after both, or use different seeds");
+            throw createChangedKeysError(call);
           }
         });
     callsByOrigins.computeIfAbsent(input.origins(), _ -> new ArrayList<>()).add(position);
+  }
+
+  static LinealException createChangedKeysError(Call call) {
+    return DrawSequence.createError(
+        call,
+        "is evaluated before and after a statement that writes the same rows again with other keys or replaces rows of a joined table, so the calls would not be equal. For equal values, move that statement before or after both; for independent ones, use different seeds or no seed");
   }
 
   /** Returns the origins of the keys by which the registered ones of {@code calls} draw. */

@@ -21,6 +21,7 @@ public final class SharedPlan {
    * Says that the plan has the rows that one statement writes to a table.
    *
    * @param keepsRows whether they join earlier rows of the table
+   * @param removesRows whether the statement can remove earlier rows; an update does not
    * @param address for DELETE, UPDATE and MERGE, the column that identifies the changed row; it is
    *     NULL for an inserted one
    */
@@ -28,6 +29,8 @@ public final class SharedPlan {
       String tableName,
       boolean keepsRows,
       boolean replacesPartitions,
+      boolean insertsRows,
+      boolean removesRows,
       @Nullable ColumnReference address) {}
 
   private final String name;

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Checks on generated scripts that {@code rand(7) < 0.6} and {@code rand(7) >= 0.6} give disjoint
@@ -245,25 +246,82 @@ class SeededSplitTest {
           true  | INSERT OVERWRITE t SELECT id, k, name FROM t JOIN names USING (k)
           true  | INSERT OVERWRITE t PARTITION (k = 0) SELECT id, 'u' FROM t WHERE k = 0; COMMIT
           true  | CREATE OR REPLACE TABLE copy AS SELECT * FROM t WHERE k = 0; DELETE FROM t WHERE k = 0; INSERT INTO t TABLE copy
+          true  | CREATE OR REPLACE TABLE c AS SELECT * FROM t WHERE k = 0; DELETE FROM t WHERE k = 0; INSERT INTO t SELECT c.* FROM c LEFT JOIN t ON c.id = t.id WHERE t.id IS NULL
+          true  | CREATE OR REPLACE TABLE c AS SELECT * FROM t WHERE k = 0; DELETE FROM t WHERE k = 0; MERGE INTO t USING c ON t.id = c.id WHEN NOT MATCHED THEN INSERT *
+          true  | CREATE OR REPLACE TABLE c AS SELECT * FROM t WHERE k = 0; INSERT OVERWRITE t SELECT * FROM t WHERE k <> 0; INSERT INTO t TABLE c
+          true  | CREATE OR REPLACE TABLE s (id BIGINT, k BIGINT, v STRING); INSERT INTO s TABLE t; INSERT OVERWRITE t TABLE s
+          true  | CREATE OR REPLACE TABLE s (id BIGINT, k BIGINT, v STRING); INSERT INTO s SELECT * FROM t WHERE k = 0; DELETE FROM t WHERE k = 0; INSERT INTO t TABLE s
+          true  | CREATE OR REPLACE TABLE c AS SELECT * FROM t WHERE k = 0; CREATE OR REPLACE TABLE s (id BIGINT, k BIGINT, v STRING); INSERT INTO s TABLE c; DELETE FROM t WHERE k = 0; MERGE INTO t USING s c ON t.id = c.id WHEN NOT MATCHED THEN INSERT *
+          false | CREATE OR REPLACE TABLE s (id BIGINT, k BIGINT, v STRING); INSERT OVERWRITE s TABLE t; INSERT OVERWRITE t TABLE s
+          false | CREATE OR REPLACE TABLE s (id BIGINT, k BIGINT, v STRING); INSERT INTO s VALUES (-1, 0, 'v'); DELETE FROM t WHERE id < 0; MERGE INTO t USING s c ON t.id = c.id WHEN NOT MATCHED THEN INSERT *
+          false | CREATE OR REPLACE TABLE c AS SELECT * FROM t WHERE k = 0; DELETE FROM t WHERE id < 0; MERGE INTO t USING c ON t.id = c.id WHEN MATCHED THEN UPDATE SET v = 'u'
+          false | CREATE OR REPLACE TABLE c AS SELECT * FROM t WHERE k = 0; UPDATE t SET v = 'u'; MERGE INTO t USING c ON t.id = c.id WHEN NOT MATCHED THEN INSERT *
+          false | CREATE OR REPLACE TABLE c AS SELECT * FROM t WHERE k = 0; DELETE FROM t WHERE -1 - id IN (SELECT id FROM c); MERGE INTO t USING (SELECT -1 id, 0 k, 'v' v) c ON t.id = c.id WHEN NOT MATCHED THEN INSERT *
+          false | INSERT OVERWRITE t TABLE t; INSERT INTO t SELECT -1, k, v FROM t
+          false | DELETE FROM t WHERE id < 0; CREATE OR REPLACE TABLE c AS SELECT -1 id, k, v FROM t; INSERT INTO t TABLE c
+          false | CREATE OR REPLACE TABLE c AS TABLE t; UPDATE c SET v = 'u'; MERGE INTO c USING names n ON c.id = -1 WHEN NOT MATCHED THEN INSERT (id, k, v) VALUES (-1, n.k, name); INSERT OVERWRITE t TABLE c
           false | DELETE FROM t WHERE id < 0; INSERT INTO t SELECT -1, k, name FROM names; INSERT INTO t SELECT -2, k, v FROM t
           """)
   void splitAroundARewriteIsExactOrRefused(boolean mayBeRefused, String rewrite) {
     for (String rows : List.of("(SELECT *, rand(7) r FROM t)", "drawn")) {
-      warehouse.runJob("CREATE OR REPLACE TABLE t PARTITIONED BY (k) AS " + ROWS);
-      String script =
+      checkSplit("t", rows, rewrite, mayBeRefused);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
           """
-          CREATE TEMP VIEW drawn AS SELECT *, rand(7) r FROM t;
+          true  | t JOIN d USING (k) | DELETE FROM d WHERE k = 0; INSERT INTO d VALUES (0, 'z')
+          true  | t JOIN d USING (k) | DELETE FROM d; INSERT INTO d TABLE names
+          true  | t JOIN d USING (k) | INSERT OVERWRITE d PARTITION (k = 0) SELECT 'z'
+          true  | t LEFT JOIN d USING (k) | DELETE FROM d; MERGE INTO d USING names n ON d.k = n.k WHEN NOT MATCHED THEN INSERT *
+          false | t JOIN d USING (k) | UPDATE d SET name = 'z'; INSERT INTO d VALUES (9, 'z')
+          false | t JOIN d USING (k) | INSERT INTO d VALUES (9, 'z'); DELETE FROM d WHERE k = 9
+          false | t JOIN d USING (k) | DELETE FROM t WHERE id < 0; INSERT INTO d VALUES (9, 'z')
+          false | t SEMI JOIN d USING (k) | DELETE FROM d; INSERT INTO d TABLE names
+          """)
+  void splitOfAJoinAroundWritesIsExactOrRefused(
+      boolean mayBeRefused, String source, String writes) {
+    warehouse.runJob("CREATE OR REPLACE TABLE d PARTITIONED BY (k) AS TABLE names");
+    checkSplit(source, "drawn", writes, mayBeRefused);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The planner cannot tell a salt from a split",
+      withExceptions = LinealException.class)
+  void readsASaltedJoinAroundAnOverwriteOfItsInput() {
+    warehouse.runJob("CREATE OR REPLACE TABLE rates AS SELECT k, 1 rate FROM names");
+
+    assertThat(
+            warehouse.readRows(
+                """
+                CREATE TEMP VIEW salted AS SELECT rate, int(rand(42) * 16) salt FROM stored JOIN rates USING (k);
+                CREATE TEMP VIEW total AS SELECT sum(cost) cost FROM (SELECT sum(rate) cost FROM salted GROUP BY salt);
+                CREATE OR REPLACE TABLE report AS TABLE total;
+                INSERT OVERWRITE rates SELECT id, 2 FROM range(5);
+                SELECT report.cost old_cost, total.cost FROM report CROSS JOIN total"""))
+        .containsExactly("600|1200");
+  }
+
+  /** Splits {@code rows}, which may name the view {@code drawn} over {@code source}. */
+  private static void checkSplit(String source, String rows, String writes, boolean mayBeRefused) {
+    warehouse.runJob("CREATE OR REPLACE TABLE t PARTITIONED BY (k) AS " + ROWS);
+    String script =
+        """
+          CREATE TEMP VIEW drawn AS SELECT *, rand(7) r FROM %3$s;
           CREATE OR REPLACE TABLE archive AS SELECT id FROM %1$s WHERE r < 0.6; %2$s;
           INSERT OVERWRITE t SELECT id, k, v FROM %1$s WHERE r >= 0.6;
           SELECT count(*), count(DISTINCT id) FROM (TABLE archive UNION ALL SELECT id FROM t) WHERE id >= 0"""
-              .formatted(rows, rewrite);
+            .formatted(rows, writes, source);
 
-      try {
-        assertThat(warehouse.readRows(script)).as(script).containsExactly("600|600");
-      } catch (LinealException e) {
-        assertThat(e).hasMessageContaining("would not be equal");
-        assertThat(mayBeRefused).as("%s%n%s", script, e).isTrue();
-      }
+    try {
+      assertThat(warehouse.readRows(script)).as(script).containsExactly("600|600");
+    } catch (LinealException e) {
+      assertThat(e).hasMessageContaining("would not be equal");
+      assertThat(mayBeRefused).as("%s%n%s", script, e).isTrue();
     }
   }
 
