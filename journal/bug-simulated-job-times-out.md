@@ -49,14 +49,20 @@ The only worker was paused for 18 s, and the checker reported a wait beside a us
 
 Found by the stricter checker, and [fixed](bug-stalls-add-up-across-failover.md).
 
-## The checker takes the end of a repeated task for new rows (101908127, open)
+## The checker takes the end of a repeated task for new rows (101908127)
 
 First attributed to the inherited stall, but the job processes no new rows from 17.4 s to 50.1 s, so its `NO_PROGRESS` is correct.
 
 - **Cause.** A batch of two tasks of 14,585 ms was lost after 17,200 ms. The checker recorded its step from 14,400 to 14,800 ms only for the second task.
   It then took the last 185 ms of the first task's retry for new computation.
-- **Not applied.** The seed passes, with the old scheduler too, if `SimulatedClient.recordComputation` marks the previous task as complete. The checker would accept more schedules, so that needs an independent review.
-- **Test.** `ScenarioTest.checkerCountsTheRepeatedEndOfATaskAsRepeated`, an expected failure.
+- **Fix.** A second model confirmed the cause in the trace. `SimulatedClient.recordComputation` now records a step for every task that it spans, and counts it as repeated only if none is new.
+- **Not chosen.** Marking only the previous task as complete. That misses steps over three or more tasks, and never credits a task's new end if the next task's start is repeated.
+- **Tests.** `ScenarioTest.checkerCountsTheRepeatedEndOfATaskAsRepeated`, `SimulatedClientTest`.
+
+## The checker added up outages across successful batches
+
+Found by a model's review. Only a heartbeat ended a stall, so outages between batches that were too short for one could excuse a false `NO_PROGRESS`.
+The first acceptance of a task in a stage attempt now ends it too, as in the leader (`SimulatedClientTest`). With both changes, 50,000 schedules from seed 104,000,000 pass; 75 of them have a `NO_PROGRESS`.
 
 ## 1,000,000 schedules from seed 102,000,000
 

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed quick subset of the schedules with commit faults or with competing jobs. */
 class ScenarioTest {
@@ -83,9 +82,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The checker records a step that spans two tasks only for the second",
-      withExceptions = AssertionError.class)
   void checkerCountsTheRepeatedEndOfATaskAsRepeated() {
     assertThat(
             ScheduleSummary.runSchedules(101_908_127, 1, 1, RemovedProtection.NONE, true)

@@ -16,6 +16,8 @@ import io.lineal.simulator.check.ConsistencyChecker;
 import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.plan.SimulatedPlan;
 import java.util.ArrayList;
+import io.lineal.core.message.StageAttempt;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +43,7 @@ public final class SimulatedClient {
   private final Map<Integer, Long> publishedSnapshotIds = new TreeMap<>();
   private final Set<String> deniedWorkerIds = new HashSet<>();
   private final Map<List<Integer>, Long> maxComputedMillisByTask = new HashMap<>();
+  private final Map<StageAttempt, BitSet> acceptedTasksByAttempt = new HashMap<>();
   private final int workerCount;
   private @Nullable String jobId;
   private @Nullable JobStatus finalStatus;
@@ -287,14 +290,29 @@ public final class SimulatedClient {
 
   /** Records the step with which {@code batch} has computed for {@code batchMillis} in total. */
   void recordComputation(BatchId batch, long batchMillis, long stepMillis) {
-    int taskIndex = batch.tasks().start() + (int) ((batchMillis - 1) / taskMillis);
-    long computedMillis = (batchMillis - 1) % taskMillis + 1;
-    List<Integer> task = List.of(batch.stage().stageId(), taskIndex);
-    if (computedMillis <= maxComputedMillisByTask.getOrDefault(task, 0L)) {
-      stallMillis += stepMillis;
-    } else {
-      maxComputedMillisByTask.put(task, computedMillis);
+    boolean hasNewRows = false;
+    // A step can span several tasks.
+    for (long offset = (batchMillis - stepMillis) / taskMillis; offset * taskMillis < batchMillis; offset++) {
+      List<Integer> task = List.of(batch.stage().stageId(), batch.tasks().start() + (int) offset);
+      long computedMillis = Math.min(taskMillis, batchMillis - offset * taskMillis);
+      if (computedMillis > maxComputedMillisByTask.getOrDefault(task, 0L)) {
+        maxComputedMillisByTask.put(task, computedMillis);
+        hasNewRows = true;
+      }
+    }
+    if (hasNewRows) {
       unreportedStepCounts.putIfAbsent(batch.executionId(), batchMillis);
+    } else {
+      stallMillis += stepMillis;
+    }
+  }
+
+  /** The first acceptance of a task in a stage attempt ends a stall, and its repair does not. */
+  void recordAcceptedBatch(BatchId batch) {
+    BitSet acceptedTasks = acceptedTasksByAttempt.computeIfAbsent(batch.stage(), _ -> new BitSet());
+    if (acceptedTasks.nextClearBit(batch.tasks().start()) < batch.tasks().end()) {
+      acceptedTasks.set(batch.tasks().start(), batch.tasks().end());
+      stallMillis = 0;
     }
   }
 
@@ -321,7 +339,7 @@ public final class SimulatedClient {
    * Waiting for a running worker is no cause of NO_PROGRESS. Losses also take time to detect, hence
    * half the timeout.
    */
-  private boolean hasCauseOfTimeout() {
+  boolean hasCauseOfTimeout() {
     return stallMillisAtStop >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
   }
 

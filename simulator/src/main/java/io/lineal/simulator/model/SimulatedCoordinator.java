@@ -205,6 +205,8 @@ public final class SimulatedCoordinator {
     for (LogRecord record : scheduler.takeLogRecords()) {
       if (record instanceof LogRecord.StopRequested || record instanceof LogRecord.JobEnded) {
         world.getClient(record.jobId()).recordStopDecision();
+      } else if (record instanceof LogRecord.BatchAccepted accepted) {
+        world.getClient(record.jobId()).recordAcceptedBatch(accepted.report().batch());
       }
       world.observer.accept(record);
       RecordCounters.countRecord(world, record, epoch);
