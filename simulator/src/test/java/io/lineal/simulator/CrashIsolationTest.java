@@ -5,10 +5,13 @@ import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Isolation delays a job only briefly, and stops none. */
 class CrashIsolationTest {
@@ -70,6 +73,43 @@ class CrashIsolationTest {
     assertThat(listAssignments(cluster, "other").stream().map(Assignment::workerId).distinct())
         .hasSize(1)
         .doesNotContain(trial.getFirst().workerId());
+  }
+
+  private static ManualCluster submitJobWithPeerTarget() {
+    ManualCluster cluster = new ManualCluster(3);
+    PlanBuilder plan = new PlanBuilder(6).setSetting("checkpoint.target", "peer");
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTrialCopiesToPeersForAJobWithThatTarget(boolean isAcceptedBeforeTrial) {
+    ManualCluster cluster = submitJobWithPeerTarget();
+    if (isAcceptedBeforeTrial) {
+      cluster.completeStagesBelow(2);
+    }
+    cluster.submitJob("other", createWrite(48));
+    listAssignments(cluster, ManualCluster.JOB_ID).stream()
+        .filter(assignment -> assignment.getStageId() == 1)
+        .forEach(cluster::reportSuccess);
+    cluster.advanceTime(250);
+    assertThat(cluster.getMessages(CoordinatorMessage.CopySegment.class)).hasSize(2);
+
+    cluster.completePeerCopies();
+    listAssignments(cluster, ManualCluster.JOB_ID).stream()
+        .filter(assignment -> assignment.workerId() != 3)
+        .forEach(cluster::reportSuccess);
+    cluster.advanceTime(250);
+    List<Assignment> trial = listAssignments(cluster, "other");
+    assertThat(trial.stream().map(Assignment::workerId).distinct()).hasSize(1);
+    assertThat(cluster.getMessages(CoordinatorMessage.CheckpointSegments.class)).isEmpty();
+
+    cluster.killWorker(trial.getFirst().workerId());
+    cluster.advanceTime(2000);
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
+import io.lineal.core.message.BatchId;
+import java.util.stream.Stream;
 import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -17,6 +19,21 @@ record ExposedSegments(RunningJobs jobs, ReplicaMap replicas) {
 
   /** Counts those that {@code worker} holds for other jobs than {@code job}. */
   long countSegments(Worker worker, JobRun job) {
+    return streamSegments(worker, job).count();
+  }
+
+  /** Omits those that a peer holds for a job with {@code checkpoint.target=peer}. */
+  long countUncopiedSegments(Worker worker, JobRun job) {
+    return streamSegments(worker, job)
+        .filter(
+            id -> {
+              StageRun run = jobs.getHeldRun(id);
+              return !replicas.hasRequiredPeerCopy(run, run.getHeldSegment(id), worker);
+            })
+        .count();
+  }
+
+  private Stream<BatchId> streamSegments(Worker worker, JobRun job) {
     return replicas.getSegments(worker).stream()
         .filter(
             id -> {
@@ -24,7 +41,6 @@ record ExposedSegments(RunningJobs jobs, ReplicaMap replicas) {
               return !run.job.equals(job)
                   && needsCopies(run)
                   && !run.getHeldSegment(id).checkpointed();
-            })
-        .count();
+            });
   }
 }

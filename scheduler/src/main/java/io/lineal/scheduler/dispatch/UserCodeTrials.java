@@ -5,6 +5,7 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.replicas.PeerCopies;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
@@ -29,17 +30,17 @@ public final class UserCodeTrials {
   private final Timers timers;
   private final WorkerPool workers;
   private final RunningJobs jobs;
-  private final ReplicaMap replicas;
+  private final PeerCopies peerCopies;
   private final ExposedSegments exposed;
 
   /** The stages without an accepted task, also after their timeout. */
   private final Map<StageRun, Trial> trials = new LinkedHashMap<>();
 
-  public UserCodeTrials(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
+  public UserCodeTrials(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas, PeerCopies peerCopies) {
     this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
-    this.replicas = replicas;
+    this.peerCopies = peerCopies;
     exposed = new ExposedSegments(jobs, replicas);
   }
 
@@ -68,7 +69,7 @@ public final class UserCodeTrials {
     for (StageRun run : trials.keySet()) {
       Worker worker = findTrialWorker(run);
       if (worker != null) {
-        replicas.requireIrreplaceableUploads(worker);
+        peerCopies.requireIrreplaceableCopies(worker);
       }
     }
   }
@@ -92,7 +93,7 @@ public final class UserCodeTrials {
         .min(
             Comparator.<Worker, Boolean>comparing(worker -> !worker.hasFreeSlot())
                 .thenComparing(workers::isSlow)
-                .thenComparingLong(worker -> exposed.countSegments(worker, run.job)))
+                .thenComparingLong(worker -> exposed.countUncopiedSegments(worker, run.job)))
         .ifPresent(worker -> trials.put(run, new Trial(worker, endTimeMillis)));
   }
 
@@ -117,7 +118,7 @@ public final class UserCodeTrials {
     if (trialWorker == null) {
       return _ -> true;
     }
-    return exposed.countSegments(trialWorker, run.job) == 0 ? trialWorker::equals : _ -> false;
+    return exposed.countUncopiedSegments(trialWorker, run.job) == 0 ? trialWorker::equals : _ -> false;
   }
 
   /** Returns whether a batch of {@code run} on {@code worker} is accepted only after its copy. */

@@ -21,6 +21,7 @@ import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.replicas.CheckpointScopes;
+import io.lineal.scheduler.replicas.CheckpointTargets;
 import io.lineal.scheduler.replicas.PeerCopies;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.replicas.ReplicaReports;
@@ -101,7 +102,7 @@ final class BatchAcceptance {
     boolean besideTrial = trials.requiresCopy(run, execution.getWorker());
     if (besideTrial || CheckpointScopes.isRequiredBeforeAcceptance(run)) {
       workers.holdReport(execution, report);
-      replicas.addHeldBatch(execution, !besideTrial);
+      replicas.addHeldBatch(execution, !besideTrial || CheckpointTargets.requiresPeers(run));
     } else {
       acceptBatch(run, execution, report);
     }

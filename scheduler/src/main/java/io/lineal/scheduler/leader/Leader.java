@@ -114,7 +114,7 @@ public final class Leader {
     commits = new Commits(config, timers, ids, jobs, replicas, lifecycle);
     jobReconciler =
         new JobReconciler(config, timers, workers, jobs, replicas, lifecycle, rollbacks, commits);
-    trials = new UserCodeTrials(timers, workers, jobs, replicas);
+    trials = new UserCodeTrials(timers, workers, jobs, replicas, peerCopies);
     isolation = new CrashIsolation(timers, workers, jobs, replicas, trials);
     slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
     dispatcher = new Dispatcher(ids, timers, workers, detector, jobs, replicas, isolation, trials);

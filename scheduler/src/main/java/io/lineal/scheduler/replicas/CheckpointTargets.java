@@ -14,13 +14,18 @@ import java.util.Locale;
  * Divides copies between the store and peers. The store is the safer target, so peers get only what
  * it cannot take in time. See journal/checkpoint-policy.md.
  */
-final class CheckpointTargets {
+public final class CheckpointTargets {
 
   private CheckpointTargets() {}
 
   /** After a rollback peers have proved too few, and after a commit none would be possible. */
   static boolean mayUsePeers(StageRun run) {
     return mayUsePeers(run.job) && !run.isSharedAcrossCommits();
+  }
+
+  /** Returns whether {@code checkpoint.target=peer} applies, so the store is only a fallback. */
+  public static boolean requiresPeers(StageRun run) {
+    return run.job.checkpointTarget == Settings.CheckpointTarget.PEER && mayUsePeers(run);
   }
 
   private static boolean mayUsePeers(JobRun job) {

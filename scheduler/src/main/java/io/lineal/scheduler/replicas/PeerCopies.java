@@ -1,5 +1,6 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.scheduler.state.Segment;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.scheduler.effects.Timers;
@@ -62,6 +63,26 @@ public final class PeerCopies {
     startCopy(run, new Copy(segment, source, target, timers.getNowMillis()));
 
     return true;
+  }
+
+  /** Like {@link ReplicaMap#requireIrreplaceableUploads}, but follows {@code checkpoint.target=peer}. */
+  public void requireIrreplaceableCopies(Worker worker) {
+    replicas.forEachSegment(
+        worker,
+        (run, segment) -> {
+          if (!run.isRecomputable()
+              && replicas.mayRequireUpload(run, segment, worker)
+              && !tryCopyToRequiredPeer(run, segment, worker)) {
+            replicas.requireUpload(run, segment, worker);
+          }
+        });
+  }
+
+  private boolean tryCopyToRequiredPeer(StageRun run, Segment segment, Worker holder) {
+    return CheckpointTargets.requiresPeers(run)
+        && (isInFlight(segment.id())
+            || replicas.hasRequiredPeerCopy(run, segment, holder)
+            || tryStartCopy(run, segment.id(), holder, replicas.getStage(run).getHolders(segment)));
   }
 
   /**

@@ -145,6 +145,13 @@ public final class ReplicaMap {
     requireUploads(worker, run -> !run.isRecomputable());
   }
 
+  /** Returns whether a peer of {@code holder} has a copy that replaces the segment's checkpoint. */
+  public boolean hasRequiredPeerCopy(StageRun run, Segment segment, Worker holder) {
+    return CheckpointTargets.requiresPeers(run)
+        && getStage(run).getHolders(segment).stream()
+            .anyMatch(peer -> !peer.equals(holder) && peer.isServing());
+  }
+
   private void requireUploads(Worker worker, Predicate<StageRun> filter) {
     forEachSegment(
         worker,
@@ -155,11 +162,15 @@ public final class ReplicaMap {
         });
   }
 
+  boolean mayRequireUpload(StageRun run, Segment segment, Worker holder) {
+    return run.job.checkpointMode != Settings.CheckpointMode.NEVER
+        && !segment.checkpointed()
+        && !getWorker(holder).uploads.containsKey(segment.id());
+  }
+
   void requireUpload(StageRun run, Segment segment, Worker holder) {
     WorkerReplicas replicas = getWorker(holder);
-    if (run.job.checkpointMode != Settings.CheckpointMode.NEVER
-        && !segment.checkpointed()
-        && !replicas.uploads.containsKey(segment.id())) {
+    if (mayRequireUpload(run, segment, holder)) {
       if (replicas.uploads.isEmpty()) {
         replicas.lastUploadMillis = timers.getNowMillis();
       }
