@@ -27,3 +27,6 @@ Scripts: `operator-10-small-files-fill-the-log-reserve`, `leads-4-shuffle-files-
 - **Its cost.** Such a job no longer resumes on a disk that is enlarged, or a worker that is added, after those 30 s. No rule that fails the script's job within 60 s can avoid that.
   The bound is conservative: metadata, reserved blocks and disks that workers share count as usable, so a job that exceeds only the usable space still waits for the progress timeout.
   Not chosen: moving segments to the store, which `checkpoint=never` forbids.
+- **Open.** A job still waits for the progress timeout if no batch fits on any disk. With default settings, two disks of 4 MiB and the script's query over 200,000,000 rows, no task finished,
+  and `NO_PROGRESS` came after the configured 90 s. With 2,000,000 rows it succeeds in 3 s, because finished segments move to the store. With `checkpoint=never` and `scan.tasks=1` that one waits too. No fix was tried.
+  `FailureAgreementTest.aTaskThatFitsNoDiskFailsItsJobWithinAMinute` is an expected failure. A fix for `checkpoint=auto` must also replace the row `999, auto` of `aJobThatMayFitWaitsForSpace`, whose tasks fit no disk either.

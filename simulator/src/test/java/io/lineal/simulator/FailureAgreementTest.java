@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether a failure is attributed to the job or to a worker. */
 class FailureAgreementTest {
@@ -89,6 +90,18 @@ class FailureAgreementTest {
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.DISK_FULL);
     assertThat(cluster.getStatus().errorMessage()).contains("2000 bytes", "1998 bytes");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stage's output is compared only with the sum of all disks",
+      withExceptions = AssertionError.class)
+  void aTaskThatFitsNoDiskFailsItsJobWithinAMinute() {
+    ManualCluster cluster = startShuffle(3, 999, "never");
+
+    reportFullDisks(cluster, 60);
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.DISK_FULL);
   }
 
   @ParameterizedTest

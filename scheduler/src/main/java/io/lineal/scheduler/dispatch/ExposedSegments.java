@@ -1,13 +1,13 @@
 package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.BatchId;
-import java.util.stream.Stream;
 import io.lineal.core.plan.Settings;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.workers.Worker;
+import java.util.stream.Stream;
 
 /** Finds the segments whose loss would be a rollback that a checkpoint can prevent. */
 record ExposedSegments(RunningJobs jobs, ReplicaMap replicas) {

@@ -36,7 +36,12 @@ public final class UserCodeTrials {
   /** The stages without an accepted task, also after their timeout. */
   private final Map<StageRun, Trial> trials = new LinkedHashMap<>();
 
-  public UserCodeTrials(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas, PeerCopies peerCopies) {
+  public UserCodeTrials(
+      Timers timers,
+      WorkerPool workers,
+      RunningJobs jobs,
+      ReplicaMap replicas,
+      PeerCopies peerCopies) {
     this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
@@ -118,7 +123,9 @@ public final class UserCodeTrials {
     if (trialWorker == null) {
       return _ -> true;
     }
-    return exposed.countUncopiedSegments(trialWorker, run.job) == 0 ? trialWorker::equals : _ -> false;
+    return exposed.countUncopiedSegments(trialWorker, run.job) == 0
+        ? trialWorker::equals
+        : _ -> false;
   }
 
   /** Returns whether a batch of {@code run} on {@code worker} is accepted only after its copy. */

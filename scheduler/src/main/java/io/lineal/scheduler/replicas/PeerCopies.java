@@ -1,11 +1,11 @@
 package io.lineal.scheduler.replicas;
 
-import io.lineal.scheduler.state.Segment;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.PeerPlacement;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
@@ -65,7 +65,10 @@ public final class PeerCopies {
     return true;
   }
 
-  /** Like {@link ReplicaMap#requireIrreplaceableUploads}, but follows {@code checkpoint.target=peer}. */
+  /**
+   * Like {@link ReplicaMap#requireIrreplaceableUploads}, but follows {@code
+   * checkpoint.target=peer}.
+   */
   public void requireIrreplaceableCopies(Worker worker) {
     replicas.forEachSegment(
         worker,

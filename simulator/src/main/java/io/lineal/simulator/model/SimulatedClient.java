@@ -4,6 +4,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
+import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
@@ -16,7 +17,6 @@ import io.lineal.simulator.check.ConsistencyChecker;
 import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.plan.SimulatedPlan;
 import java.util.ArrayList;
-import io.lineal.core.message.StageAttempt;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -292,7 +292,9 @@ public final class SimulatedClient {
   void recordComputation(BatchId batch, long batchMillis, long stepMillis) {
     boolean hasNewRows = false;
     // A step can span several tasks.
-    for (long offset = (batchMillis - stepMillis) / taskMillis; offset * taskMillis < batchMillis; offset++) {
+    for (long offset = (batchMillis - stepMillis) / taskMillis;
+        offset * taskMillis < batchMillis;
+        offset++) {
       List<Integer> task = List.of(batch.stage().stageId(), batch.tasks().start() + (int) offset);
       long computedMillis = Math.min(taskMillis, batchMillis - offset * taskMillis);
       if (computedMillis > maxComputedMillisByTask.getOrDefault(task, 0L)) {

@@ -3,9 +3,9 @@ package io.lineal.simulator.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.message.BatchId;
-import io.lineal.core.task.ExecutionId;
-import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.BatchProgress;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.TaskRange;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
@@ -17,12 +17,16 @@ class SimulatedClientTest {
   private final SimulatedClient client =
       new SimulatedClient(
           new World(1, RemovedProtection.NONE, true),
-          PlanBuilder.createAttributionJob(3).setSetting("progress.timeout_seconds", "30").buildPlan(),
+          PlanBuilder.createAttributionJob(3)
+              .setSetting("progress.timeout_seconds", "30")
+              .buildPlan(),
           1);
 
   private static BatchId createBatch(int startTask, int endTask) {
     return new BatchId(
-        new StageAttempt("job", 1, 1), new ExecutionId(1, 10L * startTask + endTask), new TaskRange(startTask, endTask));
+        new StageAttempt("job", 1, 1),
+        new ExecutionId(1, 10L * startTask + endTask),
+        new TaskRange(startTask, endTask));
   }
 
   private boolean hasCauseAfterOutagesAround(Runnable action) {
@@ -38,7 +42,9 @@ class SimulatedClientTest {
   void onlyTheFirstAcceptanceOfATaskEndsAStall(int taskIndex, boolean expected) {
     client.recordAcceptedBatch(createBatch(0, 2));
 
-    assertThat(hasCauseAfterOutagesAround(() -> client.recordAcceptedBatch(createBatch(taskIndex, taskIndex + 1))))
+    assertThat(
+            hasCauseAfterOutagesAround(
+                () -> client.recordAcceptedBatch(createBatch(taskIndex, taskIndex + 1))))
         .isEqualTo(expected);
   }
 
@@ -51,6 +57,7 @@ class SimulatedClientTest {
     client.recordComputation(retry, 200, 200);
     BatchProgress progress = new BatchProgress(retry.executionId(), 0, 200, List.of());
 
-    assertThat(hasCauseAfterOutagesAround(() -> client.recordReportedProgress(progress))).isEqualTo(expected);
+    assertThat(hasCauseAfterOutagesAround(() -> client.recordReportedProgress(progress)))
+        .isEqualTo(expected);
   }
 }
