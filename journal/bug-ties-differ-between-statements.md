@@ -13,3 +13,13 @@ Scripts: `scripts-8-ties-depend-on-columns-read` and `scripts-9-seeded-draw-chan
 - **Rejected.** Using all columns needs columns that a subquery does not select, and shuffles them. Using the key everywhere makes every result depend on the layout of its files.
 - **Cost.** Such scripts carry 8 more bytes per row below the ordering, and select other tied rows than before. The main job has one ordering, so its plan is unchanged. Separate jobs can still differ, as SQL permits, and so can orderings by different keys or with an update of a common column between them.
 - **Test.** `RepeatedTiesTest`.
+
+## A report or a self-join changed the tie columns
+
+Scripts: `recheck-101-report-changes-ties-of-delete` and `recheck-102-self-join-changes-ties-of-archive`. Found by a model that tested the second fix, which caused both.
+
+- **Symptom.** 30 and 25 of 600 rows were in neither the table nor its archive.
+- **Causes.** A column that the `DELETE` read only in its filter could be the first tie column, although `DISTINCT` hid it from the archive. Above a self-join, the matched row's columns alternated with the ordered row's.
+- **Fix.** The columns that a removal reads above its ordering come first. If an ordering has no self-join, its repetitions sort by the matched row's columns last.
+- **Tests.** `RepeatedTiesTest.filterColumnOfARemovalBreaksTiesLast` and `selfJoinKeepsTheOrderOfTies`.
+- **Open.** If the `DELETE` selects two columns, the archive can see only one and a report reads the other, the planner cannot tell the archive from the report. No fix was tried. `reportDoesNotChangeTheTiesOfARemovalByTwoColumns` is expected to fail.

@@ -2,7 +2,9 @@ package io.lineal.planner.draw;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.lineal.core.plan.Expression;
@@ -16,7 +18,7 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Union;
-import java.util.ArrayList;
+import io.lineal.planner.logical.Plans;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -37,10 +39,13 @@ final class ColumnLineage {
   private final Map<ColumnReference, SortedSet<Integer>> numbersByColumn = new HashMap<>();
   private final Set<ColumnReference> readColumns;
 
+  /** The output columns, and each column once for each operator that does more than project it. */
+  private final Multiset<ColumnReference> roots;
+
   /** Each of {@code nodes} must follow the nodes that it reads. */
   ColumnLineage(
       List<LogicalNode> nodes, List<ColumnReference> outputColumns, ColumnRegistry registry) {
-    List<ColumnReference> roots = new ArrayList<>(outputColumns);
+    roots = LinkedHashMultiset.create(outputColumns);
     for (LogicalNode node : nodes) {
       switch (node) {
         case Scan scan -> {
@@ -90,8 +95,19 @@ final class ColumnLineage {
     return readColumns.contains(column);
   }
 
+  /** Returns the columns of {@code plan} that the script reads outside of it. */
+  List<ColumnReference> findColumnsReadAbove(LogicalNode plan) {
+    Multiset<ColumnReference> outerRoots = LinkedHashMultiset.create(roots);
+    for (LogicalNode node : Plans.listNodes(plan)) {
+      if (!(node instanceof Project || node instanceof SharedRead || node instanceof Union)) {
+        Expressions.getColumns(node.getExpressions()).forEach(outerRoots::remove);
+      }
+    }
+    return Lists.filter(plan.getColumns(), findTransitiveSources(outerRoots)::contains);
+  }
+
   /** Returns {@code columns}, and then the columns from which projections compute them. */
-  Set<ColumnReference> findTransitiveSources(List<ColumnReference> columns) {
+  Set<ColumnReference> findTransitiveSources(Collection<ColumnReference> columns) {
     return Sets.newLinkedHashSet(
         Traverser.<ColumnReference>forGraph(sources::get).breadthFirst(columns));
   }

@@ -12,6 +12,7 @@ import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
@@ -23,6 +24,7 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.logical.WindowFunction;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,10 @@ final class CommonTieColumns {
 
   /** The value numbers by which each sort, window or unordered limit breaks ties. */
   private final IdentityHashMap<LogicalNode, List<Integer>> tieValuesByNode =
+      new IdentityHashMap<>();
+
+  /** Has the orderings that must agree with one that has no self-join. */
+  private final IdentityHashMap<LogicalNode, Set<ColumnReference>> selfJoinColumnsByNode =
       new IdentityHashMap<>();
 
   private final Set<Integer> allTieValues = new HashSet<>();
@@ -182,6 +189,9 @@ final class CommonTieColumns {
   }
 
   private void chooseTieValues(List<LogicalNode> orderings, List<LogicalNode> removals) {
+    // A column that a removal reads only below its ordering does not identify the removed rows.
+    Set<Integer> selectedValues =
+        Set.copyOf(Lists.flatMap(removals, node -> findValues(lineage.findColumnsReadAbove(node))));
     Multiset<Integer> readCounts =
         HashMultiset.create(Lists.flatMap(orderings, this::findReadValues));
     // An aggregation or union can hide a column from an ordering, so the most widely read are
@@ -190,19 +200,56 @@ final class CommonTieColumns {
         Lists.flatMap(removals, this::findReadValues).stream()
             .distinct()
             .filter(number -> readCounts.count(number) > 1)
-            .sorted(Comparator.comparingInt(number -> -readCounts.count(number)))
+            .sorted(
+                Comparator.comparing((Integer number) -> !selectedValues.contains(number))
+                    .thenComparingInt(number -> -readCounts.count(number)))
             .toList();
     if (!tieValues.isEmpty()) {
       allTieValues.addAll(tieValues);
       orderings.forEach(node -> tieValuesByNode.put(node, tieValues));
+      if (orderings.stream().anyMatch(node -> findSelfJoinColumns(node).isEmpty())) {
+        orderings.forEach(node -> selfJoinColumnsByNode.put(node, findSelfJoinColumns(node)));
+      }
     }
   }
 
-  /** Returns value numbers, in the order in which their columns break ties in any other job. */
+  /** Returns the columns that a self-join adds to the join input that has the sort keys. */
+  private Set<ColumnReference> findSelfJoinColumns(LogicalNode ordering) {
+    Set<ColumnReference> sortSources = lineage.findTransitiveSources(getSortColumns(ordering));
+    Set<ColumnReference> columns = new HashSet<>();
+    Set<SharedPlan> visited = new HashSet<>();
+    Queue<LogicalNode> nodes = new ArrayDeque<>(Plans.listNodes(ordering));
+    while (!nodes.isEmpty()) {
+      LogicalNode node = nodes.remove();
+      if (node instanceof SharedRead read
+          && read.source().getWrite() == null
+          && visited.add(read.source())) {
+        nodes.addAll(Plans.listNodes(read.source().getPlan()));
+      } else if (node instanceof Join join) {
+        List<ColumnReference> left = join.left().getColumns();
+        List<ColumnReference> right = join.right().getColumns();
+        boolean sortsLeft = left.stream().anyMatch(sortSources::contains);
+        if (sortsLeft != right.stream().anyMatch(sortSources::contains)) {
+          Set<Set<Integer>> sortedValues =
+              Set.copyOf(Lists.map(sortsLeft ? left : right, lineage::getValueNumbers));
+          (sortsLeft ? right : left)
+              .stream()
+                  .filter(column -> sortedValues.contains(lineage.getValueNumbers(column)))
+                  .filter(join.getColumns()::contains)
+                  .forEach(columns::add);
+        }
+      }
+    }
+    return columns;
+  }
+
   private List<Integer> findReadValues(LogicalNode ordering) {
-    return lineage
-        .findTransitiveSources(Lists.filter(ordering.getColumns(), lineage::isRead))
-        .stream()
+    return findValues(Lists.filter(ordering.getColumns(), lineage::isRead));
+  }
+
+  /** Returns value numbers, in the order in which their columns break ties in any other job. */
+  private List<Integer> findValues(List<ColumnReference> columns) {
+    return lineage.findTransitiveSources(columns).stream()
         .filter(column -> !registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME))
         .sorted(Comparator.comparing(column -> column.type().getLayout()))
         .flatMap(column -> lineage.getValueNumbers(column).stream())
@@ -215,7 +262,8 @@ final class CommonTieColumns {
     List<Integer> tieValues = tieValuesByNode.get(original);
     LogicalNode node = original.mapInputs(this::rewritePlan);
     if (tieValues != null) {
-      return appendSortKeys(node, tieValues);
+      return appendSortKeys(
+          node, tieValues, selfJoinColumnsByNode.getOrDefault(original, Set.of()));
     }
     return switch (node) {
       case Project project -> {
@@ -255,13 +303,28 @@ final class CommonTieColumns {
                 && !Collections.disjoint(allTieValues, lineage.getValueNumbers(column)));
   }
 
-  private LogicalNode appendSortKeys(LogicalNode node, List<Integer> tieValues) {
+  private LogicalNode appendSortKeys(
+      LogicalNode node, List<Integer> tieValues, Set<ColumnReference> selfJoinColumns) {
     LogicalNode input = node.getInputs().getFirst();
     // A self-join gives several columns one value number, as does an INSERT of one value into two.
     List<ColumnReference> candidates = findTieColumns(input, getSortColumns(node));
     candidates.sort(
         Comparator.comparing((ColumnReference column) -> lineage.getValueNumbers(column).getFirst())
             .thenComparingInt(ColumnReference::index));
+    // An ordering without the self-join lacks the columns of the matched row, so they are last.
+    List<ColumnReference> matched =
+        Lists.filter(
+            candidates,
+            column ->
+                !Collections.disjoint(
+                    selfJoinColumns, lineage.findTransitiveSources(List.of(column))));
+    Set<Set<Integer>> ownValues =
+        Set.copyOf(
+            Lists.map(
+                Lists.filter(
+                    input.getColumns(),
+                    column -> !matched.contains(column) && !aliases.contains(column)),
+                lineage::getValueNumbers));
     List<Ordering> keys =
         tieValues.stream()
             .flatMap(
@@ -269,6 +332,11 @@ final class CommonTieColumns {
                     candidates.stream()
                         .filter(column -> lineage.getValueNumbers(column).contains(number)))
             .distinct()
+            .sorted(
+                Comparator.comparing(
+                    column ->
+                        matched.contains(column)
+                            && ownValues.contains(lineage.getValueNumbers(column))))
             .map(Ordering::createAscending)
             .toList();
     if (keys.isEmpty()) {

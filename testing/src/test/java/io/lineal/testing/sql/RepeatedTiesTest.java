@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements of one script that repeat an ordering with ties select the same rows. */
 class RepeatedTiesTest {
@@ -178,6 +179,50 @@ class RepeatedTiesTest {
       })
   void commonColumnsBreakTies(String script, @TempDir Path directory) throws IOException {
     assertMove("xxhash64(id) amount, md5(string(id)) id", script, directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE report AS SELECT customer, lag(amount) OVER (PARTITION BY customer ORDER BY day) p FROM t; CREATE TABLE part AS SELECT DISTINCT id, day FROM t WHERE customer < 4 ORDER BY day",
+        "CREATE TABLE report AS SELECT DISTINCT customer, day FROM t ORDER BY day LIMIT 5; CREATE TABLE part AS SELECT DISTINCT id, day FROM t WHERE customer < 4 ORDER BY day",
+        "CREATE TABLE part AS SELECT a.id, p.id parent FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 WHERE a.customer < 4 ORDER BY a.day"
+      })
+  void filterColumnOfARemovalBreaksTiesLast(String archive, @TempDir Path directory)
+      throws IOException {
+    assertMove(
+        "xxhash64(id) amount, md5(string(id)) id, id seq",
+        archive
+            + " LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t WHERE customer < 4 ORDER BY day LIMIT 50)",
+        directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE part AS SELECT a.* FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p RIGHT JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        "UPDATE t SET customer = 0 WHERE customer = 1; CREATE TEMP VIEW v AS SELECT p.id parent, a.* FROM t p JOIN t a ON p.seq = a.seq DIV 2; CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM v QUALIFY row_number() OVER (ORDER BY day) <= 50)",
+        "CREATE TABLE part AS SELECT a.id, p.id parent FROM t a JOIN t p ON p.seq = a.seq DIV 2 ORDER BY p.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM (SELECT DISTINCT a.id, p.day FROM t a JOIN t p ON p.seq = a.seq DIV 2) ORDER BY day LIMIT 50)"
+      })
+  void selfJoinKeepsTheOrderOfTies(String script, @TempDir Path directory) throws IOException {
+    assertMove("md5(string(id)) id, id seq", script, directory);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "All orderings by one key share a list of tie columns, of which DISTINCT hides the first",
+      withExceptions = AssertionError.class)
+  void reportDoesNotChangeTheTiesOfARemovalByTwoColumns(@TempDir Path directory)
+      throws IOException {
+    assertMove(
+        "md5(string(id)) id",
+        """
+        CREATE TABLE report AS SELECT customer FROM t ORDER BY day LIMIT 5;
+        CREATE TABLE part AS SELECT DISTINCT id, day FROM t ORDER BY day LIMIT 50;
+        DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)""",
+        directory);
   }
 
   private static void assertMove(String columns, String script, Path directory) throws IOException {
