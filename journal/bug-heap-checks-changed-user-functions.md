@@ -34,4 +34,4 @@ A model that checked the fixes for 0.3.0 found these regressions of [the heap ch
 - **Fix.** The loader keeps one per jar. The script now measures 0.7 s.
 - **Test.** `UserFunctionTest.verifiesTheSignatureOfAJarOnce`.
 
-The case `presized_list` first used 100 MiB of a heap of 128 MiB. With the start-up cache that is inside the margin of the open bug above, so it failed; it now uses 80 MiB, and the case of 100 MiB is part of that bug's expected failure.
+The case `presized_list` first used 100 MiB of a heap of 128 MiB. With the start-up cache that is inside the margin of the open bug above, so it failed; it now uses 80 MiB, and the case of 100 MiB is another expected failure.

@@ -96,8 +96,13 @@ class HeapExhaustionTest {
   @Test
   @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
   void aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds() throws Exception {
-    assertThat(runAllocation("presized_list", 100)).isNull();
     assertThat(runAllocation("small_arrays", 104)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
+  void aPresizedListThatNearlyFillsTheHeapSucceeds() throws Exception {
+    assertThat(runAllocation("presized_list", 100)).isNull();
   }
 
   @Test

@@ -189,7 +189,17 @@ class CommitOrderTest {
   }
 
   @Test
+  void rerunLosesOnlyRowsThatTheScriptsOwnOrderCanLose() {
+    assertRerunsLoseNoRow(true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A rerun repeats the published statements", withExceptions = AssertionError.class)
   void rerunAfterAnyPrefixOfTheCommitsLosesNoRow() {
+    assertRerunsLoseNoRow(false);
+  }
+
+  private static void assertRerunsLoseNoRow(boolean excusesScriptOrder) {
     int acceptedCount = 0;
     List<String> losses = new ArrayList<>();
     Random random = new Random(23);
@@ -202,7 +212,7 @@ class CommitOrderTest {
         List<String> order = planOrder(sql);
         acceptedCount++;
         assertPrefixesArePublishedFirst(script, order);
-        if (states.stream().anyMatch(state -> losesRows(script, order, state))) {
+        if (states.stream().anyMatch(state -> losesRows(script, order, state, excusesScriptOrder))) {
           losses.add(sql + " ==> " + order);
         }
       } catch (LinealException e) {
@@ -230,9 +240,9 @@ class CommitOrderTest {
   }
 
   /** Compares with an engine that commits each statement, and can fail after any of them. */
-  private static boolean losesRows(List<Write> script, List<String> order, State stored) {
+  private static boolean losesRows(List<Write> script, List<String> order, State stored, boolean excusesScriptOrder) {
     List<State> references =
-        IntStream.rangeClosed(0, script.size())
+        IntStream.rangeClosed(0, excusesScriptOrder ? script.size() : 0)
             .mapToObj(count -> runScript(script, runScript(script.subList(0, count), stored)))
             .toList();
     List<State> reruns = listReruns(script, order, stored);
