@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the state directory holds, and what a coordinator makes of damage to it. */
 @Timeout(120)
@@ -299,12 +300,7 @@ class JobLogTest {
     String jobId = service.submitJob(KEYED_APPEND).jobId();
     waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse").isEmpty());
     try (TestCluster copy = new TestCluster(copyDirectory)) {
-      Store store = copy.createStore().asStore();
-      for (String uri : cluster.listFiles("state/log")) {
-        store.putIfAbsent(
-            uri.replace(cluster.getUri("state"), copy.getUri("state")), store.readObject(uri));
-      }
-      JobService copyService = copy.startLeader(copy.createStore()).getJobService();
+      JobService copyService = startCopy(copy).getJobService();
 
       copyService.cancelJob(jobId);
 
@@ -314,6 +310,33 @@ class JobLogTest {
       leader.close();
       waitUntil("the copy has cleaned the job", () -> cluster.listFiles("warehouse").isEmpty());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The last heartbeat counts for 2 minutes",
+      withExceptions = AssertionError.class)
+  void copyOfTheStateResumesAJobOfAnExitedCoordinator(@TempDir Path copyDirectory)
+      throws Exception {
+    String jobId = service.submitJob(KEYED_APPEND).jobId();
+    waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse").isEmpty());
+    leaderStore.crashNow();
+    try (TestCluster copy = new TestCluster(copyDirectory)) {
+      Coordinator copyLeader = startCopy(copy);
+      copy.startWorker(copy.createStore(), copyLeader);
+
+      assertThat(copyLeader.getJobService().waitForJob(jobId, Duration.ofSeconds(10)).state())
+          .isEqualTo(JobState.SUCCEEDED);
+    }
+  }
+
+  private Coordinator startCopy(TestCluster copy) throws InterruptedException {
+    Store store = copy.createStore().asStore();
+    for (String uri : cluster.listFiles("state/log")) {
+      store.putIfAbsent(
+          uri.replace(cluster.getUri("state"), copy.getUri("state")), store.readObject(uri));
+    }
+    return copy.startLeader(copy.createStore());
   }
 
   private void assertStandbyFinishesJob() {

@@ -30,7 +30,7 @@ record OriginalState(Store store, String ownStateUri) {
     if (listHeartbeats(stateUri).anyMatch(object -> object.modifiedTimeMillis() > minTimeMillis)) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
-          "%s is a copy of %s, whose coordinator is running and owns the job's files"
+          "%s is a copy of %s, whose coordinator has run within the last 2 minutes and may still own the job's files"
               .formatted(ownStateUri, stateUri));
     }
   }

@@ -32,7 +32,7 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
     }
     // A static page has an ETag. Some stores send no request id, but none confirms with a body.
     boolean isPage =
-        response.firstMatchingHeader(REQUEST_ID).isEmpty()
+        !hasRequestId(response)
             && (isPut
                 ? hasBody(context)
                 : response.firstMatchingHeader("Content-Type").orElse("").startsWith("text/html"));
@@ -62,7 +62,11 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
     }
   }
 
-  private static SdkClientException createException(String field) {
+  static boolean hasRequestId(SdkHttpResponse response) {
+    return response.firstMatchingHeader(REQUEST_ID).isPresent();
+  }
+
+  static SdkClientException createException(String field) {
     return SdkClientException.create(
         "the response has no %s, so it is not from the store".formatted(field));
   }

@@ -92,7 +92,7 @@ final class S3Retrier {
     return response.statusCode() == 404 && !getErrorCode(response).isEmpty();
   }
 
-  private static String getErrorCode(S3Exception response) {
+  static String getErrorCode(S3Exception response) {
     return response.awsErrorDetails() == null
         ? ""
         : Objects.toString(response.awsErrorDetails().errorCode(), "");
@@ -111,6 +111,10 @@ final class S3Retrier {
     return switch (response.statusCode()) {
       // S3 names another region with 301 or 307, so these are a gateway's redirects.
       case 302, 303 -> ErrorCode.STORE_UNAVAILABLE;
+      case 307 ->
+          getErrorCode(response).isEmpty()
+              ? ErrorCode.STORE_UNAVAILABLE
+              : ErrorCode.INVALID_ARGUMENT;
       case 401, 403 -> ErrorCode.ACCESS_DENIED;
       case 404 -> isMissing(response) ? ErrorCode.INVALID_ARGUMENT : ErrorCode.STORE_UNAVAILABLE;
       case 501 -> ErrorCode.STORE_UNSUPPORTED;

@@ -69,11 +69,18 @@ final class S3Transfers implements AutoCloseable {
               getClient(location).getObject(request)) {
             if (body.response().contentLength() != endOffset - offset) {
               body.abort();
-              throw ObjectChangedException.createForShortObject(uri, endOffset);
+              throw body.response().contentRange() == null
+                      && !GatewayPageInterceptor.hasRequestId(body.response().sdkHttpResponse())
+                  ? GatewayPageInterceptor.createException("Content-Range")
+                  : ObjectChangedException.createForShortObject(uri, endOffset);
             }
             readBody(body, target.position(startPosition));
             return target;
           } catch (S3Exception e) {
+            if ((e.statusCode() == 412 || e.statusCode() == 416)
+                && S3Retrier.getErrorCode(e).isEmpty()) {
+              throw GatewayPageInterceptor.createException("error code");
+            }
             throw switch (e.statusCode()) {
               case 404 ->
                   S3Retrier.isMissing(e) ? ObjectChangedException.createForMissingObject(uri) : e;

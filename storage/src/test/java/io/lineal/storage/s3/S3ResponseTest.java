@@ -134,9 +134,33 @@ class S3ResponseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"200 OK", "302 Found\r\nLocation: /login", "303 See Other"})
+  @ValueSource(
+      strings = {
+        "200 OK",
+        "302 Found\r\nLocation: /login",
+        "303 See Other",
+        "307 Temporary Redirect"
+      })
   void emptyReplyOfAGatewayToAHeadRequestIsRetried(String status) throws IOException {
     assertThat(findObject(List.of(formatError(status, ""), HEAD)).size()).isEqualTo(1234);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"200 OK\r\nETag: \"page\"", "412 Failed", "416 Unsatisfiable"})
+  void replyOfAGatewayToARangeReadIsNoChangeOfTheObject(String status) throws IOException {
+    String range =
+        "HTTP/1.1 206 Partial\r\nETag: \"1\"\r\nConnection: close\r\nContent-Length: 1\r\n\r\nx";
+
+    byte value =
+        callStore(
+            List.of(formatError(status, ""), range),
+            store -> {
+              ByteBuffer target = ByteBuffer.allocate(1);
+              store.readRange("s3://bucket/object", "\"1\"", 5, target);
+              return target.get(0);
+            });
+
+    assertThat(value).isEqualTo((byte) 'x');
   }
 
   @Test

@@ -194,7 +194,9 @@ class CommitOrderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A rerun repeats the published statements", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A rerun repeats the published statements",
+      withExceptions = AssertionError.class)
   void rerunAfterAnyPrefixOfTheCommitsLosesNoRow() {
     assertRerunsLoseNoRow(false);
   }
@@ -212,7 +214,8 @@ class CommitOrderTest {
         List<String> order = planOrder(sql);
         acceptedCount++;
         assertPrefixesArePublishedFirst(script, order);
-        if (states.stream().anyMatch(state -> losesRows(script, order, state, excusesScriptOrder))) {
+        if (states.stream()
+            .anyMatch(state -> losesRows(script, order, state, excusesScriptOrder))) {
           losses.add(sql + " ==> " + order);
         }
       } catch (LinealException e) {
@@ -240,7 +243,8 @@ class CommitOrderTest {
   }
 
   /** Compares with an engine that commits each statement, and can fail after any of them. */
-  private static boolean losesRows(List<Write> script, List<String> order, State stored, boolean excusesScriptOrder) {
+  private static boolean losesRows(
+      List<Write> script, List<String> order, State stored, boolean excusesScriptOrder) {
     List<State> references =
         IntStream.rangeClosed(0, excusesScriptOrder ? script.size() : 0)
             .mapToObj(count -> runScript(script, runScript(script.subList(0, count), stored)))
