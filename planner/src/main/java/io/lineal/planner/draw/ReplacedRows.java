@@ -100,7 +100,11 @@ final class ReplacedRows {
     }
     return copies.stream()
         .map(this::getRows)
-        .filter(copy -> copy.input().earlierCalls().isEmpty())
+        // Rows that are selected by a copy's draws are independent of the earlier call.
+        .filter(
+            copy ->
+                copy.input().earlierCalls().isEmpty()
+                    || copy.origins().sharesSourceWith(getRows(insertion).input().origins()))
         .filter(copy -> copy.input().origins().sharesSourceWith(first.rows().origins()))
         .toList();
   }

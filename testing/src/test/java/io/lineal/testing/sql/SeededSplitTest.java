@@ -260,6 +260,8 @@ class SeededSplitTest {
           false | INSERT OVERWRITE t TABLE t; INSERT INTO t SELECT -1, k, v FROM t
           false | DELETE FROM t WHERE id < 0; CREATE OR REPLACE TABLE c AS SELECT -1 id, k, v FROM t; INSERT INTO t TABLE c
           false | CREATE OR REPLACE TABLE c AS TABLE t; UPDATE c SET v = 'u'; MERGE INTO c USING names n ON c.id = -1 WHEN NOT MATCHED THEN INSERT (id, k, v) VALUES (-1, n.k, name); INSERT OVERWRITE t TABLE c
+          true  | CREATE OR REPLACE TABLE c AS SELECT id, k, v FROM drawn WHERE k = 0; DELETE FROM t WHERE k = 0; INSERT INTO t TABLE c
+          false | CREATE OR REPLACE TABLE c AS TABLE drawn; DELETE FROM t WHERE id < 0; INSERT INTO t SELECT -1, k, v FROM c WHERE r < 0.5
           false | DELETE FROM t WHERE id < 0; INSERT INTO t SELECT -1, k, name FROM names; INSERT INTO t SELECT -2, k, v FROM t
           """)
   void splitAroundARewriteIsExactOrRefused(boolean mayBeRefused, String rewrite) {
@@ -304,6 +306,23 @@ class SeededSplitTest {
                 INSERT OVERWRITE rates SELECT id, 2 FROM range(5);
                 SELECT report.cost old_cost, total.cost FROM report CROSS JOIN total"""))
         .containsExactly("600|1200");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A group's key is the least key of its rows, which a write can change",
+      withExceptions = AssertionError.class)
+  void groupKeepsItsDrawIfOneOfItsRowsIsDeleted() {
+    warehouse.runJob("CREATE OR REPLACE TABLE t AS SELECT id, id % 200 k FROM range(600)");
+
+    assertThat(
+            warehouse.readRows(
+                """
+                CREATE TEMP VIEW drawn AS SELECT k, rand(7) r FROM (SELECT DISTINCT k FROM t);
+                CREATE OR REPLACE TABLE archive AS SELECT k FROM drawn WHERE r < 0.6;
+                DELETE FROM t WHERE id < 400;
+                SELECT count(*), count(DISTINCT k) FROM (TABLE archive UNION ALL SELECT k FROM drawn WHERE r >= 0.6)"""))
+        .containsExactly("200|200");
   }
 
   /** Splits {@code rows}, which may name the view {@code drawn} over {@code source}. */
