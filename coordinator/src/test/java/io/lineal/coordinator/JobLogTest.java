@@ -261,10 +261,10 @@ class JobLogTest {
     }
 
     waitUntil(
-        "the commit threads have ended",
+        "the commit and cleanup threads have ended",
         () ->
             Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().matches("(probe|commit|publish).*"))
+                .filter(thread -> thread.getName().matches("(probe|commit|publish|cleanup).*"))
                 .allMatch(earlierThreads::contains));
   }
 
@@ -313,9 +313,6 @@ class JobLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The last heartbeat counts for 2 minutes",
-      withExceptions = AssertionError.class)
   void copyOfTheStateResumesAJobOfAnExitedCoordinator(@TempDir Path copyDirectory)
       throws Exception {
     String jobId = service.submitJob(KEYED_APPEND).jobId();

@@ -63,7 +63,7 @@ public final class Leader implements AutoCloseable {
   /** A call to a hung mount never fails, so the tables of a longer commit step are probed. */
   private static final Duration SLOW_STEP_DURATION = Duration.ofSeconds(10);
 
-  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
 
   /** Less than the silence after which a standby replaces a paused leader. */
   private static final Duration MAX_CONFIRMATION_AGE = Duration.ofSeconds(1);
@@ -94,9 +94,9 @@ public final class Leader implements AutoCloseable {
 
   private final ExecutorService historyExecutor = createExecutor("history", 4);
   private final ExecutorService cleanupExecutor =
-      createExecutor("cleanup", PassLimiter.MAX_PASS_COUNT);
+      createTransientExecutor("cleanup", PassLimiter.MAX_PASS_COUNT);
   private final ExecutorService repeatedCleanupExecutor =
-      createExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
+      createTransientExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
   private final PassLimiter passLimiter = new PassLimiter();
   private final PassLimiter firstPassLimiter = new PassLimiter();
   private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
@@ -297,9 +297,9 @@ public final class Leader implements AutoCloseable {
     return executor;
   }
 
-  /** Their number is unbounded, so each may have threads only for its running tasks. */
-  private ThreadPoolExecutor createCommitExecutor(String name) {
-    ThreadPoolExecutor executor = createExecutor(name, 16);
+  /** Has threads only for its running tasks, as large or numerous executors must. */
+  private ThreadPoolExecutor createTransientExecutor(String name, int threadCount) {
+    ThreadPoolExecutor executor = createExecutor(name, threadCount);
     executor.setKeepAliveTime(1, TimeUnit.MILLISECONDS);
     return executor;
   }
@@ -320,7 +320,7 @@ public final class Leader implements AutoCloseable {
             idle -> idle.getPoolSize() == 0 && idle.getQueue().isEmpty() && executors.remove(idle));
     ExecutorService executor =
         commitExecutors.computeIfAbsent(
-            Stream.concat(Stream.of(name), servers).toList(), _ -> createCommitExecutor(name));
+            Stream.concat(Stream.of(name), servers).toList(), _ -> createTransientExecutor(name, 16));
     // The end of the term may have missed a new executor.
     if (!endCause.isDone()) {
       executeTask(executor, () -> events.postEvent(task.get()));
