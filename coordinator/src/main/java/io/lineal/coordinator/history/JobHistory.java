@@ -80,20 +80,25 @@ public final class JobHistory {
 
   private boolean isOutcomeStored(JobRecord record) {
     JobStatus status = record.status();
+    JobRecord stored = findUndamagedJob(status.jobId());
+    if (record.isOutcomeUndecodable()) {
+      return stored != null;
+    }
+    return stored != null
+        && stored.status().state() == status.state()
+        && (record.isPartial() || stored.status().wallSeconds() == status.wallSeconds())
+        && stored.status().outputs().equals(status.outputs());
+  }
+
+  /** Returns null if the job's object is missing or corrupt. */
+  public @Nullable JobRecord findUndamagedJob(String jobId) {
     try {
-      JobRecord stored = findPersistedJob(status.jobId());
-      if (record.isOutcomeUndecodable()) {
-        return stored != null;
-      }
-      return stored != null
-          && stored.status().state() == status.state()
-          && (record.isPartial() || stored.status().wallSeconds() == status.wallSeconds())
-          && stored.status().outputs().equals(status.outputs());
+      return findPersistedJob(jobId);
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
         throw e;
       }
-      return false;
+      return null;
     }
   }
 

@@ -1,5 +1,8 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.history.JobHistory;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
@@ -36,6 +39,7 @@ final class StoreTasks {
   private final TableCommitter committer;
   private final JobCleaner cleaner;
   private final OriginalState originalState;
+  private final JobHistory history;
   private final CoordinatorMetrics metrics;
   private final CommitTimeouts timeouts;
   private final boolean isAbandonedRun;
@@ -59,6 +63,7 @@ final class StoreTasks {
     this.committer = new TableCommitter(store);
     this.cleaner = new JobCleaner(store);
     this.originalState = new OriginalState(store, stateUri);
+    this.history = new JobHistory(store, new StateLayout(stateUri));
     this.metrics = metrics;
     this.timeouts = timeouts;
     this.isAbandonedRun = isAbandonedRun;
@@ -261,11 +266,12 @@ final class StoreTasks {
     String jobId = command.job().status().jobId();
     timeouts.removeJob(jobId);
     try {
-      originalState.checkInactive(command.job().attachment(), command.job().rootUri());
+      String attachment = readAttachment(command.job());
+      originalState.checkInactive(attachment, command.job().rootUri());
       // An empty mount point looks like a cleaned table.
-      boolean hadMounts = hasMounts(command.job());
+      boolean hadMounts = hasMounts(jobId, attachment);
       deleteJobFiles(command.job(), command.deleteResult());
-      if (!hadMounts || !hasMounts(command.job())) {
+      if (!hadMounts || !hasMounts(jobId, attachment)) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE, "The leader lacks the mount of one of the job's tables");
       }
@@ -276,9 +282,17 @@ final class StoreTasks {
     }
   }
 
-  private boolean hasMounts(EndedJob job) {
-    return !observedJobs.isUnmounted(job.status().jobId())
-        && findMissingMount(job.attachment()).isEmpty();
+  /** Only history has that of an archived job. A damaged object must not prevent the cleanup. */
+  private String readAttachment(EndedJob job) {
+    if (!job.attachment().isEmpty()) {
+      return job.attachment();
+    }
+    JobRecord record = history.findUndamagedJob(job.status().jobId());
+    return record == null ? "" : record.attachment();
+  }
+
+  private boolean hasMounts(String jobId, String attachment) {
+    return !observedJobs.isUnmounted(jobId) && findMissingMount(attachment).isEmpty();
   }
 
   void deleteJobFiles(EndedJob job, boolean deleteResult) {

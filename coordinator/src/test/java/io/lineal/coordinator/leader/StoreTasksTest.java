@@ -1,5 +1,8 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.history.JobHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -111,6 +114,21 @@ class StoreTasksTest {
 
   @Test
   void cleanupIsRepeatedAfterAnUnmount() throws IOException {
+    assertCleanupWaitsForMount(createCancelledJob(JobAttachment.decodeText("").encodeText()));
+  }
+
+  @Test
+  void newLeaderRepeatsTheCleanupOfAnArchivedJobAfterAnUnmount() throws IOException {
+    EndedJob job = createCancelledJob(encodeMount(1));
+    new JobHistory(store, new StateLayout(job.rootUri()))
+        .persistJob(new JobRecord(job.status(), job.attachment(), List.of()));
+    tasks =
+        new StoreTasks(store, job.rootUri(), new CoordinatorMetrics(), new CommitTimeouts(), false);
+
+    assertCleanupWaitsForMount(job.removeDetails());
+  }
+
+  private EndedJob createCancelledJob(String attachment) {
     JobStatus status =
         new JobStatus(
             "job",
@@ -129,12 +147,12 @@ class StoreTasksTest {
             null,
             false);
     String stateUri = Uris.convertToUri(warehouse.resolveSibling("state"));
-    Command.CleanJob cleanup =
-        new Command.CleanJob(
-            new EndedJob(
-                status, 0, stateUri, "", List.of(), List.of(preparation.target()), List.of(), null),
-            true,
-            true);
+    return new EndedJob(
+        status, 0, stateUri, attachment, List.of(), List.of(preparation.target()), List.of(), null);
+  }
+
+  private void assertCleanupWaitsForMount(EndedJob job) throws IOException {
+    Command.CleanJob cleanup = new Command.CleanJob(job, true, true);
     Files.createDirectory(warehouse);
 
     assertThat(tasks.finishJob(cleanup)).isEqualTo(new Event.CleanupFinished("job", false));
