@@ -320,7 +320,8 @@ public final class Leader implements AutoCloseable {
             idle -> idle.getPoolSize() == 0 && idle.getQueue().isEmpty() && executors.remove(idle));
     ExecutorService executor =
         commitExecutors.computeIfAbsent(
-            Stream.concat(Stream.of(name), servers).toList(), _ -> createTransientExecutor(name, 16));
+            Stream.concat(Stream.of(name), servers).toList(),
+            _ -> createTransientExecutor(name, 16));
     // The end of the term may have missed a new executor.
     if (!endCause.isDone()) {
       executeTask(executor, () -> events.postEvent(task.get()));

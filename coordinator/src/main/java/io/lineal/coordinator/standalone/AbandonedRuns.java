@@ -22,10 +22,18 @@ final class AbandonedRuns {
 
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Also the time that other runs get to renew their heartbeats after an outage of the store. */
+  private static final Duration REPEAT_INTERVAL = Duration.ofMinutes(2);
+
+  /** A longer gap between two observed heartbeats of this run counts as an outage. */
+  private static final Duration MAX_HEARTBEAT_GAP = Duration.ofMinutes(1);
+
   private final LeaderContext context;
   private final RunDirectory ownRun;
   private final KeyedRuns keyedRuns;
   private final Set<String> attemptedRunUris = new HashSet<>();
+  private long ownHeartbeatMillis;
+  private long intervalStartMillis;
 
   AbandonedRuns(LeaderContext context, RunDirectory ownRun, KeyedRuns keyedRuns) {
     this.context = context;
@@ -39,16 +47,33 @@ final class AbandonedRuns {
   }
 
   /**
-   * Cleans the runs whose lock shows that they have died since the last call. A heartbeat is no
-   * evidence here, because all are old after an outage of the store.
+   * Cleans the runs whose lock shows that they have died since the last call. Failed attempts and
+   * the runs of other machines wait for REPEAT_INTERVAL.
    */
   void cleanNewlyKilledRuns() {
+    if (hasIntervalEnded()) {
+      intervalStartMillis = ownHeartbeatMillis;
+      cleanRuns();
+      return;
+    }
     ownRun.listSiblings().stream()
         .filter(
             run ->
                 !attemptedRunUris.contains(run.uri())
                     && Files.exists(RunLock.getLockPath(run.uri())))
         .forEach(run -> Threads.runLoggingFailure(() -> cleanRunIfAbandoned(run)));
+  }
+
+  private boolean hasIntervalEnded() {
+    Store.ObjectInfo heartbeat = ownRun.findHeartbeat();
+    if (heartbeat == null) {
+      return false;
+    }
+    if (heartbeat.modifiedTimeMillis() - ownHeartbeatMillis > MAX_HEARTBEAT_GAP.toMillis()) {
+      intervalStartMillis = heartbeat.modifiedTimeMillis();
+    }
+    ownHeartbeatMillis = heartbeat.modifiedTimeMillis();
+    return ownHeartbeatMillis - intervalStartMillis >= REPEAT_INTERVAL.toMillis();
   }
 
   private void cleanRunIfAbandoned(RunDirectory run) {

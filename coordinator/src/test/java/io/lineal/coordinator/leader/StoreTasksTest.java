@@ -1,13 +1,13 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.coordinator.common.StateLayout;
-import io.lineal.coordinator.history.JobRecord;
-import io.lineal.coordinator.history.JobHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.coordinator.history.JobHistory;
+import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Determinism;
