@@ -17,6 +17,8 @@ Scripts: `script-1-fact-published-before-dimension-keys`, `script-2-count-behind
 
 ## Open: a rerun of statements that are not repeatable
 
+[A later fix](bug-half-published-script.md) removed the ordinary causes of such a failure.
+
 A swap through a third table, `UPDATE wm SET low = high` before the load, and script 3 lose or skip rows if the whole script is rerun after a prefix. Spark and the release do the same. Two such forms, a watermark written before its staged load and a staging table that is its own watermark, were reordered before this fix.
 
 No order of commits fixes the swap `s = a; a = b; b = s`. Either `a` or `b` is published first, both then hold the same rows, and the rerun overwrites `s` without reading it.

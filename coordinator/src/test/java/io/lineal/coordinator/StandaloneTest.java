@@ -30,9 +30,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class StandaloneTest {
+  private static final String TWO_APPENDS_SQL =
+      "INSERT INTO u SELECT 1 a; INSERT INTO t SELECT 1 a";
+
   @TempDir private Path directory;
 
   @Test
@@ -69,14 +74,30 @@ class StandaloneTest {
   }
 
   @Test
+  void nextRunDoesNotPublishTheRemainingTablesOfAKilledRun() {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      FaultyStore store = cluster.createStore();
+      store.crashAfterWriteTo("u/metadata/v1.metadata.json");
+      runAppend(cluster, store, TWO_APPENDS_SQL);
+
+      cluster.startStandalone(cluster.createStore()).close();
+
+      assertThat(cluster.listFiles("warehouse/u/data")).hasSize(1);
+      assertThat(cluster.listFiles("warehouse/t")).isEmpty();
+      assertThat(cluster.listFiles("warehouse/_lineal")).isEmpty();
+    }
+  }
+
+  @Test
   void appendThatIsMissingAfterACrashAtAnyWriteStaysMissing() {
+    String sql = "INSERT INTO t SELECT 1 a";
     boolean crashed = true;
     for (int writeCount = 1; crashed; writeCount++) {
       try (TestCluster cluster = new TestCluster(directory.resolve("crash-" + writeCount))) {
-        runAppend(cluster, cluster.createStore());
+        runAppend(cluster, cluster.createStore(), sql);
         FaultyStore store = cluster.createStore();
         store.crashAfterWrites(writeCount);
-        runAppend(cluster, store);
+        runAppend(cluster, store, sql);
         crashed = store.hasCrashed();
         List<SnapshotInfo> history = listHistory(cluster);
 
@@ -89,10 +110,10 @@ class StandaloneTest {
     }
   }
 
-  private static void runAppend(TestCluster cluster, FaultyStore store) {
+  private static void runAppend(TestCluster cluster, FaultyStore store, String sql) {
     try (Coordinator coordinator = cluster.startStandalone(store);
         Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
-      runJob(coordinator.getJobService(), "INSERT INTO t SELECT 1 a");
+      runJob(coordinator.getJobService(), sql);
     } catch (RuntimeException e) {
       assertThat(store.hasCrashed()).as("Failure without a crash: " + e).isTrue();
     }
@@ -138,6 +159,44 @@ class StandaloneTest {
           + service.waitForJob(status.jobId(), TIMEOUT).state();
     } catch (RuntimeException e) {
       return e instanceof LinealException failure ? failure.getCode().name() : e.toString();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO t SELECT 3", "CREATE OR REPLACE TABLE t AS SELECT 'x' a"})
+  void swapWhoseLastTableConflictsPublishesNothing(String concurrentSql) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      Coordinator other = cluster.startStandalone(cluster.createStore());
+      cluster.startWorker(cluster.createStore(), other);
+      runJob(other.getJobService(), "CREATE TABLE u AS SELECT 1 a; CREATE TABLE t AS SELECT 2 a");
+      Coordinator coordinator = cluster.startStandalone(cluster.createStore());
+      JobService service = coordinator.getJobService();
+      String sql =
+          "INSERT OVERWRITE s TABLE u; INSERT OVERWRITE u TABLE t; INSERT OVERWRITE t TABLE s";
+      String jobId = service.submitJob(createRequest(sql)).jobId();
+      runJob(other.getJobService(), concurrentSql);
+
+      cluster.startWorker(cluster.createStore(), coordinator);
+
+      JobStatus status = service.waitForJob(jobId, TIMEOUT);
+      assertThat(status.errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
+      assertThat(status.outputs()).isEmpty();
+      coordinator.close();
+      assertThat(cluster.listFiles("warehouse")).noneMatch(uri -> uri.contains(jobId));
+    }
+  }
+
+  @Test
+  void checkOfALaterCommitLeavesNoManifest() {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      try (Coordinator coordinator = cluster.startStandalone(cluster.createStore());
+          Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
+        runJob(coordinator.getJobService(), TWO_APPENDS_SQL);
+      }
+
+      assertThat(cluster.listFiles("warehouse/t"))
+          .isNotEmpty()
+          .hasSameSizeAs(cluster.listFiles("warehouse/u"));
     }
   }
 

@@ -139,8 +139,20 @@ public final class TableCommitter {
    * @throws CommitBlockedException if the table or the job's directory is missing
    */
   public CommitIntent prepareCommit(CommitRequest request) {
+    return runPreparation(request, () -> prepareIntent(request));
+  }
+
+  /**
+   * Fails if {@link #prepareCommit} would, or if a REST catalog accepts no write to the table.
+   * Writes no consistency record, which a new leader would take for a possible commit.
+   */
+  public void checkCommit(CommitRequest request) {
+    var _ = runPreparation(request, () -> checkSnapshot(request));
+  }
+
+  private <T> T runPreparation(CommitRequest request, Supplier<T> preparation) {
     try {
-      return prepareIntent(request);
+      return preparation.get();
     } catch (LinealException e) {
       // A mount that vanishes between two requests makes any file look deleted or replaceable.
       boolean isFileMissing = e.getCode() == ErrorCode.INPUT_CHANGED;
@@ -157,7 +169,13 @@ public final class TableCommitter {
     }
   }
 
-  private CommitIntent prepareIntent(CommitRequest request) {
+  /** The version that a commit would follow, and the commit itself if that version has it. */
+  private record CommitBase(
+      MetadataCatalog catalog,
+      @Nullable TableMetadata table,
+      @Nullable TableCommit adoptedCommit) {}
+
+  private CommitBase loadCommitBase(CommitRequest request) {
     TableTarget target = request.target();
     MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
     TableMetadata base = loadBase(catalog);
@@ -168,7 +186,7 @@ public final class TableCommitter {
     TableCommit adoptedCommit =
         readSnapshots(catalog, base, () -> CommitAdoption.findCommit(store, request, base));
     if (adoptedCommit != null) {
-      return new CommitIntent(adoptedCommit, catalog.getAddress(), new byte[0]);
+      return new CommitBase(catalog, base, adoptedCommit);
     }
     // Otherwise reading the current manifests shows that the table is mounted.
     if (!request.files().isEmpty() || base == null || base.currentSnapshot() == null) {
@@ -180,9 +198,40 @@ public final class TableCommitter {
     if (base == null && request.files().isEmpty()) {
       checkProbeConfirmed(request);
     }
+    return new CommitBase(catalog, base, null);
+  }
+
+  private CommitBase checkSnapshot(CommitRequest request) {
+    CommitBase base = loadCommitBase(request);
+    if (base.adoptedCommit() != null) {
+      return base;
+    }
+    if (base.catalog() instanceof RestCatalog catalog) {
+      try {
+        catalog.resolveWriteLocation(base.table());
+      } catch (LinealException e) {
+        throw CommitBlockedException.translateReadFailure(e);
+      }
+    }
+    return readSnapshots(
+        base.catalog(),
+        base.table(),
+        () -> {
+          new SnapshotWriter(store, request).checkSnapshot(base.catalog(), base.table());
+          return base;
+        });
+  }
+
+  private CommitIntent prepareIntent(CommitRequest request) {
+    CommitBase base = loadCommitBase(request);
+    if (base.adoptedCommit() != null) {
+      return new CommitIntent(base.adoptedCommit(), base.catalog().getAddress(), new byte[0]);
+    }
     CommitIntent intent =
         readSnapshots(
-            catalog, base, () -> new SnapshotWriter(store, request).writeSnapshot(catalog, base));
+            base.catalog(),
+            base.table(),
+            () -> new SnapshotWriter(store, request).writeSnapshot(base.catalog(), base.table()));
     rejectionsByCommit.put(intent.commit(), false);
     ownCommits.add(intent.commit());
     return intent;

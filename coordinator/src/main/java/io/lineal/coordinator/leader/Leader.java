@@ -304,16 +304,22 @@ public final class Leader implements AutoCloseable {
     return executor;
   }
 
-  /** Called on the event thread. {@code tableUri} is a table's URL, directory or metadata file. */
+  /** Called on the event thread. {@code tableUris} are URLs, directories or metadata files. */
   private void executeCommitTask(
-      String name, JobSubmission job, String tableUri, Supplier<Event> task) {
+      String name, JobSubmission job, Stream<String> tableUris, Supplier<Event> task) {
     // Finding the mount of a local table could hang, so its parent directory stands for it.
     Stream<String> servers =
-        tableUri.startsWith(Uris.FILE_PREFIX)
-            ? listDirectoryUris(StoreTasks.listTargets(job)).stream()
-                .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
-                .distinct()
-            : Stream.of(Uris.getServerUri(tableUri));
+        tableUris
+            .map(
+                uri -> uri.startsWith(Uris.FILE_PREFIX) ? Uris.FILE_PREFIX : Uris.getServerUri(uri))
+            .distinct()
+            .flatMap(
+                server ->
+                    server.equals(Uris.FILE_PREFIX)
+                        ? listDirectoryUris(StoreTasks.listTargets(job)).stream()
+                            .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
+                            .distinct()
+                        : Stream.of(server));
     commitExecutors
         .values()
         .removeIf(
@@ -380,22 +386,26 @@ public final class Leader implements AutoCloseable {
           executeCommitTask(
               "probe",
               write.job(),
-              Uris.FILE_PREFIX,
+              Stream.of(Uris.FILE_PREFIX),
               () -> runWriteStep(write.job(), true, () -> storeTasks.writeMountProbes(write)));
       case Command.PrepareCommit prepare ->
           executeCommitTask(
               "commit",
               prepare.job(),
-              prepare.target().getAddress(),
+              Stream.concat(Stream.of(prepare), prepare.laterCommits().stream())
+                  .map(commit -> commit.target().getAddress()),
               () -> runWriteStep(prepare.job(), false, () -> storeTasks.prepareCommit(prepare)));
       case Command.FindCommit find ->
           executeCommitTask(
-              "commit", find.job(), find.target().getAddress(), () -> storeTasks.findCommit(find));
+              "commit",
+              find.job(),
+              Stream.of(find.target().getAddress()),
+              () -> storeTasks.findCommit(find));
       case Command.PublishCommit publish ->
           executeCommitTask(
               "publish",
               publish.job(),
-              publish.intent().key(),
+              Stream.of(publish.intent().key()),
               () -> runWriteStep(publish.job(), false, () -> commitResolver.apply(publish)));
       case Command.CleanJob clean -> startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());

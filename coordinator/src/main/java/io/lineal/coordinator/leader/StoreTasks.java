@@ -110,17 +110,14 @@ final class StoreTasks {
 
   Event prepareCommit(Command.PrepareCommit command) {
     String jobId = command.job().jobId();
+    if (isAbandonedRun) {
+      // Its user may have run the remaining statements since.
+      return new Event.PrepareFailed(
+          jobId, command.requestId(), ErrorCode.CANCELLED, "The job was cancelled.");
+    }
     try {
-      CommitRequest request =
-          new CommitRequest(
-              jobId,
-              command.target(),
-              command.files(),
-              listScans(command.job().plan()),
-              command.stageAttemptIds(),
-              command.earlierCommits(),
-              observedJobs.isResumed(jobId));
-      CommitIntent intent = committer.prepareCommit(request);
+      command.laterCommits().forEach(later -> committer.checkCommit(createRequest(later)));
+      CommitIntent intent = committer.prepareCommit(createRequest(command));
       observedJobs.addJob(jobId, List.of(command.target()), true);
       timeouts.removeJob(jobId);
       return new Event.CommitPrepared(jobId, command.requestId(), intent);
@@ -133,6 +130,18 @@ final class StoreTasks {
       JobLogger.logFailure(jobId, "commit preparation", e);
       return new Event.PrepareFailed(jobId, command.requestId(), ErrorCode.INTERNAL, e.toString());
     }
+  }
+
+  private CommitRequest createRequest(Command.PrepareCommit command) {
+    String jobId = command.job().jobId();
+    return new CommitRequest(
+        jobId,
+        command.target(),
+        command.files(),
+        listScans(command.job().plan()),
+        command.stageAttemptIds(),
+        command.earlierCommits(),
+        observedJobs.isResumed(jobId));
   }
 
   Event findCommit(Command.FindCommit command) {

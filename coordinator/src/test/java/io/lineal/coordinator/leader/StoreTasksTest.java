@@ -69,7 +69,8 @@ class StoreTasksTest {
             new CommitRequest("first", planAppend(), List.of(), List.of(), Map.of())));
     tasks = createTasks(Duration.ZERO);
     preparation =
-        new Command.PrepareCommit(JOB, 1, 1, planAppend(), List.of(), Map.of(), List.of());
+        new Command.PrepareCommit(
+            JOB, 1, 1, planAppend(), List.of(), Map.of(), List.of(), List.of());
     CommitIntent intent = ((Event.CommitPrepared) tasks.prepareCommit(preparation)).intent();
     publication = new Command.PublishCommit(JOB, 2, intent);
     Files.move(warehouse, directory.resolve("disk"));
@@ -278,7 +279,8 @@ class StoreTasksTest {
 
     Event event =
         tasks.prepareCommit(
-            new Command.PrepareCommit(JOB, 3, 1, target, List.of(file), Map.of(), List.of()));
+            new Command.PrepareCommit(
+                JOB, 3, 1, target, List.of(file), Map.of(), List.of(), List.of()));
 
     assertThat(((Event.PrepareFailed) event).code()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
   }

@@ -39,6 +39,8 @@ public sealed interface Command {
    * Writes the manifests of the output of stage {@code stageId}, and publishes nothing.
    *
    * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+   * @param laterCommits the other commits of a group that this one starts. The preparation fails if
+   *     one of them would.
    */
   record PrepareCommit(
       JobSubmission job,
@@ -47,7 +49,8 @@ public sealed interface Command {
       TableTarget target,
       List<DataFile> files,
       Map<Integer, Long> stageAttemptIds,
-      List<TableCommit> earlierCommits)
+      List<TableCommit> earlierCommits,
+      List<PrepareCommit> laterCommits)
       implements Command {}
 
   /** Looks in {@code target} for a commit of the job that follows {@code loggedCommits}. */

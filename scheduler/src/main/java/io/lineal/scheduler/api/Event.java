@@ -16,7 +16,7 @@ public sealed interface Event {
   /** Answered by {@link Command.Reply}. */
   record SubmitJob(long requestId, JobSubmission submission) implements Event {}
 
-  /** Answered by {@link Command.Reply}. The job may still succeed, if it has logged an intent. */
+  /** Answered by {@link Command.Reply}. The job completes a commit group that it has begun. */
   record CancelJob(long requestId, String jobId) implements Event {}
 
   /** {@code connectionId} is unique among this leader's connections. */

@@ -1,10 +1,12 @@
 package io.lineal.scheduler.lineage;
 
-import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.state.StageState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -13,44 +15,64 @@ import java.util.Set;
 /**
  * Lets one job at a time prepare and publish a commit to a table, in the order of arrival. Jobs of
  * one leader that raced would each log the table's metadata once per lost race, and a large commit
- * would never win. Safety does not depend on this: the catalog decides.
+ * would never win. A job locks all tables of its commit group, so that no job of this leader makes
+ * it conflict between two commits. Serializability does not depend on this: the catalog decides.
  */
 final class CommitQueue {
   private record TableLock(String tableKey, String jobId, Set<JobRun> waiters) {}
 
   private final Map<String, TableLock> locksByTable = new HashMap<>();
-  private final Map<String, TableLock> locksByJobId = new HashMap<>();
+  private final Map<String, List<TableLock>> locksByJobId = new HashMap<>();
 
-  /** Returns false if another job has the table. {@code job} is then reconciled on its release. */
-  boolean tryLockTable(JobRun job, StageState stage) {
-    TableTarget target = Objects.requireNonNull(stage.findTarget());
-    // Two spellings of a new table's name must not be published at once.
-    String tableKey = target.getAddress().toLowerCase(Locale.ROOT);
-    TableLock lock =
-        locksByTable.computeIfAbsent(
-            tableKey, _ -> new TableLock(tableKey, job.getId(), new LinkedHashSet<>()));
-    if (lock.jobId().equals(job.getId())) {
-      locksByJobId.put(job.getId(), lock);
-      return true;
+  /**
+   * Locks the unpublished tables of the job's commit group, in an order that excludes deadlocks.
+   * Returns false if another job has one. {@code job} is then reconciled on its release.
+   */
+  boolean tryLockTables(JobRun job) {
+    List<String> tableKeys =
+        job.state.listPendingTableStages().stream().map(CommitQueue::getTableKey).sorted().toList();
+    for (String tableKey : tableKeys) {
+      TableLock lock = locksByTable.get(tableKey);
+      if (lock == null) {
+        lock = new TableLock(tableKey, job.getId(), new LinkedHashSet<>());
+        locksByTable.put(tableKey, lock);
+        locksByJobId.computeIfAbsent(job.getId(), _ -> new ArrayList<>()).add(lock);
+      } else if (!lock.jobId().equals(job.getId())) {
+        lock.waiters().add(job);
+        job.setLastError("job " + lock.jobId() + " was committing to one of its tables");
+        return false;
+      }
     }
-    lock.waiters().add(job);
-    return false;
+    return true;
   }
 
-  /** Passes the job's table, if it has one, to the first waiter that is still ready to commit. */
-  void unlockTable(String jobId) {
-    TableLock lock = locksByJobId.remove(jobId);
-    if (lock != null) {
+  /** Two spellings of a new table's name must not be published at once. */
+  private static String getTableKey(StageState stage) {
+    return Objects.requireNonNull(stage.findTarget()).getAddress().toLowerCase(Locale.ROOT);
+  }
+
+  /** Passes each of the job's tables to the first waiter that is still ready to commit. */
+  void unlockTables(String jobId) {
+    for (TableLock lock : locksByJobId.getOrDefault(jobId, List.of())) {
       locksByTable.remove(lock.tableKey());
       lock.waiters().forEach(JobRun::markChanged);
     }
+    locksByJobId.remove(jobId);
   }
 
   /** A job does not time out while the commits before its own succeed. */
   void markWaitersProgress(String jobId) {
-    TableLock lock = locksByJobId.get(jobId);
-    if (lock != null) {
-      lock.waiters().forEach(JobRun::markProgress);
+    markWaitersProgress(jobId, new HashSet<>());
+  }
+
+  private void markWaitersProgress(String jobId, Set<String> markedJobIds) {
+    for (TableLock lock : locksByJobId.getOrDefault(jobId, List.of())) {
+      for (JobRun waiter : lock.waiters()) {
+        if (markedJobIds.add(waiter.getId())) {
+          waiter.markProgress();
+          markWaitersProgress(waiter.getId(), markedJobIds);
+        }
+      }
     }
   }
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Commits {
   private static final long RETRY_DELAY_MILLIS = 500;
 
-  /** How long a job that was told to stop waits for the outcome of its intent. */
+  /** How long a job that was told to stop waits for the outcome of a group's only intent. */
   private static final long STOP_TIMEOUT_MILLIS = 60_000;
 
   private final SchedulerConfig config;
@@ -42,7 +42,7 @@ public final class Commits {
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final JobLifecycle lifecycle;
-  private final CommitQueue queue = new CommitQueue();
+  private final CommitQueue queue;
 
   /** When this leader first failed to decide each unresolved intent. */
   private final Map<String, Long> undecidedSinceMillisByJob = new HashMap<>();
@@ -60,6 +60,7 @@ public final class Commits {
     this.jobs = jobs;
     this.replicas = replicas;
     this.lifecycle = lifecycle;
+    this.queue = lifecycle.commitQueue;
   }
 
   /** Takes the next step toward the job's end, if its state permits one. */
@@ -82,6 +83,10 @@ public final class Commits {
     }
     StageState nextTable = job.state.findNextTableStage();
     boolean staged = isGroupStaged(job);
+    if (!staged) {
+      // A job can roll back while it has some of its tables and waits for another.
+      queue.unlockTables(job.getId());
+    }
     LogRecord.StopRequested stop = job.state.findStopRequest();
     if (stop != null && nextTable != null && job.needsCommitSearch()) {
       job.setCommitRequestId(ids.allocateSequence());
@@ -91,7 +96,7 @@ public final class Commits {
               job.getCommitRequestId(),
               Objects.requireNonNull(nextTable.findTarget()),
               JobLifecycle.getCommits(job)));
-    } else if (stop != null && !(staged && nextTable == null)) {
+    } else if (stop != null && !(staged && nextTable == null) && !isStopDeferred(job, stop)) {
       lifecycle.stopJob(job, stop.code(), stop.message());
     } else if (!staged && nextTable != null && !job.areMountProbesWritten()) {
       job.setCommitRequestId(ids.allocateSequence());
@@ -100,10 +105,15 @@ public final class Commits {
     } else if (staged && verifyConsistency(job)) {
       if (nextTable == null) {
         completeJob(job);
-      } else if (queue.tryLockTable(job, nextTable)) {
-        prepareCommit(job, nextTable);
+      } else if (queue.tryLockTables(job)) {
+        prepareCommit(job);
       }
     }
+  }
+
+  /** A cancellation waits for the rest of the group, whose rerun could lose rows. */
+  private static boolean isStopDeferred(JobRun job, LogRecord.StopRequested stop) {
+    return stop.code() == ErrorCode.CANCELLED && job.state.isBetweenCommits();
   }
 
   /** An adopted commit comes from other attempts than the outputs that this log has computed. */
@@ -190,7 +200,21 @@ public final class Commits {
     return true;
   }
 
-  private void prepareCommit(JobRun job, StageState stage) {
+  private void prepareCommit(JobRun job) {
+    job.setCommitRequestId(ids.allocateSequence());
+    List<StageState> stages = job.state.listPendingTableStages();
+    List<Command.PrepareCommit> laterCommits =
+        job.state.isPublishing()
+            ? List.of()
+            : stages.stream()
+                .skip(1)
+                .map(later -> createPreparation(job, later, List.of()))
+                .toList();
+    job.channel.issueCommand(createPreparation(job, stages.getFirst(), laterCommits));
+  }
+
+  private static Command.PrepareCommit createPreparation(
+      JobRun job, StageState stage, List<Command.PrepareCommit> laterCommits) {
     BitSet lineage = (BitSet) job.state.getGraph().getAncestors(stage.getId()).clone();
     lineage.set(stage.getId());
     Map<Integer, Long> stageAttemptIds = new TreeMap<>();
@@ -199,17 +223,15 @@ public final class Commits {
         stageAttemptIds.put(run.stage.getId(), job.state.getStageAttemptId(run.getId()));
       }
     }
-    job.setCommitRequestId(ids.allocateSequence());
-
-    job.channel.issueCommand(
-        new Command.PrepareCommit(
-            job.state.getSubmission(),
-            job.getCommitRequestId(),
-            stage.getId(),
-            Objects.requireNonNull(stage.findTarget()),
-            stage.getAttempt().getFiles(),
-            stageAttemptIds,
-            JobLifecycle.getCommits(job)));
+    return new Command.PrepareCommit(
+        job.state.getSubmission(),
+        job.getCommitRequestId(),
+        stage.getId(),
+        Objects.requireNonNull(stage.findTarget()),
+        stage.getAttempt().getFiles(),
+        stageAttemptIds,
+        JobLifecycle.getCommits(job),
+        laterCommits);
   }
 
   public void handleMountProbes(Event.MountProbesWritten event) {
@@ -223,8 +245,8 @@ public final class Commits {
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job != null && isGroupStaged(job)) {
       StageState stage = Objects.requireNonNull(job.state.findNextTableStage());
-      // The table is taken again before any waiter is reconciled, until the publish is answered.
-      queue.tryLockTable(job, stage);
+      // The tables are taken again before any waiter is reconciled.
+      queue.tryLockTables(job);
       job.emitDecision(new LogRecord.IntentLogged(job.getId(), stage.getId(), event.intent()));
     }
   }
@@ -318,8 +340,10 @@ public final class Commits {
     long nowMillis = timers.getNowMillis();
     long timeoutMillis =
         Math.min(
-            job.state.getSetting(Settings.PROGRESS_TIMEOUT) * 1000L,
-            job.state.findStopRequest() == null ? Long.MAX_VALUE : STOP_TIMEOUT_MILLIS);
+            job.state.getProgressTimeoutSeconds() * 1000L,
+            job.state.findStopRequest() == null || job.state.isPublishingSeveralTables()
+                ? Long.MAX_VALUE
+                : STOP_TIMEOUT_MILLIS);
     if (nowMillis - undecidedSinceMillisByJob.computeIfAbsent(job.getId(), _ -> nowMillis)
         < timeoutMillis) {
       retryLater(event.jobId(), event.requestId(), event.message());
@@ -346,6 +370,15 @@ public final class Commits {
   private void resolveIntent(JobRun job, boolean committed) {
     undecidedSinceMillisByJob.remove(job.getId());
     job.emitDecision(new LogRecord.IntentResolved(job.getId(), committed));
+    releaseTables(job);
+  }
+
+  /** Unlocks the job's tables, except for the unpublished ones of a group that it has begun. */
+  private void releaseTables(JobRun job) {
+    queue.unlockTables(job.getId());
+    if (job.state.isPublishingSeveralTables()) {
+      queue.tryLockTables(job);
+    }
   }
 
   /** Repeats the prepare or publish step after a delay. */
@@ -364,13 +397,10 @@ public final class Commits {
   /** Ends the job's request in flight. Returns null if {@code requestId} is not that request. */
   private @Nullable JobRun takeRequest(String jobId, long requestId) {
     JobRun job = jobs.findJob(jobId);
-    // A rollback abandons a request, whose answer then only frees the table.
-    if (job == null || job.getCommitRequestId() == requestId || job.getCommitRequestId() == 0) {
-      queue.unlockTable(jobId);
-    }
     if (job == null || job.getCommitRequestId() != requestId) {
       return null;
     }
+    releaseTables(job);
     job.setCommitRequestId(0);
     job.markChanged();
     return job;

@@ -53,6 +53,7 @@ public final class JobLifecycle {
   private final Cleanup cleanup;
   private final JobRetention retention;
   private final StallTimes stalls = new StallTimes();
+  final CommitQueue commitQueue = new CommitQueue();
 
   /** The last running status of each job whose end is not durable yet. */
   private final Map<String, JobStatus> endingStatuses = new HashMap<>();
@@ -105,6 +106,9 @@ public final class JobLifecycle {
       }
     }
     stalls.resumeJob(job, timers.getNowMillis());
+    if (state.isPublishingSeveralTables()) {
+      commitQueue.tryLockTables(job);
+    }
     job.addTimelineEvent(
         TimelineKind.FAILOVER, null, "The leader of epoch " + ids.getEpoch() + " took over.");
     timers.scheduleAction(ADOPTION_DELAY_MILLIS, job::endAdoptionWait);
@@ -137,8 +141,11 @@ public final class JobLifecycle {
 
   public void cancelJob(Event.CancelJob event) {
     JobRun job = jobs.findJob(event.jobId());
-    if (job != null) {
-      stopJob(job, ErrorCode.CANCELLED, "The job was cancelled.");
+    String message = "The job was cancelled.";
+    if (job != null && job.state.isBetweenCommits()) {
+      requestStop(job, ErrorCode.CANCELLED, message);
+    } else if (job != null) {
+      stopJob(job, ErrorCode.CANCELLED, message);
     }
     String jobId = jobTable.containsJob(event.jobId()) ? event.jobId() : null;
     outbox.getSharedChannel().issueCommand(new Command.Reply(event.requestId(), jobId));
@@ -146,7 +153,7 @@ public final class JobLifecycle {
 
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
   public void checkProgress(JobRun job) {
-    int timeoutSeconds = job.state.getSetting(Settings.PROGRESS_TIMEOUT);
+    int timeoutSeconds = job.state.getProgressTimeoutSeconds();
     long timeoutMillis = timeoutSeconds * 1000L;
     if (stalls.updateStall(job, timers.getNowMillis(), timeoutMillis) >= timeoutMillis
         && job.state.findUnresolvedIntent() == null) {
@@ -198,16 +205,20 @@ public final class JobLifecycle {
     if (job.needsCommitSearch()
         || (job.state.findUnresolvedIntent() != null
             && config.isEnabled(Protection.INTENT_RESOLUTION))) {
-      if (job.state.findStopRequest() == null) {
-        if (job.needsCommitSearch()) {
-          // A preparation in flight must not lead to an intent.
-          job.setCommitRequestId(0);
-        }
-        job.emitDecision(new LogRecord.StopRequested(job.getId(), code, message));
-      }
+      requestStop(job, code, message);
       return;
     }
     failJob(job, code, message);
+  }
+
+  private static void requestStop(JobRun job, ErrorCode code, String message) {
+    if (job.state.findStopRequest() == null) {
+      if (job.needsCommitSearch()) {
+        // A preparation in flight must not lead to an intent.
+        job.setCommitRequestId(0);
+      }
+      job.emitDecision(new LogRecord.StopRequested(job.getId(), code, message));
+    }
   }
 
   /** Ends a job at once. Cleanup keeps the files of an unresolved intent. */
@@ -265,6 +276,7 @@ public final class JobLifecycle {
     endingStatuses.put(job.getId(), statusFactory.createRunningStatus(nowMillis));
     jobs.removeJob(job);
     stalls.removeJob(job.getId());
+    commitQueue.unlockTables(job.getId());
     job.emitDecision(record);
     job.channel.runWhenDurable(() -> endingStatuses.remove(job.getId()));
     retention.retainJob(ended);

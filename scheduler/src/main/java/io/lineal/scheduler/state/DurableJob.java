@@ -4,12 +4,14 @@ import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a running job that its log records determine. Only records change it. */
@@ -151,6 +153,38 @@ public final class DurableJob {
       }
     }
     return unresolvedIntent != null;
+  }
+
+  /** Returns whether ending the job now could leave only a part of a commit group published. */
+  public boolean isPublishingSeveralTables() {
+    return isPublishing() && streamGroupTables().count() > 1;
+  }
+
+  /** Returns whether this log has published some, but not all, tables of the current group. */
+  public boolean isBetweenCommits() {
+    List<TableCommit> commits =
+        streamGroupTables().map(StageState::findCommit).filter(Objects::nonNull).toList();
+    return !commits.isEmpty() && commits.stream().noneMatch(TableCommit::adopted);
+  }
+
+  /** Returns the current group's table stages that have no commit, in the order of publication. */
+  public List<StageState> listPendingTableStages() {
+    return streamGroupTables().filter(stage -> stage.findCommit() == null).toList();
+  }
+
+  private Stream<StageState> streamGroupTables() {
+    int commitGroup = getCommitGroup();
+    return stages.stream()
+        .filter(
+            stage -> stage.findTarget() != null && stage.getPlan().commitGroup() == commitGroup);
+  }
+
+  /** A short setting must not end a job between two commits during a brief outage. */
+  public int getProgressTimeoutSeconds() {
+    int timeoutSeconds = getSetting(Settings.PROGRESS_TIMEOUT);
+    return isPublishingSeveralTables()
+        ? Math.max(timeoutSeconds, Settings.DEFAULT.getValue(Settings.PROGRESS_TIMEOUT))
+        : timeoutSeconds;
   }
 
   /** Returns the value of STAGE_ATTEMPT_ID(), which a new leader derives identically (F19). */

@@ -61,11 +61,7 @@ public final class SnapshotWriter {
 
   /** Returns the intent to commit after {@code base}, the current metadata of {@code catalog}. */
   public CommitIntent writeSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
-    ConflictChecker.checkConflicts(base, request);
-    if (base == null) {
-      checkNewTable(catalog);
-    }
-    checkFilesExist();
+    checkPreconditions(catalog, base);
     long snapshotId = chooseSnapshotId(catalog, base);
     TableMetadata table = TableChanges.applyDefinition(base, target);
     Snapshot snapshot = applyUpdate(table, snapshotId);
@@ -101,6 +97,21 @@ public final class SnapshotWriter {
             false),
         proposal.key(),
         proposal.content());
+  }
+
+  /** Fails if {@link #writeSnapshot} would. Writes only manifests, which cleanup deletes. */
+  public void checkSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
+    checkPreconditions(catalog, base);
+    var _ =
+        applyUpdate(TableChanges.applyDefinition(base, target), chooseSnapshotId(catalog, base));
+  }
+
+  private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {
+    ConflictChecker.checkConflicts(base, request);
+    if (base == null) {
+      checkNewTable(catalog);
+    }
+    checkFilesExist();
   }
 
   /** Repeats the checks of the table's name and directory that planning made. */
