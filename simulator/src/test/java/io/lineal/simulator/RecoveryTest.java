@@ -39,6 +39,19 @@ class RecoveryTest {
     cluster.submitJob(plan);
   }
 
+  /** The outage makes {@code checkpoint=auto} copy the stage from its first batch. */
+  private void submitRandomStageAfterOutage(PlanBuilder plan) {
+    cluster.killWorker(cluster.addWorker());
+    submitRandomStage(plan);
+  }
+
+  private void submitRandomStage(PlanBuilder plan) {
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.advanceTime(250);
+  }
+
   private int countAcceptedTasks(String workerId) {
     return cluster.getRecords(LogRecord.BatchAccepted.class).stream()
         .filter(record -> record.workerId().equals(workerId))
@@ -66,13 +79,7 @@ class RecoveryTest {
   @ParameterizedTest
   @CsvSource({"1,2", "1,3", "2,3", "3,4", "1,4"})
   void peerCopiesOfARandomStageSurviveAnyTwoLosses(long firstWorkerId, long secondWorkerId) {
-    PlanBuilder plan =
-        new PlanBuilder(320)
-            .setSetting("checkpoint", "always")
-            .setSetting("checkpoint.target", "peer");
-    plan.addStage(RANDOM);
-    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
-    cluster.submitJob(plan);
+    submitRandomStageAfterOutage(new PlanBuilder(320).setSetting("checkpoint.target", "peer"));
     cluster.completeStagesBelow(2);
     cluster.completePeerCopies();
     assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
@@ -85,6 +92,45 @@ class RecoveryTest {
     assertThat(cluster.getStatus().rollbackCount()).isZero();
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
     assertThat(cluster.getMessages(CoordinatorMessage.CheckpointSegments.class)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"auto", "store", "peer"})
+  void checkpointAlwaysSurvivesTheLossOfAllWorkers(String target) {
+    submitRandomStage(
+        new PlanBuilder(320)
+            .setSetting("checkpoint", "always")
+            .setSetting("checkpoint.target", target));
+    cluster.completeStagesBelow(2);
+    cluster.completePeerCopies();
+    cluster.completeCheckpoints();
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
+
+    LongStream.rangeClosed(1, 4).forEach(cluster::killWorker);
+    cluster.addWorker();
+    cluster.completePeerCopies();
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(320);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"checkpoint.target, store", "rollback.limit, 0"})
+  void lastRandomBatchesWaitForLateUploads(String key, String value) {
+    // On 20 workers, a short job copies its random stage without an earlier outage.
+    LongStream.range(0, 16).forEach(_ -> cluster.addWorker());
+    submitRandomStage(new PlanBuilder(320).setSetting(key, value));
+    cluster.reportSuccess(cluster.assignments.getFirst());
+    cluster.completeCheckpoints();
+    int copiedTaskCount = cluster.getStage(1).completedTaskCount();
+
+    cluster.completeBatches(_ -> true);
+    cluster.advanceTime(5000);
+
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(copiedTaskCount);
+    cluster.completeCheckpoints();
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
   }
 
   @Test
@@ -177,12 +223,7 @@ class RecoveryTest {
   @ParameterizedTest
   @CsvSource({"auto,true", "store,false"})
   void peersHedgeTheLateUploadsOfARandomStage(String target, boolean expectedHedges) {
-    cluster.killWorker(cluster.addWorker());
-    PlanBuilder plan = new PlanBuilder(320).setSetting("checkpoint.target", target);
-    plan.addStage(RANDOM);
-    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
-    cluster.submitJob(plan);
-    cluster.advanceTime(250);
+    submitRandomStageAfterOutage(new PlanBuilder(320).setSetting("checkpoint.target", target));
     cluster.completeBatches(_ -> true);
     cluster.advanceTime(500);
     assertThat(cluster.getMessages(CoordinatorMessage.CopySegment.class)).isEmpty();

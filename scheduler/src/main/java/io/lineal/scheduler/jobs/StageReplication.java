@@ -7,9 +7,6 @@ public final class StageReplication {
   /** Whether one segment is uploaded to measure the cost of a copy. */
   public boolean probed;
 
-  /** Whether the last batches of a nondeterministic stage are accepted before their copies. */
-  public boolean acceptsEarly;
-
   /** Whether one segment was given to a peer, to measure the cost of a copy there. */
   public boolean peersProbed;
 

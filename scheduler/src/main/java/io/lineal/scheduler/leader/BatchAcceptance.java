@@ -15,7 +15,6 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
-import io.lineal.scheduler.jobs.TaskClaims;
 import io.lineal.scheduler.lineage.JobLifecycle;
 import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.policy.BreakEvenRule;
@@ -30,9 +29,6 @@ import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Accepts or discards successful batches. A batch is accepted or rejected whole. */
 final class BatchAcceptance {
@@ -106,54 +102,6 @@ final class BatchAcceptance {
     } else {
       acceptBatch(run, execution, report);
     }
-  }
-
-  /**
-   * Takes a backlog of copies off the critical path. Holding a batch costs nothing while others
-   * still run, so the held ones are accepted only when their copies alone delay the consumers.
-   */
-  void acceptLastHeldBatches(JobRun job) {
-    for (StageRun run : List.copyOf(job.runnableStages)) {
-      if (CheckpointScopes.mayAcceptEarly(run)
-          && run.claims.pending.getCount() == 0
-          && run.claims.getClaims().stream().allMatch(claim -> findHeldExecution(claim) != null)
-          && hasWaitedForBacklog(run)) {
-        // All are chosen first, because an acceptance can mark another holder as slow.
-        List<Execution> executions =
-            run.claims.getClaims().stream()
-                .map(claim -> Objects.requireNonNull(findHeldExecution(claim)))
-                .toList();
-        for (Execution execution : executions) {
-          acceptBatch(run, execution, Objects.requireNonNull(execution.findReport()));
-        }
-      }
-    }
-  }
-
-  /** Copies that keep up with the stage end within the time of one batch. */
-  private boolean hasWaitedForBacklog(StageRun run) {
-    long lastReportMillis =
-        run.claims.getClaims().stream()
-            .mapToLong(claim -> claim.executions().getFirst().getReportTimeMillis())
-            .max()
-            .orElse(timers.getNowMillis());
-    double batchMillis =
-        run.attempt.getMetrics().wallNanos() / 1e6 / Math.max(1, run.attempt.getSegments().size());
-    return detector
-        .getRule()
-        .shouldStartAlternative(
-            (double) (timers.getNowMillis() - lastReportMillis), 0, batchMillis);
-  }
-
-  /** Returns the latest finished execution whose worker is likely to complete the copy. */
-  private @Nullable Execution findHeldExecution(TaskClaims.Claim claim) {
-    for (Execution execution : claim.executions().reversed()) {
-      Worker worker = execution.getWorker();
-      if (execution.findReport() != null && worker.isServing() && !workers.isSlow(worker)) {
-        return execution;
-      }
-    }
-    return null;
   }
 
   /** A missing fingerprint must never compare as equal (F11). */

@@ -222,8 +222,6 @@ public final class Leader {
     drains.finishDrains();
     replicaReconciler.restoreSegments();
     reconcileState();
-    List.copyOf(jobs.getJobs()).forEach(acceptance::acceptLastHeldBatches);
-    reconcileState();
     replicaReconciler.hedgeLateUploads(detector.getRule());
     isolation.updateReservations();
     replicas.publishDueChanges();

@@ -121,15 +121,15 @@ public record ReplicationPolicy(
   }
 
   /**
-   * Returns whether the consumers of a nondeterministic stage should wait for its last copies: if
+   * Returns whether the first batches of a nondeterministic stage should wait for their copies: if
    * the rollbacks that are expected during that wait would take longer than it.
    */
-  public boolean shouldAwaitCopies(int stageId, double pendingBytes) {
-    double waitSeconds = COPY_LATENCY_SECONDS + pendingBytes / storeBytesPerSecond;
+  public boolean shouldAwaitCopies(int stageId) {
     // After a rollback the stage waits for its copy in the store.
     double rollbackSeconds =
         leaseSeconds + getEstimate(stageId).seconds() + getStoreSeconds(stageId);
-    return forecasts.apply(waitSeconds).outageCount() * rollbackSeconds > waitSeconds;
+    return forecasts.apply(COPY_LATENCY_SECONDS).outageCount() * rollbackSeconds
+        > COPY_LATENCY_SECONDS;
   }
 
   /**

@@ -66,11 +66,6 @@ public final class CheckpointScopes {
     return !run.stage.isDeterministic() && isCheckpointed(run);
   }
 
-  /** Returns whether that wait is limited once the stage has no batch left to compute. */
-  public static boolean mayAcceptEarly(StageRun run) {
-    return run.replication.acceptsEarly && !isMandatory(run);
-  }
-
   private static boolean isMandatory(StageRun run) {
     CheckpointScope requiredScope =
         run.stage.isDeterministic()
@@ -129,7 +124,7 @@ public final class CheckpointScopes {
   /** The comparison needs an accepted batch, whose loss would already be a rollback. */
   private void protectFirstBatches(ReplicationPolicy policy, StageRun run) {
     int stageId = run.stage.getId();
-    if (!isCheckpointed(run) && !lossRate.isEmpty() && policy.shouldAwaitCopies(stageId, 0)) {
+    if (!isCheckpointed(run) && !lossRate.isEmpty() && policy.shouldAwaitCopies(stageId)) {
       run.replication.copied = true;
       run.job.addTimelineEvent(
           TimelineKind.CHECKPOINT,
@@ -180,11 +175,6 @@ public final class CheckpointScopes {
     if (!isCheckpointed(run)) {
       compareCopy(policy, run);
     }
-    // Copies that peers take are limited by the links, which the consumers need too.
-    run.replication.acceptsEarly =
-        !CheckpointTargets.mayUsePeers(run)
-            && isRequiredBeforeAcceptance(run)
-            && !policy.shouldAwaitCopies(stageId, (double) copySpeeds.getPendingBytes());
   }
 
   /**

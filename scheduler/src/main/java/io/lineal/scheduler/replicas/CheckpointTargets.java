@@ -20,7 +20,11 @@ public final class CheckpointTargets {
 
   /** After a rollback peers have proved too few, and after a commit none would be possible. */
   static boolean mayUsePeers(StageRun run) {
-    return mayUsePeers(run.job) && !run.isSharedAcrossCommits();
+    // checkpoint=always promises that no loss of workers causes a rollback.
+    return mayUsePeers(run.job)
+        && !run.isSharedAcrossCommits()
+        && (run.stage.isDeterministic()
+            || run.job.checkpointMode != Settings.CheckpointMode.ALWAYS);
   }
 
   /** Returns whether {@code checkpoint.target=peer} applies, so the store is only a fallback. */
@@ -35,7 +39,6 @@ public final class CheckpointTargets {
     return switch (job.checkpointTarget) {
       case STORE -> false;
       case PEER -> true;
-      // checkpoint=always promises that no loss of workers causes a rollback.
       case AUTO ->
           job.checkpointMode == Settings.CheckpointMode.AUTO
               && job.state.getSetting(Settings.ROLLBACK_LIMIT) != 0;

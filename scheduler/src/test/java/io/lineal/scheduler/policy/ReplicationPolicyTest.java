@@ -151,11 +151,11 @@ class ReplicationPolicyTest {
 
   @ParameterizedTest
   @CsvSource({"71, false", "69, true"})
-  void awaitsTheLastCopiesOnlyIfOutagesAreMoreFrequentThanARollbackIsLong(
+  void awaitsTheFirstCopiesOnlyIfOutagesAreMoreFrequentThanARollbackIsLong(
       double secondsPerOutage, boolean expected) {
     assertThat(
             createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of())
-                .shouldAwaitCopies(RANDOM_ID, 5e9))
+                .shouldAwaitCopies(RANDOM_ID))
         .isEqualTo(expected);
   }
 

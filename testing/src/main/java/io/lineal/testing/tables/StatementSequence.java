@@ -110,9 +110,11 @@ final class StatementSequence implements Sequence {
 
   /** Lineal's write must either follow the statement that Spark commits meanwhile, or conflict. */
   private void runConcurrentWrites(RestCatalogServer server) {
+    useCopyOnWriteIfNeeded();
     TableMetadata table = lineal.loadMetadata(expectedName);
+    int writeKind = random.nextInt(4);
     String sql =
-        switch (random.nextInt(4)) {
+        switch (writeKind) {
           case 0 -> new RandomChanges(random, table).createStatement();
           case 1 -> "INSERT OVERWRITE $T " + statements.createInsertSource(table);
           default -> "INSERT INTO $T " + statements.createInsertSource(table);
@@ -138,7 +140,9 @@ final class StatementSequence implements Sequence {
               ? "concurrent writes that commit"
               : "concurrent writes without a commit");
     } catch (LinealException e) {
-      if (e.getCode() != ErrorCode.COMMIT_CONFLICT || !sparkCommit.isDone()) {
+      if (e.getCode() != ErrorCode.COMMIT_CONFLICT
+          || !sparkCommit.isDone()
+          || !explainsConflict(table, lineal.loadMetadata(expectedName), writeKind == 0)) {
         throw e;
       }
       addCount("concurrent writes that conflict");
@@ -152,6 +156,28 @@ final class StatementSequence implements Sequence {
     if (sparkCommit.state() == Future.State.FAILED) {
       throw new AssertionError(sparkCommit.exceptionNow());
     }
+  }
+
+  /**
+   * A row change conflicts with a new snapshot or schema. Any write conflicts with other columns or
+   * partitioning, but not with another comment, property, sort order, branch or tag.
+   */
+  private static boolean explainsConflict(
+      TableMetadata before, TableMetadata after, boolean readsTable) {
+    return !before.spec().fields().equals(after.spec().fields())
+        || !describeColumns(after).equals(describeColumns(before))
+        || (readsTable
+            && (before.currentSchemaId() != after.currentSchemaId()
+                || !Objects.equals(before.ref("main"), after.ref("main"))));
+  }
+
+  private static List<String> describeColumns(TableMetadata table) {
+    return table.schema().columns().stream()
+        .map(
+            column ->
+                "%d %s %s %b"
+                    .formatted(column.fieldId(), column.name(), column.type(), column.isOptional()))
+        .toList();
   }
 
   /**
@@ -383,18 +409,20 @@ final class StatementSequence implements Sequence {
 
   private void compareMetadata(boolean includesAncestry) {
     Map<String, Object> actual =
-        describeMetadata(lineal.loadMetadata(actualName), includesAncestry);
-    describeMetadata(lineal.loadMetadata(expectedName), includesAncestry)
+        describeMetadata(lineal.loadMetadata(actualName), includesAncestry, false);
+    describeMetadata(lineal.loadMetadata(expectedName), includesAncestry, true)
         .forEach((part, expected) -> checkEqual(part, expected, actual.get(part)));
   }
 
   private static Map<String, Object> describeMetadata(
-      TableMetadata table, boolean includesAncestry) {
+      TableMetadata table, boolean includesAncestry, boolean isCreatedBySpark) {
     Map<String, String> properties = new TreeMap<>(table.properties());
     // Spark sets the owner in each CREATE and REPLACE.
     properties.remove("owner");
-    // The reference REST server sets this for Spark's staged creation.
-    properties.remove("created-at");
+    // The reference REST server sets this only for a staged creation, which Lineal does not use.
+    if (isCreatedBySpark) {
+      properties.remove("created-at");
+    }
     Map<String, String> refs = new TreeMap<>();
     table
         .refs()

@@ -89,9 +89,7 @@ final class JobFaults {
   }
 
   boolean explainsRollback() {
-    boolean hasCopyInStore =
-        "always".equals(job.settings().get("checkpoint"))
-            && !"peer".equals(job.settings().get("checkpoint.target"));
+    boolean hasCopyInStore = "always".equals(job.settings().get("checkpoint"));
     return isMislabelled()
         || (hasCopyInStore ? hasDamage(FaultKind.DAMAGE_CHECKPOINTS) : hasAnyFault());
   }
