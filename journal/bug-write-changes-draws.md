@@ -37,12 +37,12 @@ Script: `recheck-164-seeded-view-refused-after-dimension-overwrite`. Found by th
 - **Rejected.** Exempting draws that no filter reads: a script can store the draws, and a later job can split by them.
 - **State.** The message now names this trigger and the remedy, `rand()`. `SeededSplitTest.readsASaltedJoinAroundAnOverwriteOfItsInput` is expected to fail.
 
-## Open: a group's draw changes with its rows
+## A group's draw changed with its rows
 
 Found by the model that wrote `ReplacedRows`, while it tested that class.
 
 - **Symptom.** A view draws over `SELECT DISTINCT k FROM t`, and a `DELETE` between two reads removes one of each group's three rows. 9 of 200 groups were in neither part. The script was exact before draws depended on keys.
 - **Cause.** A group's key is the least key of its rows.
-- **Rejected.** A refusal would also stop scripts that delete whole groups, which are exact.
-- **Not tried.** A key from the group's values, which changes all draws above an aggregation.
-- **Test.** `SeededSplitTest.groupKeepsItsDrawIfOneOfItsRowsIsDeleted` is expected to fail.
+- **Fix.** `WriteEffects` finds that the least key can change, and the script is refused. That also stops scripts that delete whole groups, which are exact.
+- **Rejected.** With a key from the group's values, an `UPDATE` of any column below `DISTINCT *` changes the draw, and so does the order of the grouping columns.
+- **Test.** `SeededSplitTest.splitOfAJoinAroundWritesIsExactOrRefused`.

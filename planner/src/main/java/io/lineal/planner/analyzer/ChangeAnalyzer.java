@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import java.util.HashSet;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.TableTarget;
@@ -59,6 +60,7 @@ final class ChangeAnalyzer {
   private final @Nullable Relation source;
 
   private final PlanBuilder builder;
+  private final Set<Integer> updatedIndexes = new HashSet<>();
 
   /** The last column of {@code targetRows} is their address. Only MERGE has {@code sourceRows}. */
   ChangeAnalyzer(
@@ -100,9 +102,9 @@ final class ChangeAnalyzer {
             new SharedPlan.Write(
                 Namespace.getKey(statement.table()),
                 true,
-                false,
                 hasClause(Match.SOURCE_ONLY),
                 clauses.stream().anyMatch(clause -> clause.deletes()),
+ Lists.select(columns, updatedIndexes),
                 address));
     return new Changes(findRemovedRows(changes), findAddedRows(changes), deriveFilePredicate());
   }
@@ -220,6 +222,9 @@ final class ChangeAnalyzer {
             .get(i)
             .add(Expressions.createPredicate("=", clauseIndex, Expressions.createInt(index)));
         branches.get(i).add(values.get(i));
+        if (clause.match() != Match.SOURCE_ONLY && !values.get(i).equals(target.getColumns().get(i))) {
+          updatedIndexes.add(i);
+        }
       }
     }
     return Lists.map(

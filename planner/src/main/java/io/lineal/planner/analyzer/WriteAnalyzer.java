@@ -111,9 +111,9 @@ final class WriteAnalyzer {
             new SharedPlan.Write(
                 Namespace.getKey(name),
                 content != null && target.mode().keepsRows(),
-                target.mode() == WriteMode.OVERWRITE_PARTITIONS,
                 true,
                 !target.mode().keepsRows() || target.mode() == WriteMode.OVERWRITE_PARTITIONS,
+                target.mode().keepsRows() ? List.of() : rows.columns(),
                 null));
     setContent(
         commitGroup,

@@ -94,10 +94,9 @@ final class DrawBinder {
     if (write != null && write.keepsRows()) {
       // Like stored rows, these do not record the draws of the statement that wrote them.
       forgetDraws(result);
-      repeatedSeeds.addWrite(write, rows, result.origins());
     }
     if (write != null) {
-      replacedRows.addWrite(shared, rows, result.origins());
+      replacedRows.addWrite(shared, result.origins());
     }
     keyedPlans.put(shared, result);
     shared.setPlan(result.plan());
@@ -157,7 +156,7 @@ final class DrawBinder {
         sequence.isBindableIn(filter) ? addCommonKey(filter.input()) : addKey(filter.input());
     List<Expression> conjuncts = new ArrayList<>();
     for (Expression conjunct : filter.conjuncts()) {
-      conjuncts.add(bindCalls(conjunct, rows));
+      conjuncts.add(bindCalls(conjunct, rows.withPlan(filter.withInputs(List.of(rows.plan())))));
       rows = rows.markSampleMatchIf(readsSample(conjunct));
       rows = readsDraw(conjunct) ? separateKey(rows) : rows;
     }
@@ -227,9 +226,6 @@ final class DrawBinder {
         usesLeft = UniqueRows.isIdentifiedByLeft(join);
         usesRight = UniqueRows.isIdentifiedByRight(join);
         result = keys.addToJoin(join, left, right);
-        if (usesLeft == usesRight) {
-          replacedRows.addJoin(result.origins());
-        }
       }
       matchesSample =
           usesLeft != usesRight

@@ -106,6 +106,12 @@ record KeyOrigins(Set<Origin> origins) {
         : uniteWith(createOrigin(formula, otherSources, source.getShapeIds(), 0));
   }
 
+  /** Returns whether keys other than {@code stored} depend on more than the row of one source. */
+  boolean hasDerivedKeysExcept(List<KeyOrigins> stored) {
+    return Sets.difference(origins, Set.copyOf(Lists.flatMap(stored, KeyOrigins::origins))).stream()
+        .anyMatch(origin -> origin.salt() != 0 && !origin.sources().contains(origin.formula()));
+  }
+
   boolean sharesSourceWith(KeyOrigins other) {
     return !Collections.disjoint(getSources(), other.getSources());
   }

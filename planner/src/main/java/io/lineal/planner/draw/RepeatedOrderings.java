@@ -117,7 +117,7 @@ final class RepeatedOrderings {
     return registry.getName(source);
   }
 
-  private static Set<String> findReadTables(LogicalNode node) {
+  static Set<String> findReadTables(LogicalNode node) {
     return Plans.listAllNodes(List.of(node)).stream()
         .flatMap(leaf -> leaf instanceof Scan scan ? Stream.of(scan.name()) : Stream.empty())
         .collect(Collectors.toSet());

@@ -25,15 +25,6 @@ final class RepeatedSeeds {
   /** A call, and the expressions that decide for which rows it is evaluated. */
   private record Use(Call call, List<Object> guards) {}
 
-  /** A write that can restore removed rows, which then have the keys {@code written}. */
-  private record Reinsertion(KeyOrigins input, KeyOrigins written) {
-    boolean changesKeysBetween(KeyOrigins first, KeyOrigins second) {
-      return first.sharesSourceWith(written) != second.sharesSourceWith(written)
-          && first.sharesSourceWith(input)
-          && second.sharesSourceWith(input);
-    }
-  }
-
   private static final Set<String> CONDITIONALS =
       Set.of("and", "or", "case", "if", "coalesce", "nvl", "ifnull", "nvl2", "nanvl");
 
@@ -41,21 +32,6 @@ final class RepeatedSeeds {
       ". For equal values, select one call as a column of a subquery or view; for independent ones, use different seeds";
 
   private final Map<KeyOrigins, List<SourcePosition>> callsByOrigins = new LinkedHashMap<>();
-  private final List<Reinsertion> reinsertions = new ArrayList<>();
-  private final Map<String, KeyOrigins> lastChangesByTable = new HashMap<>();
-
-  /** Registers a write that adds {@code rows} to the earlier rows of its table. */
-  void addWrite(SharedPlan.Write write, KeyedPlan rows, KeyOrigins written) {
-    if (write.address() != null) {
-      lastChangesByTable.put(write.tableName(), written);
-      return;
-    }
-    KeyOrigins lastChange = lastChangesByTable.get(write.tableName());
-    boolean precedesChange = lastChange != null && !rows.origins().sharesSourceWith(lastChange);
-    if ((write.replacesPartitions() || precedesChange) && rows.earlierCalls().isEmpty()) {
-      reinsertions.add(new Reinsertion(rows.origins(), written));
-    }
-  }
 
   /** Registers a call over the rows of {@code input}, and compares their keys with other calls'. */
   void addCall(Call call, KeyedPlan input) {
@@ -81,9 +57,7 @@ final class RepeatedSeeds {
           }
           boolean repeatsView =
               positions.contains(position) && !input.earlierCalls().contains(position);
-          if ((repeatsView && !origins.agreesAcrossWrites(input.origins()))
-              || reinsertions.stream()
-                  .anyMatch(write -> write.changesKeysBetween(origins, input.origins()))) {
+          if (repeatsView && !origins.agreesAcrossWrites(input.origins())) {
             throw createChangedKeysError(call);
           }
         });
@@ -93,7 +67,7 @@ final class RepeatedSeeds {
   static LinealException createChangedKeysError(Call call) {
     return DrawSequence.createError(
         call,
-        "is evaluated before and after a statement that writes the same rows again with other keys or replaces rows of a joined table, so the calls would not be equal. For equal values, move that statement before or after both; for independent ones, use different seeds or no seed");
+        "is evaluated before and after writes that can replace rows by their copies, or change the rows that form a group or a match of a join, so the calls would not be equal. For equal values, move those writes before or after both calls, or store one call in a table; for independent ones, use different seeds or no seed");
   }
 
   /** Returns the origins of the keys by which the registered ones of {@code calls} draw. */

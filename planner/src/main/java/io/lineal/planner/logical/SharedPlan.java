@@ -22,15 +22,16 @@ public final class SharedPlan {
    *
    * @param keepsRows whether they join earlier rows of the table
    * @param removesRows whether the statement can remove earlier rows; an update does not
+   * @param updatedColumns the columns of the plan in which an earlier row can get another value
    * @param address for DELETE, UPDATE and MERGE, the column that identifies the changed row; it is
    *     NULL for an inserted one
    */
   public record Write(
       String tableName,
       boolean keepsRows,
-      boolean replacesPartitions,
       boolean insertsRows,
       boolean removesRows,
+      List<ColumnReference> updatedColumns,
       @Nullable ColumnReference address) {}
 
   private final String name;

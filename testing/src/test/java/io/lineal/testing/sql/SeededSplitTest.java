@@ -216,10 +216,16 @@ class SeededSplitTest {
       statements.add("INSERT INTO t SELECT id + 600, k, v FROM t WHERE id >= 0");
     }
     statements.add("CREATE OR REPLACE TABLE archive AS SELECT id FROM t WHERE rand(7) < 0.6");
-    statements.addAll(chooseItems(NEUTRAL_CHANGES, random));
+    List<String> changes = chooseItems(NEUTRAL_CHANGES, random);
+    statements.addAll(changes);
     statements.add(REMOVALS.get(seed % REMOVALS.size()));
     String script = String.join(";\n", statements);
 
+    // A copy and a later DELETE can replace rows.
+    if (changes.equals(NEUTRAL_CHANGES.subList(1, 3))) {
+      assertThatThrownBy(() -> warehouse.runJob(script)).hasMessageContaining("would not be equal");
+      return;
+    }
     warehouse.runJob(
         new JobRequest(script, Map.of(), warehouse.getUri()).withSettings(chooseSettings(random)));
 
@@ -239,6 +245,11 @@ class SeededSplitTest {
       textBlock =
           """
           false | INSERT OVERWRITE t TABLE t
+          true  | INSERT INTO t SELECT id, k, 'new' FROM t; DELETE FROM t WHERE v <> 'new'
+          true  | INSERT INTO t SELECT id, k, 'new' FROM t; INSERT OVERWRITE t SELECT * FROM t WHERE v = 'new'
+          true  | MERGE INTO t USING (TABLE t) s ON false WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE THEN DELETE
+          false | INSERT INTO t SELECT -1, k, name FROM names WHERE k >= (SELECT max(k) FROM t); DELETE FROM t WHERE id < 0
+          false | MERGE INTO t USING names n ON t.id = n.k WHEN MATCHED AND n.k < 0 THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (-1)
           false | INSERT OVERWRITE t SELECT id, k, string(rand(7)) FROM t
           false | CREATE OR REPLACE TABLE copy AS TABLE t; COMMIT; CREATE OR REPLACE TABLE t AS TABLE copy
           false | INSERT OVERWRITE t PARTITION (k = 9) SELECT -1, 'v'; COMMIT
@@ -261,7 +272,7 @@ class SeededSplitTest {
           false | DELETE FROM t WHERE id < 0; CREATE OR REPLACE TABLE c AS SELECT -1 id, k, v FROM t; INSERT INTO t TABLE c
           false | CREATE OR REPLACE TABLE c AS TABLE t; UPDATE c SET v = 'u'; MERGE INTO c USING names n ON c.id = -1 WHEN NOT MATCHED THEN INSERT (id, k, v) VALUES (-1, n.k, name); INSERT OVERWRITE t TABLE c
           true  | CREATE OR REPLACE TABLE c AS SELECT id, k, v FROM drawn WHERE k = 0; DELETE FROM t WHERE k = 0; INSERT INTO t TABLE c
-          false | CREATE OR REPLACE TABLE c AS TABLE drawn; DELETE FROM t WHERE id < 0; INSERT INTO t SELECT -1, k, v FROM c WHERE r < 0.5
+          true  | CREATE OR REPLACE TABLE c AS TABLE drawn; DELETE FROM t WHERE id < 0; INSERT INTO t SELECT -1, k, v FROM c WHERE r < 0.5
           false | DELETE FROM t WHERE id < 0; INSERT INTO t SELECT -1, k, name FROM names; INSERT INTO t SELECT -2, k, v FROM t
           """)
   void splitAroundARewriteIsExactOrRefused(boolean mayBeRefused, String rewrite) {
@@ -280,8 +291,30 @@ class SeededSplitTest {
           true  | t JOIN d USING (k) | INSERT OVERWRITE d PARTITION (k = 0) SELECT 'z'
           true  | t LEFT JOIN d USING (k) | DELETE FROM d; MERGE INTO d USING names n ON d.k = n.k WHEN NOT MATCHED THEN INSERT *
           false | t JOIN d USING (k) | UPDATE d SET name = 'z'; INSERT INTO d VALUES (9, 'z')
-          false | t JOIN d USING (k) | INSERT INTO d VALUES (9, 'z'); DELETE FROM d WHERE k = 9
-          false | t JOIN d USING (k) | DELETE FROM t WHERE id < 0; INSERT INTO d VALUES (9, 'z')
+          true  | t JOIN d USING (k) | INSERT INTO d VALUES (9, 'z'); DELETE FROM d WHERE k = 9
+          true  | t JOIN d USING (k) | DELETE FROM t WHERE id < 0; INSERT INTO d VALUES (9, 'z')
+          true  | t JOIN d USING (k) | INSERT INTO d SELECT k, 'z' FROM names; DELETE FROM d WHERE name <> 'z'
+          true  | t JOIN d USING (k) | MERGE INTO d USING names n ON false WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE THEN DELETE
+          true  | t JOIN d USING (k) WHERE name <> 'z' | UPDATE d SET name = 'z'; INSERT INTO d TABLE names
+          true  | t JOIN d USING (k) | UPDATE t SET k = (k + 1) % 5
+          true  | t JOIN d USING (k) | INSERT OVERWRITE d SELECT 4 - k, name FROM d
+          true  | t JOIN (SELECT * FROM d QUALIFY row_number() OVER (PARTITION BY k ORDER BY name DESC) = 1) USING (k) | INSERT INTO d SELECT k, 'z' FROM names
+          true  | t JOIN (SELECT * FROM d ORDER BY name DESC LIMIT 5) USING (k) | INSERT INTO d SELECT k, 'z' FROM names
+          true  | t LEFT JOIN d USING (k) | DELETE FROM d WHERE k < 3
+          true  | t LEFT JOIN (SELECT * FROM d WHERE name = 'z') USING (k) | INSERT INTO d VALUES (0, 'z')
+          true  | d FULL JOIN t USING (k) | DELETE FROM d WHERE k < 3
+          true  | (SELECT DISTINCT id, t.k, v FROM t CROSS JOIN d) | DELETE FROM d WHERE k < 3
+          true  | (SELECT DISTINCT * FROM t) | INSERT INTO t SELECT id, id % 5, concat('v', id % 3) FROM range(600)
+          true  | (SELECT * FROM t WHERE k < 2 UNION ALL SELECT * FROM t WHERE k >= 2) | UPDATE t SET k = 4 - k
+          true  | t LATERAL VIEW explode(split(v, ',')) AS e WHERE e <> 'z' | UPDATE t SET v = concat('z,', v)
+          false | t JOIN d USING (k) | DELETE FROM t WHERE id IN (TABLE archive); DELETE FROM d WHERE k = 9
+          false | t JOIN d USING (k) | INSERT INTO t VALUES (-1, 0, 'v'); INSERT INTO d VALUES (9, 'z')
+          false | t LEFT JOIN d USING (k) | DELETE FROM t WHERE id IN (TABLE archive); UPDATE d SET name = 'z'
+          false | t JOIN names USING (k) ANTI JOIN d ON d.k - 9 = id | INSERT INTO d VALUES (8, 'z')
+          false | (SELECT id, max(k) k, max(v) v FROM t GROUP BY id) | UPDATE t SET v = 'z'
+          false | t JOIN d USING (k) | MERGE INTO d USING names n ON d.k = n.k WHEN MATCHED THEN UPDATE SET name = 'z' WHEN NOT MATCHED THEN INSERT *
+          false | (SELECT t.* FROM t LEFT JOIN t previous ON previous.id = t.id - 1) | UPDATE t SET v = 'z' WHERE id = 5
+          true  | (SELECT t.* FROM t LEFT JOIN t previous ON previous.id = t.id - 1) | DELETE FROM t WHERE id IN (TABLE archive)
           false | t SEMI JOIN d USING (k) | DELETE FROM d; INSERT INTO d TABLE names
           """)
   void splitOfAJoinAroundWritesIsExactOrRefused(
@@ -310,19 +343,26 @@ class SeededSplitTest {
 
   @Test
   @ExpectedToFail(
-      value = "A group's key is the least key of its rows, which a write can change",
+      value = "The planner cannot tell a new row from a new version of a deleted row",
       withExceptions = AssertionError.class)
-  void groupKeepsItsDrawIfOneOfItsRowsIsDeleted() {
-    warehouse.runJob("CREATE OR REPLACE TABLE t AS SELECT id, id % 200 k FROM range(600)");
+  void splitsAJoinAroundAnUnrelatedDeletionAndInsertion() {
+    checkSplit(
+        "t JOIN names USING (k)",
+        "drawn",
+        "DELETE FROM t WHERE id IS NULL; INSERT INTO t VALUES (-1, 0, 'v')",
+        false);
+  }
 
+  @Test
+  void splitsAStoredJoinAroundAnUpdateOfItsFilterColumn() {
     assertThat(
             warehouse.readRows(
                 """
-                CREATE TEMP VIEW drawn AS SELECT k, rand(7) r FROM (SELECT DISTINCT k FROM t);
-                CREATE OR REPLACE TABLE archive AS SELECT k FROM drawn WHERE r < 0.6;
-                DELETE FROM t WHERE id < 400;
-                SELECT count(*), count(DISTINCT k) FROM (TABLE archive UNION ALL SELECT k FROM drawn WHERE r >= 0.6)"""))
-        .containsExactly("200|200");
+                CREATE OR REPLACE TABLE t AS SELECT id, '' part FROM stored JOIN names USING (k);
+                UPDATE t SET part = 'low' WHERE part = '' AND rand(7) < 0.6;
+                UPDATE t SET part = 'high' WHERE part = '' AND rand(7) >= 0.6;
+                SELECT DISTINCT part FROM t"""))
+        .containsExactlyInAnyOrder("low", "high");
   }
 
   /** Splits {@code rows}, which may name the view {@code drawn} over {@code source}. */
@@ -430,7 +470,7 @@ class SeededSplitTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT t.id, rand(7) d FROM t LEFT JOIN t previous ON previous.id = t.id - 1",
+        "SELECT t.id, rand(7) d FROM t JOIN t parent ON parent.id = t.id DIV 2",
         "SELECT id, rand(7) d FROM t TABLESAMPLE (80 PERCENT) REPEATABLE (7)",
         "SELECT id, rand(7) d FROM (SELECT id FROM t WHERE id < 200 UNION ALL SELECT id FROM t WHERE id >= 200)"
       })
