@@ -3,6 +3,9 @@
 Scripts: `recheck-181-two-self-joins-break-ties-differently`, `recheck-182-self-join-using-sort-key-changes-ties` and `recheck-183-self-join-through-view-changes-ties`, found by a model that checked fixes. Release `ac5a70b3` passes the first two.
 
 - **Symptom.** 40, 26 and 5 of 600 rows were in neither the archive nor its source.
-- **Cause,** from reading. Both sides of a self-join have the same value numbers, and `CommonTieColumns` can break ties by the wrong side. The third script's cause is unconfirmed.
-- **Open.** Ordering the matched row last (`4a0df6eb`) fixed only the simplest self-join.
-- **Tests.** The scripts are expected failures in `bin/known-bugs`.
+- **Cause.** Both sides of a self-join have the same value numbers, so ties could be broken by the wrong side, and nothing checked that two orderings got the same keys.
+- **Failed attempts.** Ordering the matched row last (`4a0df6eb`) fixed only the simplest self-join. Comparing joins without the filters above them took `p JOIN a` for `a JOIN p`.
+- **Fix.** `JoinPaths` tells the sides apart, and `TiedRows` uses the side that is selected and ordered. Where the keys of two orderings are not shown to agree, the removal gets a check that fails the job if tied rows differ in a column that both select. `recheck-182` ends so: both sides are selected and have the sort key.
+- **Rejected.** A refusal at planning would also stop orderings without ties. Choosing the side whose column keeps its name is a guess.
+- **Cost.** The check is one more window, in such scripts only.
+- **Tests.** `RepeatedTiesTest.selfJoinKeepsTheOrderOfTies` and `failsOnlyOnTiesThatNoCommonColumnBreaks`.

@@ -22,4 +22,4 @@ Scripts: `recheck-101-report-changes-ties-of-delete` and `recheck-102-self-join-
 - **Causes.** A column that the `DELETE` read only in its filter could be the first tie column, although `DISTINCT` hid it from the archive. Above a self-join, the matched row's columns alternated with the ordered row's.
 - **Fix.** The columns that a removal reads above its ordering come first. If an ordering has no self-join, its repetitions sort by the matched row's columns last.
 - **Tests.** `RepeatedTiesTest.filterColumnOfARemovalBreaksTiesLast` and `selfJoinKeepsTheOrderOfTies`.
-- **Open.** If the `DELETE` selects two columns, the archive can see only one and a report reads the other, the planner cannot tell the archive from the report. No fix was tried. `reportDoesNotChangeTheTiesOfARemovalByTwoColumns` is expected to fail.
+- **Second fix.** The list still failed if `DISTINCT` hid a selected column from the archive. `OrderingGroup` now starts it with the columns that most orderings have, whether or not they read them, and ends it with updated ones. Tests: `reportDoesNotChangeTheTiesOfARemovalByTwoColumns`, `archiveWithoutTheKeyOfTheRemovalHasTheSameRows` and `updatedColumnBreaksTiesLast`.

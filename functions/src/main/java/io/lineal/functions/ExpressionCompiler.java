@@ -18,6 +18,7 @@ import io.lineal.functions.catalog.SqlFunction;
 import io.lineal.functions.expression.BloomMaskNode;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.DictionaryNode;
+import io.lineal.functions.expression.FirstRankNode;
 import io.lineal.functions.expression.KeyedHashNode;
 import io.lineal.functions.expression.LambdaNode;
 import io.lineal.functions.expression.Node;
@@ -152,6 +153,9 @@ final class ExpressionCompiler {
     if (call.function().equals("single_match")) {
       return compileArguments(
           call, false, NO_COLUMN, site -> new SingleMatchNode(site.getNode(0), site.getNode(1)));
+    }
+    if (call.function().equals("first_rank")) {
+      return compileArguments(call, false, NO_COLUMN, site -> new FirstRankNode(site.getNode(0)));
     }
     if (call.function().equals("recheck")) {
       return compileExpression(call.arguments().getFirst());

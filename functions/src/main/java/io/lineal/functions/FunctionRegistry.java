@@ -34,7 +34,8 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
           "recheck",
           "keyed_hash",
           "bloom_mask",
-          "single_match");
+          "single_match",
+          "first_rank");
 
   private final List<Path> jars;
   private Map<String, SqlFunction> userFunctions = Map.of();

@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import java.util.HashSet;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.TableTarget;
@@ -20,6 +19,7 @@ import io.lineal.planner.parser.RowChange.Match;
 import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -104,7 +104,7 @@ final class ChangeAnalyzer {
                 true,
                 hasClause(Match.SOURCE_ONLY),
                 clauses.stream().anyMatch(clause -> clause.deletes()),
- Lists.select(columns, updatedIndexes),
+                Lists.select(columns, updatedIndexes),
                 address));
     return new Changes(findRemovedRows(changes), findAddedRows(changes), deriveFilePredicate());
   }
@@ -222,7 +222,8 @@ final class ChangeAnalyzer {
             .get(i)
             .add(Expressions.createPredicate("=", clauseIndex, Expressions.createInt(index)));
         branches.get(i).add(values.get(i));
-        if (clause.match() != Match.SOURCE_ONLY && !values.get(i).equals(target.getColumns().get(i))) {
+        if (clause.match() != Match.SOURCE_ONLY
+            && !values.get(i).equals(target.getColumns().get(i))) {
           updatedIndexes.add(i);
         }
       }

@@ -20,6 +20,8 @@ import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.Plans;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ final class ColumnLineage {
   private final Map<Object, Integer> numbersByDefinition = new HashMap<>();
   private final Map<ColumnReference, SortedSet<Integer>> numbersByColumn = new HashMap<>();
   private final Set<ColumnReference> readColumns;
+  private final ColumnRegistry registry;
 
   /** The output columns, and each column once for each operator that does more than project it. */
   private final Multiset<ColumnReference> roots;
@@ -45,6 +48,7 @@ final class ColumnLineage {
   /** Each of {@code nodes} must follow the nodes that it reads. */
   ColumnLineage(
       List<LogicalNode> nodes, List<ColumnReference> outputColumns, ColumnRegistry registry) {
+    this.registry = registry;
     roots = LinkedHashMultiset.create(outputColumns);
     for (LogicalNode node : nodes) {
       switch (node) {
@@ -91,8 +95,23 @@ final class ColumnLineage {
     return numbersByColumn.computeIfAbsent(column, this::numberDefinition);
   }
 
-  boolean isRead(ColumnReference column) {
-    return readColumns.contains(column);
+  boolean hasReadSource(ColumnReference column) {
+    return !Collections.disjoint(readColumns, findTransitiveSources(List.of(column)));
+  }
+
+  /** Like {@link #findValues}, for those columns of {@code plan} that the script reads. */
+  List<Integer> findReadValues(LogicalNode plan) {
+    return findValues(Lists.filter(plan.getColumns(), readColumns::contains));
+  }
+
+  /** Returns the numbers of {@code columns} and their sources, in the default order of tie keys. */
+  List<Integer> findValues(List<ColumnReference> columns) {
+    return findTransitiveSources(columns).stream()
+        .filter(column -> !registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME))
+        .sorted(Comparator.comparing(column -> column.type().getLayout()))
+        .flatMap(column -> getValueNumbers(column).stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the columns of {@code plan} that the script reads outside of it. */

@@ -1,18 +1,19 @@
 package io.lineal.planner.draw;
 
 import com.google.common.collect.Maps;
-import io.lineal.planner.logical.SharedPlan;
-import io.lineal.core.plan.Expression.Call;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Sets;
-import java.util.HashSet;
+import io.lineal.core.plan.Expression.Call;
 import io.lineal.planner.logical.Lists;
-import java.util.List;
-import java.util.Set;
-import java.util.Objects;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
 /**
  * Refuses two calls of one sequence unless it is shown that the writes between them neither change
  * the key of a row nor replace a row by its copy, which has another key.
@@ -49,7 +50,8 @@ final class ReplacedRows {
     KeyedPlan rows = second.rows();
     Set<SharedPlan> allWrites = Sets.difference(second.earlierWrites(), first.earlierWrites());
     boolean derivesKeys = derivesKeysAgain(first, second);
-    Set<SharedPlan> writes = derivesKeys ? allWrites : findWritesSinceCopy(first, second, allWrites);
+    Set<SharedPlan> writes =
+        derivesKeys ? allWrites : findWritesSinceCopy(first, second, allWrites);
     if (writes.isEmpty() || rows.earlierCalls().contains(first.call().volatilePosition())) {
       return;
     }

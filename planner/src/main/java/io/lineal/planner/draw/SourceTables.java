@@ -1,21 +1,22 @@
 package io.lineal.planner.draw;
 
-import io.lineal.planner.logical.SharedPlan;
-import java.util.HashMap;
-import java.util.Map;
-import io.lineal.planner.logical.JoinKind;
 import com.google.common.collect.Sets;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
-import java.util.Set;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
-import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Join;
-import java.util.Objects;
+import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the tables from which the rows of a plan come, also through writes of other tables. */
 final class SourceTables {
   private final Map<SharedPlan, Map<String, Set<SharedPlan>>> sourcesByWrite = new HashMap<>();

@@ -1,31 +1,32 @@
 package io.lineal.planner.draw;
 
-import io.lineal.planner.logical.LogicalNode.Sort;
-import io.lineal.planner.logical.JoinKind;
-import io.lineal.planner.logical.LogicalNode.Filter;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.planner.logical.SharedPlan;
-import io.lineal.planner.logical.Lists;
-import java.util.HashMap;
-import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.Aggregation;
-import io.lineal.planner.logical.Plans;
-import java.util.Map;
-import io.lineal.planner.logical.LogicalNode.Explode;
-import io.lineal.planner.logical.LogicalNode.Window;
-import java.util.HashSet;
-import java.util.List;
 import io.lineal.core.plan.Expression;
-import java.util.Set;
-import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Limit;
-import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+
 /** Derives, for any data, how a set of writes can change the rows of the plans that read them. */
 final class WriteEffects {
   /** Whether rows can leave and enter a relation. An updated row does neither. */
@@ -129,7 +130,10 @@ final class WriteEffects {
     return switch (join.kind()) {
       case MARK, SINGLE -> left;
       case LEFT -> UniqueRows.isIdentifiedByLeft(join) ? left : left.combineWith(matches);
-      case ANTI -> left.combineWith(new Effect(/* removesRows= */ matches.addsRows(), /* addsRows= */ matches.removesRows()));
+      case ANTI ->
+          left.combineWith(
+              new Effect(
+                  /* removesRows= */ matches.addsRows(), /* addsRows= */ matches.removesRows()));
       case INNER, SEMI, FULL -> left.combineWith(matches);
     };
   }

@@ -44,16 +44,25 @@ public record WindowFunction(
   }
 
   public static WindowFunction createRowNumber(ColumnRegistry registry, SourcePosition position) {
+    return createRanking("row_number", OrderDependence.POSITIONS, registry, position);
+  }
+
+  public static WindowFunction createRank(ColumnRegistry registry) {
+    return createRanking("rank", OrderDependence.PEERS, registry, SourcePosition.NONE);
+  }
+
+  private static WindowFunction createRanking(
+      String name, OrderDependence dependence, ColumnRegistry registry, SourcePosition position) {
     return new WindowFunction(
         registry.createResult(DataType.INT, List.of(), position),
-        "row_number",
+        name,
         List.of(),
         false,
         new Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, 0, null),
         new Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, 0, null),
         false,
         Determinism.DETERMINISTIC,
-        OrderDependence.POSITIONS,
+        dependence,
         position);
   }
 

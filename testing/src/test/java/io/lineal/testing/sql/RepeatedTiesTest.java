@@ -1,6 +1,7 @@
 package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.lineal.client.JobRequest;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements of one script that repeat an ordering with ties select the same rows. */
 class RepeatedTiesTest {
@@ -200,6 +200,10 @@ class RepeatedTiesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT a.id FROM t a JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50)",
+        "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t JOIN (SELECT customer FROM t GROUP BY customer HAVING count(*) > 1) USING (customer) ORDER BY day LIMIT 50)",
+        "CREATE TABLE part AS WITH x AS (TABLE t) SELECT a.*, p.id parent FROM t a LEFT JOIN x p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TEMP VIEW v AS SELECT p.id parent, a.id FROM t p JOIN t a USING (customer, day) WHERE p.seq = pmod(a.seq + 15, 600) ORDER BY day LIMIT 50; CREATE TABLE part AS TABLE v; DELETE FROM t WHERE id IN (SELECT id FROM v)",
         "CREATE TABLE part AS SELECT a.* FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p RIGHT JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
         "UPDATE t SET customer = 0 WHERE customer = 1; CREATE TEMP VIEW v AS SELECT p.id parent, a.* FROM t p JOIN t a ON p.seq = a.seq DIV 2; CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM v QUALIFY row_number() OVER (ORDER BY day) <= 50)",
@@ -210,10 +214,6 @@ class RepeatedTiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "All orderings by one key share a list of tie columns, of which DISTINCT hides the first",
-      withExceptions = AssertionError.class)
   void reportDoesNotChangeTheTiesOfARemovalByTwoColumns(@TempDir Path directory)
       throws IOException {
     assertMove(
@@ -222,6 +222,56 @@ class RepeatedTiesTest {
         CREATE TABLE report AS SELECT customer FROM t ORDER BY day LIMIT 5;
         CREATE TABLE part AS SELECT DISTINCT id, day FROM t ORDER BY day LIMIT 50;
         DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)""",
+        directory);
+  }
+
+  /** The format argument of each archive is its ordering. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE part AS SELECT a.id, p.id parent FROM (SELECT * FROM t WHERE seq < 15) p JOIN t a USING (customer, day) ORDER BY %s LIMIT 50",
+        "CREATE TABLE part AS SELECT id FROM (SELECT DISTINCT customer + 1 c, lower(id) id, day FROM t) a WHERE c > 0 ORDER BY %s LIMIT 50"
+      })
+  void failsOnlyOnTiesThatNoCommonColumnBreaks(String archive, @TempDir Path directory)
+      throws IOException {
+    String columns = "md5(string(id)) id, id seq";
+    String script =
+        archive + "; DELETE FROM t WHERE id IN (SELECT id FROM t a ORDER BY %1$s LIMIT 50)";
+
+    assertThatThrownBy(
+            () -> assertMove(columns, script.formatted("day"), directory.resolve("tied")))
+        .hasMessageContaining("Add a unique column to both orderings");
+    assertMove(columns, script.formatted("day, a.id"), directory.resolve("unique"));
+  }
+
+  @Test
+  void ambiguousSelfJoinSucceedsWithoutTies(@TempDir Path directory) throws IOException {
+    assertMove(
+        "md5(string(id)) id, id seq, map(1, id) attributes",
+        """
+        CREATE TABLE part AS SELECT a.*, p.id other FROM t p JOIN t a ON p.seq = a.seq ORDER BY a.seq LIMIT 50;
+        INSERT OVERWRITE t SELECT * FROM t ORDER BY seq OFFSET 50""",
+        directory);
+  }
+
+  @Test
+  void archiveWithoutTheKeyOfTheRemovalHasTheSameRows(@TempDir Path directory) throws IOException {
+    assertMove(
+        "id seq, md5(string(id)) id",
+        """
+        CREATE TABLE part AS SELECT DISTINCT id, day FROM t ORDER BY day LIMIT 50;
+        DELETE FROM t WHERE seq IN (SELECT seq FROM t ORDER BY day LIMIT 50)""",
+        directory);
+  }
+
+  @Test
+  void updatedColumnBreaksTiesLast(@TempDir Path directory) throws IOException {
+    assertMove(
+        "xxhash64(id) amount, md5(string(id)) id",
+        """
+        CREATE TABLE part AS SELECT DISTINCT * FROM t ORDER BY day LIMIT 50;
+        UPDATE t SET amount = xxhash64(amount);
+        INSERT OVERWRITE t SELECT * FROM t ORDER BY day OFFSET 50""",
         directory);
   }
 
