@@ -47,6 +47,14 @@ class ScenarioTest {
         .isEmpty();
   }
 
+  /** A job's only running batch is on a silent worker, and other jobs hold the remaining slots. */
+  @ParameterizedTest
+  @ValueSource(longs = {104_000_840, 104_004_938, 104_015_786, 104_030_039})
+  void aSlotWaitDuringALeaseDoesNotCountTowardTheProgressTimeout(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
   @Test
   void aQueuedReaderDoesNotStarveTheRepairOfItsInput() {
     assertThat(

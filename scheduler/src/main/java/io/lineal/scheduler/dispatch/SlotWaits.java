@@ -1,5 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
+import java.util.stream.Stream;
+import java.util.List;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -50,6 +52,33 @@ public final class SlotWaits {
         job.addSlotWait(intervalMillis);
       }
     }
+    excludeWaitsAfterSuspicion(activeJobs);
+  }
+
+  /**
+   * A job whose batches all run on suspected workers needs other slots, and has needed them since
+   * those workers' last messages.
+   */
+  private void excludeWaitsAfterSuspicion(Set<JobRun> activeJobs) {
+    List<JobRun> waitingJobs =
+        activeJobs.stream()
+            .filter(job -> streamRunningWorkers(job).noneMatch(Worker::isServing))
+            .toList();
+    if (waitingJobs.size() < activeJobs.size()) {
+      for (JobRun job : waitingJobs) {
+        streamRunningWorkers(job)
+            .mapToLong(detector::getSilenceMillis)
+            .max()
+            .ifPresent(job::excludeFromTimeout);
+      }
+    }
+  }
+
+  private static Stream<Worker> streamRunningWorkers(JobRun job) {
+    return job.getRuns().stream()
+        .flatMap(run -> run.claims.listExecutions().stream())
+        .filter(Execution::hasStarted)
+        .map(Execution::getWorker);
   }
 
   private static boolean hasStartedExecution(StageRun run) {

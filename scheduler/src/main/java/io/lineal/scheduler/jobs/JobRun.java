@@ -63,6 +63,7 @@ public final class JobRun {
   private boolean unloggedCommitsPossible;
 
   private long lastProgressMillis;
+  private long excludedUntilMillis;
 
   /** Whether this leader has seen progress other than a repair. */
   private boolean newRowsInTerm;
@@ -115,6 +116,7 @@ public final class JobRun {
     this.checkpointMode = state.getSetting(Settings.CHECKPOINT);
     this.checkpointTarget = state.getSetting(Settings.CHECKPOINT_TARGET);
     this.lastProgressMillis = timers.getNowMillis();
+    this.excludedUntilMillis = timers.getNowMillis();
     JobSubmission submission = state.getSubmission();
     this.startMessage =
         new CoordinatorMessage.StartJob(
@@ -382,7 +384,15 @@ public final class JobRun {
   /** Waiting for other jobs does not count toward the progress timeout. */
   public void addSlotWait(long millis) {
     slotWaitMillis += millis;
-    lastProgressMillis = Math.min(timers.getNowMillis(), lastProgressMillis + millis);
+    excludeFromTimeout(millis);
+  }
+
+  /** Takes the last {@code millis} off the time without progress, and none of them twice. */
+  public void excludeFromTimeout(long millis) {
+    long nowMillis = timers.getNowMillis();
+    long newMillis = Math.min(millis, nowMillis - excludedUntilMillis);
+    lastProgressMillis = Math.min(nowMillis, lastProgressMillis + newMillis);
+    excludedUntilMillis = nowMillis;
   }
 
   public void endSlotWait() {

@@ -35,6 +35,7 @@ final class ProgressChecker {
 
     long starvedMillis;
     long startedBatchCount;
+    boolean lackedSlot;
   }
 
   private final World world;
@@ -51,8 +52,10 @@ final class ProgressChecker {
   }
 
   void checkJobs() {
-    if (world.workers.stream()
-        .allMatch(worker -> worker.isDraining() || !worker.process.isRunning())) {
+    boolean hasOutage =
+        world.workers.stream()
+            .allMatch(worker -> worker.isDraining() || !worker.process.isRunning());
+    if (hasOutage) {
       clients.forEach(client -> client.recordOutage(INTERVAL_MILLIS));
     }
     List<JobStatus> jobs =
@@ -82,6 +85,11 @@ final class ProgressChecker {
           isStarved
               || (!isIsolated(job) && (hasPendingTask(job) || hasQueuedTask(job.jobId(), started)));
       long ownBatchCount = world.getClient(job.jobId()).takeStartedBatchCount();
+      boolean lacksSlot = isStarved && !hasUsableSlot && !hasOutage;
+      if (lacksSlot && wait.lackedSlot && ownBatchCount == 0) {
+        world.getClient(job.jobId()).recordSlotWait(INTERVAL_MILLIS);
+      }
+      wait.lackedSlot = lacksSlot;
       wait.idleSlotMillis =
           hasWaitingTask && hasUsableSlot && ownBatchCount == 0
               ? wait.idleSlotMillis + idleMillis

@@ -55,7 +55,10 @@ public final class SimulatedClient {
   /** The time of repeated computation or without a usable worker, since a leader saw progress. */
   private long stallMillis;
 
-  private long stallMillisAtStop;
+  /** The time of the last progress that a leader saw, plus the later waits for other jobs. */
+  private long timeoutStartMillis;
+
+  private boolean timeoutExplained;
 
   /** By execution, the step count of its first new computation that no leader has seen. */
   private final Map<ExecutionId, Long> unreportedStepCounts = new HashMap<>();
@@ -71,6 +74,7 @@ public final class SimulatedClient {
     this.plan = plan;
     this.submissionKey = "key-" + world.allocateId();
     this.consistency = new ConsistencyChecker(plan.plan());
+    this.timeoutStartMillis = world.loop.getNowMillis();
   }
 
   /** Each attempt has a new job id, so only the submission key prevents a second job. */
@@ -314,7 +318,7 @@ public final class SimulatedClient {
     BitSet acceptedTasks = acceptedTasksByAttempt.computeIfAbsent(batch.stage(), _ -> new BitSet());
     if (acceptedTasks.nextClearBit(batch.tasks().start()) < batch.tasks().end()) {
       acceptedTasks.set(batch.tasks().start(), batch.tasks().end());
-      stallMillis = 0;
+      endStall();
     }
   }
 
@@ -323,13 +327,30 @@ public final class SimulatedClient {
     Long newStepCount = unreportedStepCounts.get(progress.executionId());
     if (newStepCount != null && progress.stepCount() >= newStepCount) {
       unreportedStepCounts.remove(progress.executionId());
-      stallMillis = 0;
+      endStall();
     }
   }
 
-  /** Progress that arrives after the leader's decision does not remove its cause. */
+  private void endStall() {
+    stallMillis = 0;
+    timeoutStartMillis = world.loop.getNowMillis();
+  }
+
+  /**
+   * NO_PROGRESS requires the whole timeout without progress, not counting waits for other jobs. The
+   * schedule's faults must also explain half of that time, or the scheduler caused the stall.
+   * Progress that arrives after the leader's decision does not remove its cause.
+   */
   void recordStopDecision() {
-    stallMillisAtStop = Math.max(stallMillisAtStop, stallMillis);
+    long timeoutMillis = 1000L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
+    timeoutExplained |=
+        world.loop.getNowMillis() - timeoutStartMillis >= timeoutMillis
+            && 2 * stallMillis >= timeoutMillis;
+  }
+
+  /** Records time in which the job ran no batch, and other jobs held every usable slot. */
+  void recordSlotWait(long millis) {
+    timeoutStartMillis = Math.min(world.loop.getNowMillis(), timeoutStartMillis + millis);
   }
 
   /** Records time in which every worker was dead, paused or draining. */
@@ -337,12 +358,8 @@ public final class SimulatedClient {
     stallMillis += millis;
   }
 
-  /**
-   * Waiting for a running worker is no cause of NO_PROGRESS. Losses also take time to detect, hence
-   * half the timeout.
-   */
   boolean hasCauseOfTimeout() {
-    return stallMillisAtStop >= 500L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
+    return timeoutExplained;
   }
 
   /** Returns the number of the job's batches that have started since the last call. */

@@ -14,9 +14,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two outages of 10 s explain NO_PROGRESS only if the job did not advance between them. */
 class SimulatedClientTest {
+  private final World world = new World(1, RemovedProtection.NONE, true);
   private final SimulatedClient client =
       new SimulatedClient(
-          new World(1, RemovedProtection.NONE, true),
+          world,
           PlanBuilder.createAttributionJob(3)
               .setSetting("progress.timeout_seconds", "30")
               .buildPlan(),
@@ -33,8 +34,21 @@ class SimulatedClientTest {
     client.recordOutage(10_000);
     action.run();
     client.recordOutage(10_000);
+    world.loop.runFor(30_000);
     client.recordStopDecision();
     return client.hasCauseOfTimeout();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"29999, 0, false", "30000, 0, true", "30999, 1000, false", "31000, 1000, true"})
+  void requiresTheWholeTimeoutWithoutSlotWaits(
+      long elapsedMillis, long slotWaitMillis, boolean expected) {
+    world.loop.runFor(elapsedMillis);
+    client.recordOutage(20_000);
+    client.recordSlotWait(slotWaitMillis);
+    client.recordStopDecision();
+
+    assertThat(client.hasCauseOfTimeout()).isEqualTo(expected);
   }
 
   @ParameterizedTest
