@@ -27,6 +27,10 @@ Scripts: `operator-10-small-files-fill-the-log-reserve`, `leads-4-shuffle-files-
 - **Its cost.** Such a job no longer resumes on a disk that is enlarged, or a worker that is added, after those 30 s. No rule that fails the script's job within 60 s can avoid that.
   The bound is conservative: metadata, reserved blocks and disks that workers share count as usable, so a job that exceeds only the usable space still waits for the progress timeout.
   Not chosen: moving segments to the store, which `checkpoint=never` forbids.
-- **Open.** A job still waits for the progress timeout if no batch fits on any disk. With default settings, two disks of 4 MiB and the script's query over 200,000,000 rows, no task finished,
-  and `NO_PROGRESS` came after the configured 90 s. With 2,000,000 rows it succeeds in 3 s, because finished segments move to the store. With `checkpoint=never` and `scan.tasks=1` that one waits too. No fix was tried.
-  `FailureAgreementTest.aTaskThatFitsNoDiskFailsItsJobWithinAMinute` is an expected failure. A fix for `checkpoint=auto` must also replace the row `999, auto` of `aJobThatMayFitWaitsForSpace`, whose tasks fit no disk either.
+- **Fifth follow-up.** A job still waited for the progress timeout if no batch fitted on any disk, also with default checkpoints. There were two causes.
+  A retry had the size of the failed batch, although smaller ones would fit and move to the store. `BatchSizer` now halves a stage's batches after a task's second failure, and each success adds a tenth.
+  And only `checkpoint=never` had a proof. In every mode, a single task whose incomplete segment exceeds the largest disk now fails its job, after the same 30 s and at the same cost.
+  With the script's two disks of 4 MiB and default checkpoints, 20,000,000 rows in 4,000 tasks succeed in 26 s, and 200,000,000 rows with default tasks end with `DISK_FULL` after 36 s.
+  Tests in `FailureAgreementTest`: `batchesShrinkUntilTheyFitOnTheDisks`, `batchesRegainTheirSizeAfterOtherFilesHaveFilledTheDisks` and `aTaskThatFitsNoDiskFailsItsJobWithinAMinute`.
+  The row `999, auto` of `aJobThatMayFitWaitsForSpace`, whose tasks fitted no disk, now has tasks that fit one by one and exceed the disks together.
+- **Unchanged.** A task that exceeds only the free space waits for space until the progress timeout, as promised. Its write stops there, so its full size is unknown.

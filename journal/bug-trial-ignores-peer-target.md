@@ -7,5 +7,6 @@ Script: `recheck-142-query-fills-state-with-peer-checkpoints`. Found by a model 
 - **Fix.** While that target applies, both go to one peer, and the trial starts once a serving peer holds them.
 - **Test.** `CrashIsolationTest.aTrialCopiesToPeersForAJobWithThatTarget`, which also kills the trial's worker and expects no rollback.
 - **Cost.** A second copy of the trial worker's nondeterministic segments on the workers' disks.
-- **Unchanged.** A copy that fails or finds no peer goes to the store, as does every trial's copy with `checkpoint.target=auto`. A worker that is reserved after a crash still uploads.
+- **Follow-up.** With the default `checkpoint.target=auto`, a trial still uploaded stages that their own job would not have copied. It now uses a peer whenever the job permits peers. The test covers both targets.
+- **Unchanged.** A copy that fails or finds no peer goes to the store. A worker that is reserved after a crash still uploads.
 - **Not chosen.** Exempting such jobs from trials, like `checkpoint=never`: another job's crash would roll them back.

@@ -11,7 +11,7 @@ import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Isolation delays a job only briefly, and stops none. */
 class CrashIsolationTest {
@@ -29,11 +29,7 @@ class CrashIsolationTest {
 
   /** Returns a cluster whose every worker holds uncopied random output of a running job. */
   private static ManualCluster startRandomJob() {
-    ManualCluster cluster = new ManualCluster(3);
-    PlanBuilder plan = new PlanBuilder(6);
-    plan.addStage(RANDOM);
-    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
-    cluster.submitJob(plan);
+    ManualCluster cluster = submitRandomJob("store");
     cluster.completeStagesBelow(2);
     return cluster;
   }
@@ -75,9 +71,9 @@ class CrashIsolationTest {
         .doesNotContain(trial.getFirst().workerId());
   }
 
-  private static ManualCluster submitJobWithPeerTarget() {
+  private static ManualCluster submitRandomJob(String target) {
     ManualCluster cluster = new ManualCluster(3);
-    PlanBuilder plan = new PlanBuilder(6).setSetting("checkpoint.target", "peer");
+    PlanBuilder plan = new PlanBuilder(6).setSetting("checkpoint.target", target);
     plan.addStage(RANDOM);
     plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
     cluster.submitJob(plan);
@@ -85,9 +81,9 @@ class CrashIsolationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aTrialCopiesToPeersForAJobWithThatTarget(boolean isAcceptedBeforeTrial) {
-    ManualCluster cluster = submitJobWithPeerTarget();
+  @CsvSource({"peer, true", "peer, false", "auto, true", "auto, false"})
+  void aTrialCopiesToPeersForAJobWithThatTarget(String target, boolean isAcceptedBeforeTrial) {
+    ManualCluster cluster = submitRandomJob(target);
     if (isAcceptedBeforeTrial) {
       cluster.completeStagesBelow(2);
     }

@@ -26,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether a failure is attributed to the job or to a worker. */
 class FailureAgreementTest {
@@ -70,12 +69,17 @@ class FailureAgreementTest {
     assertThat(cluster.getStatus().errorMessage()).contains("DISK_FULL");
   }
 
-  /** Each of the two tasks writes 1,000 bytes before it fails. */
   private static ManualCluster startShuffle(
       int workerCount, long totalDiskBytes, String checkpoint) {
+    return startShuffle(workerCount, 2, totalDiskBytes, checkpoint);
+  }
+
+  /** Each task writes 1,000 bytes before it fails. */
+  private static ManualCluster startShuffle(
+      int workerCount, int taskCount, long totalDiskBytes, String checkpoint) {
     ManualCluster cluster = new ManualCluster(workerCount);
     cluster.setTotalDiskBytes(totalDiskBytes);
-    PlanBuilder plan = new PlanBuilder(2).setSetting("checkpoint", checkpoint);
+    PlanBuilder plan = new PlanBuilder(taskCount).setSetting("checkpoint", checkpoint);
     plan.addStage(DETERMINISTIC);
     plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
     cluster.submitJob(plan);
@@ -92,26 +96,52 @@ class FailureAgreementTest {
     assertThat(cluster.getStatus().errorMessage()).contains("2000 bytes", "1998 bytes");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A stage's output is compared only with the sum of all disks",
-      withExceptions = AssertionError.class)
-  void aTaskThatFitsNoDiskFailsItsJobWithinAMinute() {
-    ManualCluster cluster = startShuffle(3, 999, "never");
+  @ParameterizedTest
+  @CsvSource({"never", "auto", "always"})
+  void aTaskThatFitsNoDiskFailsItsJobWithinAMinute(String checkpoint) {
+    ManualCluster cluster = startShuffle(3, 999, checkpoint);
 
     reportFullDisks(cluster, 60);
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(cluster.getStatus().errorMessage()).contains("1000 bytes", "999 bytes");
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, never", "0, never", "999, auto"})
-  void aJobThatMayFitWaitsForSpace(long totalDiskBytes, String checkpoint) {
-    ManualCluster cluster = startShuffle(2, totalDiskBytes, checkpoint);
+  @CsvSource({"2, 1000, never", "2, 0, never", "2, 0, auto", "3, 1000, auto"})
+  void aJobThatMayFitWaitsForSpace(int taskCount, long totalDiskBytes, String checkpoint) {
+    ManualCluster cluster = startShuffle(2, taskCount, totalDiskBytes, checkpoint);
 
     reportFullDisks(cluster, 600);
 
     assertJobResumes(cluster);
+  }
+
+  @Test
+  void batchesShrinkUntilTheyFitOnTheDisks() {
+    ManualCluster cluster = startShuffle(2, 1000, 2500, "auto");
+
+    for (int second = 0; second < 600; second++) {
+      cluster.completeBatches(
+          batch -> batch.getStageId() > 1 || batch.getBatch().tasks().getTaskCount() <= 2);
+      List.copyOf(cluster.assignments)
+          .forEach(batch -> cluster.reportFailure(batch, ErrorCode.DISK_FULL, 2500));
+      cluster.advanceTime(1000);
+    }
+
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void batchesRegainTheirSizeAfterOtherFilesHaveFilledTheDisks() {
+    ManualCluster cluster = startShuffle(2, 1000, 1L << 40, "auto");
+
+    reportFullDisks(cluster, 600);
+    int failedCount = cluster.getMessages(CoordinatorMessage.RunBatch.class).size();
+
+    assertJobResumes(cluster);
+    assertThat(cluster.getMessages(CoordinatorMessage.RunBatch.class))
+        .hasSizeLessThan(failedCount + 200);
   }
 
   @Test

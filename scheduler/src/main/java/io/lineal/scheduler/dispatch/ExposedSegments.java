@@ -22,7 +22,7 @@ record ExposedSegments(RunningJobs jobs, ReplicaMap replicas) {
     return streamSegments(worker, job).count();
   }
 
-  /** Omits those that a peer holds for a job with {@code checkpoint.target=peer}. */
+  /** Omits those that a peer holds for a job that permits copies on peers. */
   long countUncopiedSegments(Worker worker, JobRun job) {
     return streamSegments(worker, job)
         .filter(

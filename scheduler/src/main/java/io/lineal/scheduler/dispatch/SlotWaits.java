@@ -1,7 +1,5 @@
 package io.lineal.scheduler.dispatch;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -10,8 +8,10 @@ import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reviews the jobs that wait for slots which other jobs hold. */
 public final class SlotWaits {

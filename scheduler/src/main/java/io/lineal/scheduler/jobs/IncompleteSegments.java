@@ -23,6 +23,10 @@ public final class IncompleteSegments {
     }
   }
 
+  public boolean containsSegment(TaskRange tasks) {
+    return byteCounts.keySet().stream().anyMatch(tasks::overlaps);
+  }
+
   void removeSegments(TaskRange tasks) {
     byteCounts.keySet().removeIf(tasks::overlaps);
   }

@@ -20,7 +20,6 @@ import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.replicas.CheckpointScopes;
-import io.lineal.scheduler.replicas.CheckpointTargets;
 import io.lineal.scheduler.replicas.PeerCopies;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.replicas.ReplicaReports;
@@ -95,10 +94,10 @@ final class BatchAcceptance {
     // A short batch can start and end between two reviews of the slots.
     run.job.endSlotWait();
     copySpeeds.addScannedBytes(report.metrics().scanBytes());
-    boolean besideTrial = trials.requiresCopy(run, execution.getWorker());
-    if (besideTrial || CheckpointScopes.isRequiredBeforeAcceptance(run)) {
+    if (trials.requiresCopy(run, execution.getWorker())
+        || CheckpointScopes.isRequiredBeforeAcceptance(run)) {
       workers.holdReport(execution, report);
-      replicas.addHeldBatch(execution, !besideTrial || CheckpointTargets.requiresPeers(run));
+      replicas.addHeldBatch(execution, true);
     } else {
       acceptBatch(run, execution, report);
     }

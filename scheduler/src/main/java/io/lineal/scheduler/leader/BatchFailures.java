@@ -19,6 +19,7 @@ import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.DoubleSummaryStatistics;
 import java.util.Set;
 
 /**
@@ -120,8 +121,16 @@ final class BatchFailures {
     switch (code) {
       case DISK_FULL -> {
         replicas.markDiskFull(worker);
+        // One failure may be that of one disk.
+        if (run.incompleteSegments.containsSegment(batch.tasks())) {
+          run.sizer.recordOversizedBatch(run.weights.getWeight(batch.tasks()));
+        }
         run.incompleteSegments.addSegment(batch.tasks(), metrics.outputBytes());
-        failIfOutputExceedsDisks(run, description);
+        if (run.stage.isShuffle()
+            && hasDiskTimeoutExpired(run, code)
+            && !run.job.exclusions.expectsMoreWorkers()) {
+          failIfOutputExceedsDisks(run, batch.tasks(), metrics.outputBytes(), description);
+        }
       }
       case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE -> {}
       default -> {
@@ -132,34 +141,40 @@ final class BatchFailures {
     }
   }
 
-  /**
-   * Without checkpoints, a stage's output and its inputs must be on the workers' disks at once. If
-   * they exceed the disks' total size, no deletion of other files can resume the job.
-   */
-  private void failIfOutputExceedsDisks(StageRun run, String description) {
-    if (run.job.checkpointMode != Settings.CheckpointMode.NEVER
-        || !run.stage.isShuffle()
-        || !hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL)
-        || run.job.exclusions.expectsMoreWorkers()) {
-      return;
-    }
-    // The failed batches of a repair repeat accepted segments.
-    long requiredBytes =
-        run.attempt.getMetrics().outputBytes()
-            + (run.getMissingTaskCount() == 0 ? run.incompleteSegments.sumBytes() : 0)
-            + run.attempt.getInputs().stream()
-                .map(input -> run.job.state.getStage(input.stageId()).getAttempt())
-                .mapToLong(input -> input.getMetrics().outputBytes())
-                .sum();
-    double totalBytes = workers.getWorkers().stream().mapToDouble(Worker::getMaxDiskBytes).sum();
-    if ((double) requiredBytes > totalBytes) {
+  /** Fails a job that no deletion of other files can resume. */
+  private void failIfOutputExceedsDisks(
+      StageRun run, TaskRange tasks, long segmentBytes, String description) {
+    DoubleSummaryStatistics diskBytes =
+        workers.getWorkers().stream().mapToDouble(Worker::getMaxDiskBytes).summaryStatistics();
+    long stageBytes = sumStageBytes(run);
+    if (run.job.checkpointMode == Settings.CheckpointMode.NEVER
+        && (double) stageBytes > diskBytes.getSum()) {
       lifecycle.stopJob(
           run.job,
           ErrorCode.DISK_FULL,
           ("Stage %d needs at least %d bytes of shuffle files, and the workers' disks have a total size of %d bytes."
                   + " Use larger disks or more workers, or do not set checkpoint=never. The last time, %s")
-              .formatted(run.stage.getId(), requiredBytes, (long) totalBytes, description));
+              .formatted(run.stage.getId(), stageBytes, (long) diskBytes.getSum(), description));
+    } else if (tasks.getTaskCount() == 1 && (double) segmentBytes > diskBytes.getMax()) {
+      // A segment is complete on one disk before it is copied, and has at least one task.
+      lifecycle.stopJob(
+          run.job,
+          ErrorCode.DISK_FULL,
+          ("One task of stage %d needs at least %d bytes of shuffle files, and the largest worker disk has %d bytes."
+                  + " Use larger disks, or raise scan.tasks or shuffle.partitions. The last time, %s")
+              .formatted(run.stage.getId(), segmentBytes, (long) diskBytes.getMax(), description));
     }
+  }
+
+  /** Without checkpoints, a stage's output and its inputs must be on the workers' disks at once. */
+  private static long sumStageBytes(StageRun run) {
+    // The failed batches of a repair repeat accepted segments.
+    return run.attempt.getMetrics().outputBytes()
+        + (run.getMissingTaskCount() == 0 ? run.incompleteSegments.sumBytes() : 0)
+        + run.attempt.getInputs().stream()
+            .map(input -> run.job.state.getStage(input.stageId()).getAttempt())
+            .mapToLong(input -> input.getMetrics().outputBytes())
+            .sum();
   }
 
   private boolean hasDiskTimeoutExpired(StageRun run, ErrorCode code) {

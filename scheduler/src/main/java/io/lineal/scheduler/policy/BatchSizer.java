@@ -24,12 +24,16 @@ public final class BatchSizer {
 
   private static final int SMALL_BATCH_COUNT = 128;
 
+  /** Each success raises the limit that full disks have set, because space may have returned. */
+  private static final double DISK_LIMIT_GROWTH_FACTOR = 1.1;
+
   /** The slots of the cluster, with the mean memory of one. {@code count} is at least 1. */
   public record Slots(int count, int freeCount, long memoryBytes) {}
 
   private final long totalWeight;
   private final long minSliceBytes;
   private final boolean fetchesInput;
+  private double maxDiskWeight = Double.POSITIVE_INFINITY;
   private long measuredWeight;
   private double measuredNanos;
   private double measuredCpuNanos;
@@ -45,6 +49,12 @@ public final class BatchSizer {
     measuredWeight += weight;
     measuredNanos += (double) metrics.wallNanos();
     measuredCpuNanos += (double) metrics.cpuNanos();
+    maxDiskWeight *= DISK_LIMIT_GROWTH_FACTOR;
+  }
+
+  /** Limits the next batches to half of {@code weight}, whose segment did not fit on the disks. */
+  public void recordOversizedBatch(long weight) {
+    maxDiskWeight = Math.min(maxDiskWeight, Math.max(1, weight / 2.0));
   }
 
   /** Returns 0 until a batch has finished. */
@@ -103,6 +113,7 @@ public final class BatchSizer {
     double maxWeight = (double) getMaxWeight(slots) / Math.max(1, speed);
     double guidedWeight = Math.max((double) minWeight, Math.min((double) shareWeight, maxWeight));
     long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, slots.freeCount()));
-    return (long) (speed * Math.min(guidedWeight, (double) Math.max(spreadWeight, minWeight / 4)));
+    double weight = speed * Math.min(guidedWeight, (double) Math.max(spreadWeight, minWeight / 4));
+    return (long) Math.min(weight, maxDiskWeight);
   }
 }

@@ -27,11 +27,6 @@ public final class CheckpointTargets {
             || run.job.checkpointMode != Settings.CheckpointMode.ALWAYS);
   }
 
-  /** Returns whether {@code checkpoint.target=peer} applies, so the store is only a fallback. */
-  public static boolean requiresPeers(StageRun run) {
-    return run.job.checkpointTarget == Settings.CheckpointTarget.PEER && mayUsePeers(run);
-  }
-
   private static boolean mayUsePeers(JobRun job) {
     if (hasRecomputedWholeStage(job) || job.state.getRollbackCount() > 0) {
       return false;
@@ -77,7 +72,9 @@ public final class CheckpointTargets {
     if (!mayUsePeers(run)) {
       return false;
     }
-    if (run.job.checkpointTarget == Settings.CheckpointTarget.PEER) {
+    // A stage that is not checkpointed is copied only for another job's trial.
+    if (run.job.checkpointTarget == Settings.CheckpointTarget.PEER
+        || !CheckpointScopes.isCheckpointed(run)) {
       return true;
     }
     StageReplication replication = run.replication;

@@ -66,8 +66,8 @@ public final class PeerCopies {
   }
 
   /**
-   * Like {@link ReplicaMap#requireIrreplaceableUploads}, but follows {@code
-   * checkpoint.target=peer}.
+   * Like {@link ReplicaMap#requireIrreplaceableUploads}, but uses a peer where the job permits one,
+   * so that other jobs do not make it fill the store.
    */
   public void requireIrreplaceableCopies(Worker worker) {
     replicas.forEachSegment(
@@ -82,7 +82,7 @@ public final class PeerCopies {
   }
 
   private boolean tryCopyToRequiredPeer(StageRun run, Segment segment, Worker holder) {
-    return CheckpointTargets.requiresPeers(run)
+    return CheckpointTargets.mayUsePeers(run)
         && (isInFlight(segment.id())
             || replicas.hasRequiredPeerCopy(run, segment, holder)
             || tryStartCopy(run, segment.id(), holder, replicas.getStage(run).getHolders(segment)));

@@ -147,7 +147,7 @@ public final class ReplicaMap {
 
   /** Returns whether a peer of {@code holder} has a copy that replaces the segment's checkpoint. */
   public boolean hasRequiredPeerCopy(StageRun run, Segment segment, Worker holder) {
-    return CheckpointTargets.requiresPeers(run)
+    return CheckpointTargets.mayUsePeers(run)
         && getStage(run).getHolders(segment).stream()
             .anyMatch(peer -> !peer.equals(holder) && peer.isServing());
   }
