@@ -1,5 +1,6 @@
 package io.lineal.storage.s3;
 
+import java.util.Objects;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
@@ -67,12 +68,14 @@ final class S3Transfers implements AutoCloseable {
         () -> {
           try (ResponseInputStream<GetObjectResponse> body =
               getClient(location).getObject(request)) {
-            if (body.response().contentLength() != endOffset - offset) {
+            GetObjectResponse response = body.response();
+            String range = response.contentRange();
+            if (!Objects.equals(response.contentLength(), endOffset - offset)
+                || (range != null && !range.matches("\\D*" + offset + "-.*"))) {
               body.abort();
-              throw body.response().contentRange() == null
-                      && !GatewayPageInterceptor.hasRequestId(body.response().sdkHttpResponse())
-                  ? GatewayPageInterceptor.createException("Content-Range")
-                  : ObjectChangedException.createForShortObject(uri, endOffset);
+              throw getObjectSize(response) < endOffset
+                  ? ObjectChangedException.createForShortObject(uri, endOffset)
+                  : GatewayPageInterceptor.createException("Content-Range for " + request.range());
             }
             readBody(body, target.position(startPosition));
             return target;
@@ -102,6 +105,19 @@ final class S3Transfers implements AutoCloseable {
           isFirstAttempt[0] = false;
           return runTransfer(transfer, detector, mayAbort, attempt);
         });
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if the reply to a range read does not show the size. */
+  private static long getObjectSize(GetObjectResponse response) {
+    String range = response.contentRange();
+    if (range != null) {
+      String size = range.substring(range.indexOf('/') + 1);
+      return size.matches("\\d{1,18}") ? Long.parseLong(size) : Long.MAX_VALUE;
+    }
+    return response.sdkHttpResponse().statusCode() == 200
+            && GatewayPageInterceptor.hasRequestId(response.sdkHttpResponse())
+        ? Objects.requireNonNullElse(response.contentLength(), Long.MAX_VALUE)
+        : Long.MAX_VALUE;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.lineal.storage.s3;
 
+import io.lineal.storage.ObjectChangedException;
+import java.nio.charset.StandardCharsets;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -161,6 +163,34 @@ class S3ResponseTest {
             });
 
     assertThat(value).isEqualTo((byte) 'x');
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5-5/10, x", "5-5/*, x", "0-1/10, ab", "5-7/10, xyz"})
+  void replyWithAnotherRangeIsRetried(String range, String content) throws IOException {
+    assertThat(readTwoBytes(formatRange(range, content), formatRange("5-6/10", "xy")))
+        .isEqualTo("xy");
+  }
+
+  @Test
+  void rangeOfAShorterObjectIsAChange() {
+    assertThatThrownBy(() -> readTwoBytes(formatRange("5-5/6", "x")))
+        .isInstanceOf(ObjectChangedException.class);
+  }
+
+  private static String formatRange(String range, String content) {
+    return "HTTP/1.1 206 Partial\r\nETag: \"1\"\r\nConnection: close\r\nContent-Range: bytes %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(range, content.length(), content);
+  }
+
+  private String readTwoBytes(String... responses) throws IOException {
+    return callStore(
+        List.of(responses),
+        store -> {
+          byte[] content = new byte[2];
+          store.readRange("s3://bucket/object", "\"1\"", 5, ByteBuffer.wrap(content));
+          return new String(content, StandardCharsets.UTF_8);
+        });
   }
 
   @Test
