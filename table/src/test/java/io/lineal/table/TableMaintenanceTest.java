@@ -1,5 +1,8 @@
 package io.lineal.table;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.file.FileStore;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
@@ -235,6 +238,42 @@ class TableMaintenanceTest {
     assertThat(maintenance.expireSnapshots(FUTURE, 1).snapshotIds()).hasSize(2);
 
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Test
+  void expiryMayUseTheReservedDiskSpace() {
+    for (int id = 0; id < 30; id++) {
+      warehouse.commitRow(OVERWRITE, "job" + id, id);
+    }
+    Store fullStore = new FileStore(new StoreMetrics(), Long.MAX_VALUE / 2);
+
+    assertThat(
+            new TestWarehouse(fullStore, warehouse.location)
+                .openMaintenance()
+                .expireSnapshots(FUTURE, 1)
+                .snapshotIds())
+        .hasSize(29);
+  }
+
+  @Test
+  void expiryWithoutTheMountOfItsDataDirectoryIsCompletedByTheNext() throws IOException {
+    Path mountPoint = directory.resolve("bulk");
+    String definition = directory.resolve("t") + "?data_directory=" + mountPoint.resolve("t");
+    for (String jobId : List.of("a", "b")) {
+      TableTarget target =
+          new WarehouseCatalog(warehouse.store, Map.of("t", definition), null, Settings.DEFAULT)
+              .planWrite("t", OVERWRITE, TestWarehouse.SCHEMA, null, false);
+      warehouse.commitFiles(target, jobId, warehouse.stageFile(target, jobId, 1));
+    }
+    Path disk = Files.move(mountPoint, directory.resolve("disk"));
+    Files.createDirectory(mountPoint);
+
+    assertThatThrownBy(() -> maintenance.expireSnapshots(FUTURE, 1)).hasMessageContaining("Mount");
+    Files.delete(mountPoint);
+    Files.move(disk, mountPoint);
+    maintenance.expireSnapshots(FUTURE, 1);
+
+    assertThat(mountPoint.resolve("t/lineal-a")).isDirectoryNotContaining("glob:**.parquet");
   }
 
   @Test

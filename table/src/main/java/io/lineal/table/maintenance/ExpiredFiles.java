@@ -1,5 +1,8 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.core.error.LinealException;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.DirectoryIdentity;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
@@ -75,9 +78,11 @@ final class ExpiredFiles {
   private static List<List<String>> findExpiredUris(
       Store store, TableMetadata table, Collection<Snapshot> expired) {
     Manifests manifests = new Manifests(store, table);
+    Set<String> retainedUris = manifests.collectReachableUris(table.snapshots());
+    checkMounted(retainedUris);
     // Compared by name, so that another spelling of a retained file's directory is safe (F34).
     Set<String> retainedNames =
-        manifests.collectReachableUris(table.snapshots()).stream()
+        retainedUris.stream()
             .map(ExpiredFiles::getShortName)
             .collect(Collectors.toSet());
     List<Set<String>> levels = manifests.collectRemainingUris(expired);
@@ -129,6 +134,18 @@ final class ExpiredFiles {
                 uris.stream().map(ownUrisByNamedUri::get).filter(Objects::nonNull).toList()));
     batches.add(1, List.copyOf(recordUris));
     return batches;
+  }
+
+  /** A deletion below an empty mount point succeeds, after which nothing would name the file. */
+  private static void checkMounted(Set<String> retainedUris) {
+    for (String uri : retainedUris.stream().map(JobRecords::getDirectoryUri).distinct().toList()) {
+      if (DirectoryIdentity.mayBeUnmounted(uri)) {
+        throw new LinealException(
+            ErrorCode.STORE_UNAVAILABLE,
+            "No expired file was deleted, because the table's directory %s is empty or missing. Mount it and repeat the command; if its files are lost, create any file there"
+                .formatted(uri));
+      }
+    }
   }
 
   private static String getShortName(String uri) {

@@ -57,7 +57,8 @@ final class ExpiryIntents {
             listStatisticsUris(table, snapshots));
     byte[] content =
         IcebergErrors.translateErrors(uri, () -> Serialization.JSON.writeValueAsBytes(intent));
-    store.putObject(uri, List.of(ByteBuffer.wrap(content)));
+    // Unlike putObject, this may use the reserved space of a full disk, which the expiry frees.
+    store.putIfAbsent(uri, content);
   }
 
   static List<String> listStatisticsUris(TableMetadata table, List<Snapshot> snapshots) {
