@@ -19,3 +19,18 @@ So does a job whose table is replaced, or overwritten and expired, between its p
 
 **Tests.** `RestCommitTest`: `errorBodyDoesNotDecideAForwardedCommit`, `conflictReplyDoesNotDecideACommitThatHasExpired`, `commitWithAFailedRequirementCannotApplyOnceThatHoldsAgain`.
 `refusedCreationLeavesNoFile` asserted the bug with an injected 400, and now uses a view.
+
+## A rejected creation
+
+A model that compared the docs with release `ac5a70b3` listed that cost as a regression.
+
+**Fix, in part.** The preparation sends the schema, partitioning and properties as a staged creation, which creates nothing even if it arrives late.
+A catalog that refuses the definition, the name or all writes does so before a commit exists, so the job fails with its message and leaves no file.
+It costs one request per new table. Test: `RestCommitTest.definitionThatTheCatalogRejectsFailsBeforeItsCommitIsSent`.
+
+**Open:** a rejection of only the commit. Its one requirement is that the name is free, so only a table or view of that name makes a delayed copy impossible. Rejected by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| Take the name with an empty table, before or after the commit | Readers see a table that no job completed, and `CREATE TABLE` cannot be repeated. Dropping it lets the delayed copy apply |
+| Create the table under another name, and rename it | It needs the permissions to rename and drop, and other clients list the temporary table |

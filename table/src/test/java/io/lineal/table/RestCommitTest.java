@@ -567,6 +567,27 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
+  void definitionThatTheCatalogRejectsFailsBeforeItsCommitIsSent() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    CommitRequest request =
+        new CommitRequest(
+            "a", target, List.of(warehouse.stageFile(target, "a", 1)), List.of(), Map.of());
+    proxy.setInterceptor(
+        (_, body, _) ->
+            new String(body, StandardCharsets.UTF_8).contains("\"long\"")
+                ? FaultyProxy.createErrorReply(400, "{\"error\": {\"message\": \"no BIGINT\"}}")
+                : null);
+
+    assertFailure(
+        ErrorCode.TABLE_UNSUPPORTED, "no BIGINT", () -> warehouse.committer.prepareCommit(request));
+    assertFailure(
+        ErrorCode.TABLE_UNSUPPORTED, "no BIGINT", () -> warehouse.committer.checkCommit(request));
+
+    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+    assertThat(warehouse.store.listObjects(target.location())).isEmpty();
+  }
+
+  @Test
   void refusedCreationLeavesNoFile() throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
     CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));

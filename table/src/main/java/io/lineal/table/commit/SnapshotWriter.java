@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -102,8 +103,11 @@ public final class SnapshotWriter {
   /** Fails if {@link #writeSnapshot} would. Writes only manifests, which cleanup deletes. */
   public void checkSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
     checkPreconditions(catalog, base);
-    var _ =
-        applyUpdate(TableChanges.applyDefinition(base, target), chooseSnapshotId(catalog, base));
+    TableMetadata table = TableChanges.applyDefinition(base, target);
+    var _ = applyUpdate(table, chooseSnapshotId(catalog, base));
+    if (base == null && catalog instanceof RestCatalog restCatalog) {
+      restCatalog.checkDefinitionAccepted(table);
+    }
   }
 
   private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {

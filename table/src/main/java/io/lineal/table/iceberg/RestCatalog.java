@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
@@ -94,16 +96,9 @@ public final class RestCatalog implements MetadataCatalog {
   public String resolveWriteLocation(@Nullable TableMetadata base) {
     Response response;
     if (base == null) {
-      checkNamespaceExists();
       ObjectNode request = Serialization.JSON.createObjectNode();
-      request
-          .put("name", TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)))
-          .put("stage-create", true);
       request.putObject("schema").put("type", "struct").putArray("fields");
-      response =
-          RestClient.postRequest(
-              tableUrl.substring(0, tableUrl.lastIndexOf('/')),
-              request.toString().getBytes(StandardCharsets.UTF_8));
+      response = stageCreation(request);
       // If another writer has just created the table, the commit decides whether they conflict.
       TableMetadata created = response.isCatalogError(409) ? loadMetadata() : null;
       if (created != null) {
@@ -118,6 +113,33 @@ public final class RestCatalog implements MetadataCatalog {
     return Uris.normalizeUri(parseMetadata(response).location());
   }
 
+  /**
+   * Lets the catalog refuse a new table before its commit is sent. The refusal of that commit would
+   * decide nothing, because a gateway may still forward it, and it cannot be revoked.
+   */
+  public void checkDefinitionAccepted(TableMetadata table) {
+    ObjectNode request = Serialization.JSON.createObjectNode();
+    request.set("schema", JsonUtil.parse(SchemaParser.toJson(table.schema()), node -> node));
+    request.set(
+        "partition-spec", JsonUtil.parse(PartitionSpecParser.toJson(table.spec()), node -> node));
+    table.properties().forEach(request.putObject("properties")::put);
+    Response response = stageCreation(request);
+    // After a 409 the commit decides whether it conflicts with the holder of the name.
+    if (!response.isSuccess() && !response.isCatalogError(409)) {
+      throw CommitBlockedException.translateReadFailure(response.createException());
+    }
+  }
+
+  /** Sends the definition in {@code request} as a staged creation, which creates no table. */
+  private Response stageCreation(ObjectNode request) {
+    checkNamespaceExists();
+    request
+        .put("name", TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)))
+        .put("stage-create", true);
+    return RestClient.postRequest(
+        getNamespaceUrl() + "/tables", request.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
   @Override
   public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
     long maxTimeMillis = Math.max(maxLoadTimeMillis, base == null ? 0 : base.lastUpdatedMillis());
@@ -128,7 +150,7 @@ public final class RestCatalog implements MetadataCatalog {
     if (base != null) {
       return new Proposal(tableUrl, encodeRequest(createRequirements(base, updated), changes));
     }
-    checkNamespaceExists();
+    checkDefinitionAccepted(updated);
     // The builder's own changes omit whatever equals the Java library's defaults.
     List<MetadataUpdate> updates =
         new ArrayList<>(
