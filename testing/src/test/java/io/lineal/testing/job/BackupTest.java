@@ -138,6 +138,14 @@ class BackupTest {
   }
 
   @Test
+  void logThatAlwaysChangesFailsBackup() {
+    // Each copy takes a minute and reports a change. Exit code 9 ends a loop without a limit.
+    String script = "tar() { ((SECONDS += 60, SECONDS < 3600)) || exit 9; return 1; }\n";
+
+    assertThat(runShell(script + String.join("\n", backupCommands)).exitCode()).isEqualTo(2);
+  }
+
+  @Test
   void warehouseWithoutVersionFailsBackup() throws IOException {
     Files.delete(createVersionFile());
 
