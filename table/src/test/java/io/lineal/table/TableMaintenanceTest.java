@@ -1,13 +1,11 @@
 package io.lineal.table;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.lineal.storage.StoreMetrics;
-import io.lineal.storage.file.FileStore;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
@@ -18,8 +16,10 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.FileStore;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;

@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
@@ -20,6 +19,7 @@ import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergValues;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

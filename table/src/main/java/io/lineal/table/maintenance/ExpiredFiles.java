@@ -1,7 +1,7 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.core.error.LinealException;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.DirectoryIdentity;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -82,9 +82,7 @@ final class ExpiredFiles {
     checkMounted(retainedUris);
     // Compared by name, so that another spelling of a retained file's directory is safe (F34).
     Set<String> retainedNames =
-        retainedUris.stream()
-            .map(ExpiredFiles::getShortName)
-            .collect(Collectors.toSet());
+        retainedUris.stream().map(ExpiredFiles::getShortName).collect(Collectors.toSet());
     List<Set<String>> levels = manifests.collectRemainingUris(expired);
     Set<String> expiredUris =
         levels.stream()

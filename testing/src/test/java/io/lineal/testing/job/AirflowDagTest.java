@@ -2,32 +2,72 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.client.JobState;
+import io.lineal.client.JobSummary;
+import io.lineal.testing.faults.CrashFunctions;
+import io.lineal.testing.faults.workload.FunctionJars;
 import io.lineal.testing.process.LinealCommand;
+import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the task of deploy/airflow_dag.py as standalone jobs on local files. */
+/** Runs the task of deploy/airflow_dag.py on a local cluster. */
 class AirflowDagTest {
   private static final Path HOME = LinealCommand.HOME.toAbsolutePath();
   private static final String SUM_QUERY = "SELECT sum(revenue) FROM attributed_clicks";
 
   @TempDir Path directory;
 
-  @Test
-  void retryAndClearedTaskReadTheCurrentInput() throws Exception {
+  @BeforeEach
+  void writeInput() throws IOException {
     writeTable(
         "clicks",
         "click_id,visitor_id,campaign_id,channel,country,landing_url,cost_micros,click_ts,is_valid",
         "1,1,1,search,DE,/shoes,10,2027-01-07 01:00:00,true");
     writeTable("hot_visitors", "visitor_id", "2");
     writeTable("salts", "salt", "0");
-    try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
-      String script = renderTask(warehouse.getUri());
+  }
+
+  @Test
+  void retryCancelsOnlyTheJobOfAKilledTry() throws Exception {
+    writeOrders(20, 1);
+    Path jar =
+        Files.write(directory.resolve("a.jar"), FunctionJars.createJar(CrashFunctions.class));
+    Path blockedSql =
+        Files.writeString(
+            directory.resolve("blocked.sql"),
+            "INSERT OVERWRITE t SELECT wait_for_file(id, '%s') id FROM range(1)"
+                .formatted(directory.resolve("release")));
+    try (ProcessCluster cluster = startCluster()) {
+      String script = renderTask(cluster, directory.resolve("warehouse").toString());
+      // Like a killed client, `job submit` leaves its job running.
+      String killedTry =
+          script.replace(
+              "run '" + HOME + "'/examples/attribution.sql",
+              "job submit '%s' --jar '%s'".formatted(blockedSql, jar));
+      runScript(killedTry.replace(":attribution:", ":other:")).getCheckedOutput();
+      runScript(killedTry).getCheckedOutput();
+
+      runScript(script).getCheckedOutput();
+
+      assertThat(cluster.createClient().listJobs(10, null))
+          .extracting(JobSummary::state)
+          .containsExactly(JobState.SUCCEEDED, JobState.CANCELLED, JobState.RUNNING);
+      Files.createFile(directory.resolve("release"));
+    }
+  }
+
+  @Test
+  void retryAndClearedTaskReadTheCurrentInput() throws Exception {
+    try (LinealWarehouse warehouse = new LinealWarehouse(directory);
+        ProcessCluster cluster = startCluster()) {
+      String script = renderTask(cluster, warehouse.getUri());
 
       writeOrders(Long.MAX_VALUE, 1);
       assertThat(runScript(script).errorOutput()).contains("ARITHMETIC_OVERFLOW");
@@ -42,19 +82,31 @@ class AirflowDagTest {
     }
   }
 
-  private String renderTask(String warehouseUri) throws Exception {
+  private ProcessCluster startCluster() {
+    return new ProcessCluster(
+        LinealCommand.DEFAULT,
+        directory.resolve("cluster"),
+        "--workers=1",
+        "--worker-cores=4",
+        "--worker-memory=512m");
+  }
+
+  private String renderTask(ProcessCluster cluster, String warehouseUri) throws Exception {
     String renderer = Path.of(getClass().getResource("/render_airflow_task.py").toURI()).toString();
     String python = runProgram(HOME.resolve("bin/tools").toString(), "python").strip();
     String script =
         runProgram(python, renderer, HOME.resolve("deploy/airflow_dag.py").toString())
             .replace("/opt/lineal", "'" + HOME + "'")
             .replace("lineal run", "'" + HOME.resolve("bin/lineal") + "' run")
+            .replace("lineal job", "'" + HOME.resolve("bin/lineal") + "' job")
+            .replace("--table clicks", "--warehouse '" + warehouseUri + "' --table clicks")
             .replace(
                 "--coordinator https://lineal:7400 --tls-key-store /etc/lineal/client.p12",
-                "--warehouse '" + warehouseUri + "'")
+                "--coordinator " + cluster.getUrl())
             .replace("s3://example-bucket", "'" + directory + "'");
     // The script must not run with an address that this test does not own.
-    assertThat(script).doesNotContain("--coordinator", "s3://", "http");
+    assertThat(script.replace("--coordinator " + cluster.getUrl(), ""))
+        .doesNotContain("--coordinator", "s3://", "http");
     return script;
   }
 
