@@ -1,5 +1,8 @@
 package io.lineal.functions.catalog;
 
+import java.util.stream.IntStream;
+import io.lineal.core.type.TypeKind;
+import io.lineal.core.type.DataType;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -27,7 +30,11 @@ public record SqlFunction(String name, boolean nullOnError, List<Overload> overl
     for (int i = 0; i < overloads.size() && bestCost > 0; i++) {
       Binding binding = overloads.get(i).bindArguments(arguments);
       int cost = binding == null ? Integer.MAX_VALUE : sumCastCosts(arguments, binding);
-      if (binding != null && cost < bestCost) {
+      if (binding != null
+          && (cost < bestCost
+              || (cost == bestCost
+                  && best != null
+                  && widensLess(arguments, binding, best.binding())))) {
         best = new Resolution(overloads.get(i), binding);
         bestCost = cost;
       }
@@ -46,6 +53,30 @@ public record SqlFunction(String name, boolean nullOnError, List<Overload> overl
                       .collect(Collectors.joining("; "))));
     }
     return best;
+  }
+
+  /** Returns whether {@code binding} differs from {@code other} only by narrower integers. */
+  private static boolean widensLess(List<Expression> arguments, Binding binding, Binding other) {
+    List<DataType> types = binding.argumentTypes();
+    List<DataType> otherTypes = other.argumentTypes();
+    return !types.equals(otherTypes)
+        && IntStream.range(0, arguments.size())
+            .allMatch(
+                i ->
+                    types.get(i).equals(otherTypes.get(i))
+                        || isIntegerBetween(
+                            arguments.get(i).type(), types.get(i), otherTypes.get(i)));
+  }
+
+  private static boolean isIntegerBetween(DataType narrow, DataType type, DataType wide) {
+    List<DataType> types = List.of(narrow, type, wide);
+    if (types.stream().allMatch(each -> each.kind() == TypeKind.ARRAY)) {
+      return isIntegerBetween(
+          narrow.getElementType(), type.getElementType(), wide.getElementType());
+    }
+    return types.stream().allMatch(DataType::isIntegral)
+        && TypeCoercion.getBitCount(narrow) <= TypeCoercion.getBitCount(type)
+        && TypeCoercion.getBitCount(type) <= TypeCoercion.getBitCount(wide);
   }
 
   private static int sumCastCosts(List<Expression> arguments, Binding binding) {

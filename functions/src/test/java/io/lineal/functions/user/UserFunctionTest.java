@@ -67,6 +67,29 @@ class UserFunctionTest {
   }
 
   @Test
+  void widensAnIntegerToTheNarrowestOverload() throws IOException {
+    Functions functions =
+        loadMethods(
+            """
+        @UserFunction public static String f(int x) { return "int"; }
+        @UserFunction public static String f(long x) { return "long"; }
+        @UserFunction public static String f(double x) { return "double"; }
+        @UserFunction public static String g(short x, String y) { return "short"; }
+        @UserFunction public static String g(int x, String y) { return "int"; }
+        @UserFunction public static String g(long x, String y) { return "long"; }
+        @UserFunction(name = "f") public static String ints(List<Integer> x) { return "int"; }
+        @UserFunction(name = "f") public static String longs(List<Long> x) { return "long"; }
+        """);
+
+    for (String call : List.of("f(CAST(1 AS SMALLINT))", "f(1)", "f(array(CAST(1 AS TINYINT)))")) {
+      assertThat(evaluateCall(functions, call)).as(call).isEqualTo("int");
+    }
+    assertThat(evaluateCall(functions, "g(CAST(1 AS TINYINT), 2)")).isEqualTo("short");
+    assertThat(evaluateCall(functions, "f(CAST(1 AS BIGINT))")).isEqualTo("long");
+    assertThat(evaluateCall(functions, "g('5000000000', 'a')")).isEqualTo("long");
+  }
+
+  @Test
   void findsTheServiceProvidersOfTheJars() throws IOException {
     Path services = Files.createDirectories(directory.resolve("classes/META-INF/services"));
     Files.writeString(services.resolve("java.lang.Runnable"), "sample.Sample$Provider");
