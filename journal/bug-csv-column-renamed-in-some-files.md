@@ -13,6 +13,10 @@ can be refused: `id,Unit Price` under `id, unit_price` fits both, and released v
 **Refuted for inferred schemas.** Without `header`, such files are refused, also outside the sample. With `header=true` the table has both columns,
 and an unsampled name fails a query of all columns, as F7 says.
 
-**Cost.** A misspelled declared name reads as NULL unless the header also fits by position. `matchesDeclaredColumnsByNameOrPosition` expected a refusal there.
+**Misspelled names.** That fix made `amuont` over `id,name,amount` a column of NULLs, which `ac5a70b3` refused, as a model that tested it reported.
+A declared name that no sampled file has is refused again if an undeclared name is within one edit of it. Digits are no edit, so `phone2` beside `phone1` is NULL.
 
-**Tests.** `CsvTableRuleTest.readsDeclaredColumnThatAFileLacksAsNull`, `readsDeclaredColumnThatAllFilesLackAsNull`, `infersBothNamesOfARenamedColumnOrFails`.
+**Cost.** A missing `rate` beside an unread `date` needs both in the schema. A name with several errors still reads as NULL, like any missing column.
+
+**Tests.** `CsvTableRuleTest.readsDeclaredColumnThatAFileLacksAsNull`, `readsDeclaredColumnThatAllFilesLackAsNull`, `infersBothNamesOfARenamedColumnOrFails`,
+`refusesADeclaredNameThatAllFilesSpellDifferently`.

@@ -13,3 +13,6 @@ compressed text of 0 bytes, and only files that partition pruning keeps.
 
 **Tests.** `CsvTableRuleTest.needsOptionForBareDelimiters`, `ParquetScanTest.refusesTruncatedAndEmptyFiles`,
 `FileInputTest.emptyFileFailsOnlyAScanOfItsPartition`.
+
+**Refuted lead.** `query --format csv` prints a row of one NULL as a blank line, but reading it back does not omit the row. As the first, a middle, the last and the only row,
+it is an error without `skip_empty_rows`, and a row with `skip_empty_rows=false`. Printing `""` instead would make NULL equal to the empty string.

@@ -115,6 +115,24 @@ class CsvTableRuleTest {
     assertThat(readTexts(AMOUNTS, text)).containsExactly(createRow(2L, 20L, null));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"amuont", "amont", "amounts", "anount", "A Mount", "_amount"})
+  void refusesADeclaredNameThatAllFilesSpellDifferently(String name) {
+    String text = "note,id,tax,%s\nb,2,4,20\n".formatted(name);
+
+    assertRefused(AMOUNTS, "'amount', but the similar name '" + name, text);
+    assertThat(readTexts(AMOUNTS + ", `%s` INT".formatted(name), text))
+        .containsExactly(createRow(2L, null, 4L, 20L));
+    assertThat(readTexts(AMOUNTS, "id,amount,tax\n1,10,2\n", text))
+        .containsExactly(createRow(1L, 10L, 2L), createRow(2L, null, 4L));
+  }
+
+  @Test
+  void readsAMissingColumnAsNullBesideANameWithAnotherNumber() {
+    assertThat(readTexts("header=true&schema=id INT, phone2 INT", "id,phone,phone1\n1,2,3\n"))
+        .containsExactly(createRow(1L, null));
+  }
+
   @Test
   void infersBothNamesOfARenamedColumnOrFails() {
     String[] texts = {"id,tax\n1,2\n", "id,vat\n2,4\n"};

@@ -1,5 +1,8 @@
 package io.lineal.format.csv;
 
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import java.util.Locale;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.Field;
@@ -21,12 +24,17 @@ final class ColumnMatcher {
   private static final String REMEDY =
       "Use the header's names in the option schema, or set header=false&skip_rows=1 to match by position";
 
+  private static final Pattern SEPARATORS = Pattern.compile("[\\s_.-]");
+
+  /** Shorter names that differ in one letter, such as lat and vat, are usually unrelated. */
+  private static final int MIN_MISSPELLED_LENGTH = 4;
+
   private ColumnMatcher() {}
 
   /**
    * Returns the value of {@link ReadOptions#POSITIONAL_HEADER} for files with {@code headers}.
    * Throws CORRUPT_INPUT if a declared name is in none of them, and they match both by name and by
-   * position, or in neither way.
+   * position, match in neither way, or have another spelling of that name.
    */
   static String detectPositionalHeader(
       String uri, List<List<String>> headers, List<Field> declared) {
@@ -49,12 +57,47 @@ final class ColumnMatcher {
         return first.toString();
       }
     } else if (headers.stream().noneMatch(header -> matchesByPosition(header, declared))) {
+      names.stream()
+          .filter(name -> FieldNames.findField(declared, name) < 0)
+          .forEach(name -> missing.forEach(column -> refuseMisspelling(uri, column, name)));
       return "";
     }
     throw new LinealException(
         ErrorCode.CORRUPT_INPUT,
         "The header %s of %s matches the option schema neither by name nor by position: the columns %s can be renamed or missing. %s"
             .formatted(first, uri, missing, REMEDY));
+  }
+
+  private static void refuseMisspelling(String uri, String column, String headerName) {
+    if (areWithinOneEdit(normalizeName(column), normalizeName(headerName))) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "The table of %s has no sampled header with the declared column '%s', but the similar name '%s'. Use that name in the option schema, or declare both to read the missing column as NULL"
+              .formatted(uri, column, headerName));
+    }
+  }
+
+  private static String normalizeName(String name) {
+    return SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  /** An edit adds, removes or replaces a letter, or swaps two adjacent ones. */
+  private static boolean areWithinOneEdit(String left, String right) {
+    int start = Arrays.mismatch(left.toCharArray(), right.toCharArray());
+    if (start < 0) {
+      return true;
+    }
+    int suffixLength = Math.min(left.length(), right.length()) - start;
+    while (!left.endsWith(right.substring(right.length() - suffixLength))) {
+      suffixLength--;
+    }
+    String removed = left.substring(start, left.length() - suffixLength);
+    String added = right.substring(start, right.length() - suffixLength);
+    boolean isSwap =
+        removed.length() == 2 && added.equals(removed.substring(1) + removed.charAt(0));
+    return Math.max(left.length(), right.length()) >= MIN_MISSPELLED_LENGTH
+            && (removed + added).chars().allMatch(Character::isLetter)
+            && (isSwap || Math.max(removed.length(), added.length()) == 1);
   }
 
   /**
