@@ -35,4 +35,10 @@ All are refused now. Test: `FileInputTest.expandedOrNestedJsonFieldsNeedOneKeyOr
 
 `struct(a.*) = struct(b.*)` stayed open at first, because the analyzed expression equals that of listed fields. The analyzer now records each struct
 that a star has expanded in a JSON table's order, and the checks treat it as that table's own struct, also through a subquery and in `INSERT`.
-Tests: the same, and `insertRefusesAStructOfAStarInAnotherKeyOrder`. `hash(*)` and `to_json(struct(*))` still follow the documented order of the keys.
+Tests: the same, and `insertRefusesAStructOfAStarInAnotherKeyOrder`.
+
+A model that tested these checks reported that `hash(j.*)` differs for equal records whose keys have another order, so a stored row hash would miss a later day's duplicates.
+`JsonHashCheck` refuses each hash function over a star or struct of inferred fields, also through `to_json`, `concat_ws` and views, unless the keys are sorted as in Spark.
+It follows the columns' lineage, because a check by name would also refuse the table that the script loads from those files.
+Sorting the arguments instead would change stored hashes, and make a table's hash differ from its copy's. `SELECT *` and `to_json` keep the order of the keys, and show the names.
+Cost: such a hash needs a list or a schema, also if no other job sees it. Tests: `FileInputTest.hashOfJsonFieldsNeedsTheOrderOfTheirNames`, `hashOfListedJsonFieldsIsAccepted`.

@@ -135,10 +135,25 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
           name,
           Lists.concat(List.of(new Literal(unit.getSimple(), DataType.STRING)), operands));
     }
-    return nodes.stream()
-            .anyMatch(argument -> argument instanceof SqlIdentifier name && name.isStar())
-        ? analyzer.createCall(node, call.name(), analyzeArguments(analyzer))
-        : analyzer.analyzeCall(node, call.name(), nodes);
+    List<ExpressionAnalyzer.NamedValue> starValues = expandStars(nodes, analyzer);
+    Expression result =
+        starValues.isEmpty()
+            ? analyzer.analyzeCall(node, call.name(), nodes)
+            : analyzer.createCall(node, call.name(), analyzeArguments(analyzer));
+    JsonHashCheck hashCheck = analyzer.context().namespace().getJsonHashCheck();
+    hashCheck.addStarValues(result, starValues);
+    hashCheck.checkCall(result, analyzer.context().registry(), node);
+    return result;
+  }
+
+  private static List<ExpressionAnalyzer.NamedValue> expandStars(
+      List<SqlNode> arguments, ExpressionAnalyzer analyzer) {
+    return Lists.flatMap(
+        arguments,
+        argument ->
+            argument instanceof SqlIdentifier star && star.isStar()
+                ? analyzer.expandStar(star, List.of())
+                : List.of());
   }
 
   /**
@@ -317,6 +332,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       }
     }
     Expression struct = analyzer.createStruct(node, fields);
+    namespace.getJsonHashCheck().addStarValues(struct, expandStars(arguments, analyzer));
     if (hasJsonOrder) {
       namespace.getJsonOrderedStructs().add(struct);
     }

@@ -236,7 +236,7 @@ record JsonFieldOrder(Namespace namespace, SqlNode operation) {
         .anyMatch(JsonFieldOrder::isInferredFromJson);
   }
 
-  private static boolean isInferredFromJson(Catalog.Table table) {
+  static boolean isInferredFromJson(Catalog.Table table) {
     TableScan scan = table.planScan(List.of(), Expressions.FALSE);
     return scan.format() == FileFormat.JSON_LINES && !scan.options().containsKey("schema");
   }

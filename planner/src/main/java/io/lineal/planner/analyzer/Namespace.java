@@ -123,6 +123,8 @@ final class Namespace {
   /** The structs whose fields a star has expanded in the order of a JSON table's keys. */
   private final Set<Expression> jsonOrderedStructs = new HashSet<>();
 
+  private final JsonHashCheck jsonHashCheck = new JsonHashCheck();
+
   Namespace(Catalog catalog) {
     this.catalog = catalog;
   }
@@ -133,6 +135,10 @@ final class Namespace {
 
   Set<Expression> getJsonOrderedStructs() {
     return jsonOrderedStructs;
+  }
+
+  JsonHashCheck getJsonHashCheck() {
+    return jsonHashCheck;
   }
 
   ColumnNameTracker getColumnNames() {
@@ -373,6 +379,7 @@ final class Namespace {
     List<ColumnReference> columns =
         Lists.map(schema, field -> registry.createColumn(field.name(), field.type(), List.of()));
     columnNames.addScan(table, columns);
+    jsonHashCheck.addScan(table, columns);
     Scan scan = new Scan(getKey(name), table, Lists.findIndexes(schema, _ -> true), columns);
     return Relation.create(scan, Lists.map(schema, Field::name), columns);
   }

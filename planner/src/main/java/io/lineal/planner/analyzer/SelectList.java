@@ -70,6 +70,7 @@ final class SelectList {
           item.aliases().isEmpty() ? getDefaultName(expression, node) : item.aliases().getFirst(),
           value,
           node);
+      context.namespace().getJsonHashCheck().addListedColumn(items.getLast().column());
     }
   }
 

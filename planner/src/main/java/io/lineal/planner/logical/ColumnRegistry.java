@@ -93,9 +93,14 @@ public final class ColumnRegistry {
     return definitions.get(column.index()).name();
   }
 
+  /** Returns the values from which {@code column} is computed. */
+  public List<? extends Expression> getSources(ColumnReference column) {
+    return definitions.get(column.index()).sources();
+  }
+
   /** Returns the columns from which {@code column} is computed. */
   public Collection<ColumnReference> getSourceColumns(ColumnReference column) {
-    return Expressions.getColumns(definitions.get(column.index()).sources());
+    return Expressions.getColumns(getSources(column));
   }
 
   /**

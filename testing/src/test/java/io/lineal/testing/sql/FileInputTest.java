@@ -232,6 +232,55 @@ class FileInputTest {
     assertThat(warehouse.readRows(query)).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT hash(j.*) = hash(x, y) FROM %s_flat j",
+        "SELECT xxhash64(struct(*)) = xxhash64(struct(x, y)) FROM %s_flat",
+        "SELECT md5(concat_ws('|', *)) = md5('1|100') FROM %s_flat",
+        "SELECT sha2(to_json(struct(*)), 0) = sha2(to_json(struct(x, y)), 0) FROM %s_flat",
+        "WITH v AS (SELECT *, 7 z FROM %s_flat WHERE x > 0) SELECT hash(*) = hash(x, y, 7) FROM v",
+        "SELECT DISTINCT hash(*) = hash(x, y) FROM (TABLE %s_flat UNION ALL SELECT 2, 3)",
+        "SELECT hash(s) = hash(struct(s.lat, s.lon)) FROM %s",
+        "SELECT hash(s.*) = hash(s.lat, s.lon) FROM %s",
+        "SELECT hash(*) = hash(lat, lon) FROM (SELECT s.* FROM %s)",
+        "SELECT hash(p) = hash(struct(p.lat, p.lon)) FROM (SELECT explode(l) p FROM %s)",
+        "SELECT md5(to_json(l[0])) = md5(to_json(struct(s.lat, s.lon))) FROM %s"
+      })
+  void hashOfJsonFieldsNeedsTheOrderOfTheirNames(String query) throws IOException {
+    writeLocationFiles();
+
+    assertThatThrownBy(() -> warehouse.readRows(query.formatted("lon_first")))
+        .hasMessageContaining("depends on the order of a JSON table's keys");
+    assertThat(warehouse.readRows(query.formatted("lat_first"))).containsExactly("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(hash(y, x)) FROM lon_first_flat",
+        "SELECT count(hash(*)) FROM (SELECT y, x FROM lon_first_flat)",
+        "WITH v AS (SELECT y, x FROM lon_first_flat) SELECT count(hash(*)) FROM (SELECT * FROM v)",
+        "SELECT count(hash(t.*)) FROM lon_first_flat, VALUES (1, 2) t(y, x)",
+        "SELECT count(hash(s.lon, l[0].lat, size(l), s IS NULL, struct(s.lon, s.lat))) FROM lon_first",
+        "SELECT count(hash(p)) FROM (SELECT struct(s.lon, s.lat) p FROM lon_first)",
+        "SELECT int(hash(count(*)) = hash(1L)) FROM lon_first_flat",
+        "SELECT count(to_json(struct(*))) FROM lon_first"
+      })
+  void hashOfListedJsonFieldsIsAccepted(String query) throws IOException {
+    writeLocationFiles();
+
+    assertThat(warehouse.readRows(query)).containsExactly("1");
+  }
+
+  @Test
+  void hashOfAStarIgnoresThePositionOfPartitionColumns() throws IOException {
+    writeFile("hashed_days/day=3/a.json", "{\"x\":1,\"y\":100}\n");
+
+    assertThat(warehouse.readRows("SELECT hash(*) = hash(x, y, day) FROM hashed_days"))
+        .containsExactly("true");
+  }
+
   private static void writeLocationFiles() throws IOException {
     String row = "{\"id\":1,\"s\":%1$s,\"l\":[%1$s]}\n";
     writeFile("lat_first_flat/a.json", "{\"x\":1,\"y\":100}\n");
