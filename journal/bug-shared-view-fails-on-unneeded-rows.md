@@ -12,5 +12,9 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
   in the groups that a reader of the result selects by its keys, unless an expression that can fail reads that result.
 - **Casts further below** such an aggregation, or below a window such as `row_number`, failed too. The guards now follow each column's uses through projections, filters,
   joins, unions, generators and other aggregations. A column that a filter, join or key reads keeps all its values.
-- **Open.** A cast in the argument of such a window function or below a random filter is still evaluated for the rows of all readers. So is one in a view with more than 16 different filters.
-  Below a window that only `QUALIFY` has, it is evaluated for all rows even with one reader.
+- **Arguments of such a window function,** as in `lag(int(value))`, are now computed only in the partitions that a reader of its result selects.
+- **Over 16 different filters** disabled the shared filter. That limit now applies only to a plan without a column that can fail.
+- **`QUALIFY`.** A filter on a selected partition key did not pass the window, which reads the input column and not its copy. It now does.
+- **Refuted.** Below a random filter, Spark also evaluates a cast for the rows of all readers: `SparkQueryTest.castsAllRowsOfASharedRandomViewAsSparkDoes`.
+- **Open.** The select list is evaluated before a window that only `QUALIFY` has, and so for rows that it rejects; Spark succeeds. Evaluating it later was not built:
+  the columns that reach a window break its ties, so existing scripts would silently keep other rows. `castSkipsRowsThatQualifyRejects` is expected to fail.

@@ -1,5 +1,6 @@
 package io.lineal.format;
 
+import io.lineal.format.scan.DecodingErrors;
 import static io.lineal.format.TestFiles.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,6 +147,17 @@ class RemoteStoreTest {
         };
 
     assertFailure(() -> readFirstColumn(defective, scan), ErrorCode.INTERNAL, "newPosition");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Decoders find malformed bytes by the bounds checks that a defect also violates",
+      withExceptions = AssertionError.class)
+  void reportsADefectOfADecoderAsInternal() {
+    Exception defect = new ArrayIndexOutOfBoundsException("Index 8 out of bounds for length 8");
+
+    assertThat(DecodingErrors.translateFailure("t.parquet", "Cannot decode", defect).getCode())
+        .isEqualTo(ErrorCode.INTERNAL);
   }
 
   @ParameterizedTest

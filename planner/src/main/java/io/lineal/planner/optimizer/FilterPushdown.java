@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.logical.Assignment;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -156,6 +157,7 @@ record FilterPushdown(ExpressionFactory factory) {
 
   /** A bound on ROW_NUMBER turns its window into a top-N, which needs no sort. */
   private LogicalNode pushIntoWindow(Window window, List<Expression> conjuncts) {
+    List<ColumnReference> keys = addAliases(window.partitionKeys(), window.input());
     WindowFunction function = window.functions().getFirst();
     long limit =
         conjuncts.stream()
@@ -167,7 +169,7 @@ record FilterPushdown(ExpressionFactory factory) {
             && function.name().equals("row_number")
             && limit <= SortRules.MAX_TOP_N_LIMIT;
     if (!convertible || limit < 1) {
-      return pushOnKeys(window, conjuncts, window.partitionKeys());
+      return pushOnKeys(window, conjuncts, keys);
     }
     TopN top =
         new TopN(
@@ -182,7 +184,23 @@ record FilterPushdown(ExpressionFactory factory) {
             conjunct ->
                 findUpperBound(conjunct, function.column()) != limit
                     || (limit > 1 && Expressions.isCall(conjunct, "=")));
-    return pushOnKeys(top, remaining, window.partitionKeys());
+    return pushOnKeys(top, remaining, keys);
+  }
+
+  /**
+   * Returns {@code columns} and their copies in the projections at the top of {@code plan}. A
+   * window of QUALIFY reads an input column, but a filter above it reads the select item.
+   */
+  static List<ColumnReference> addAliases(List<ColumnReference> columns, LogicalNode plan) {
+    if (!(plan instanceof Project project)) {
+      return columns;
+    }
+    List<ColumnReference> sources = addAliases(columns, project.input());
+    List<Assignment> copies =
+        Lists.filter(
+            project.assignments(),
+            item -> !item.isIdentity() && sources.contains(item.expression()));
+    return Lists.concat(sources, Lists.map(copies, Assignment::column));
   }
 
   private static long findUpperBound(Expression conjunct, ColumnReference column) {

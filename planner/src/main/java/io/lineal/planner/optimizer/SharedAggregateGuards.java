@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.logical.WindowFunction;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
@@ -127,11 +128,25 @@ final class SharedAggregateGuards {
 
   /** Any column can break ties, so it keeps its values in whole partitions. */
   private static LogicalNode guardWindow(Window node, List<ColumnUse> uses) {
+    List<ColumnReference> keys = FilterPushdown.addAliases(node.partitionKeys(), node.input());
     List<ColumnUse> inputUses =
         Lists.map(
             uses,
-            use -> new ColumnUse(deriveGroupCondition(use, node.partitionKeys()), use.columns()));
-    inputUses.add(ColumnUse.createUnfiltered(node.getExpressions()));
+            use -> {
+              List<ColumnReference> arguments =
+                  Lists.flatMap(
+                      Lists.filter(node.functions(), call -> use.columns().contains(call.column())),
+                      WindowFunction::arguments);
+              return new ColumnUse(
+                  deriveGroupCondition(use, keys), Set.copyOf(Lists.concat(use.columns(), arguments)));
+            });
+    Window withoutArguments =
+        new Window(
+            node.input(),
+            node.partitionKeys(),
+            node.orderings(),
+            Lists.map(node.functions(), call -> call.withCall(call.column(), call.name(), List.of())));
+    inputUses.add(ColumnUse.createUnfiltered(withoutArguments.getExpressions()));
     return node.mapInputs(input -> guardColumns(input, inputUses));
   }
 

@@ -28,7 +28,10 @@ final class SharedFilters {
    */
   static Expression deriveFilter(SharedPlan shared, List<LogicalNode> roots) {
     List<Expression> disjuncts = Lists.removeDuplicates(findFilters(shared, roots).values());
-    return disjuncts.contains(Expressions.TRUE) || disjuncts.size() > MAX_DISJUNCT_COUNT
+    // A long filter saves no time, but a column that can fail needs it.
+    return disjuncts.contains(Expressions.TRUE)
+            || (disjuncts.size() > MAX_DISJUNCT_COUNT
+                && SharedPlanSplitter.findFallibleColumns(shared.getPlan(), List.of()).isEmpty())
         ? Expressions.TRUE
         : Expressions.combineDisjuncts(disjuncts);
   }

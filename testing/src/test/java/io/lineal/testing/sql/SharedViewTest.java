@@ -1,5 +1,7 @@
 package io.lineal.testing.sql;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.LinealException;
@@ -43,6 +45,11 @@ class SharedViewTest {
         "SELECT n id, kind, first(n) n, last(n + d) d FROM (SELECT id, kind, id + 1 n, id * 2 d FROM r) WHERE d IN (SELECT id FROM range(50)) OR id > 55 GROUP BY 1, 2",
         "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY kind ORDER BY -id) i FROM (SELECT id, kind, int(value) n, date(value) d FROM r)) WHERE i < 9",
         "SELECT id, kind, first(n) n, last(d) d FROM (SELECT id, kind, int(value) n, date(value) d FROM r UNION ALL SELECT 70, 0, 1, NULL) LATERAL VIEW explode(array(1, 2)) e AS x GROUP BY 1, 2 HAVING count(*) > 1",
+        "SELECT id, kind, lag(int(value)) OVER w n, lead(date(value), 2, date(value)) OVER w d FROM r WINDOW w AS (PARTITION BY kind ORDER BY id)",
+        "SELECT id, kind, lag(id + 1) OVER w n, sum(id * 2) OVER (w ROWS 2 PRECEDING) d FROM r WINDOW w AS (PARTITION BY id % 2 ORDER BY id)",
+        "SELECT id, kind, lag(id * 2) OVER (PARTITION BY kind ORDER BY id) n, lag(id + 1) OVER (ORDER BY id) d FROM r",
+        "SELECT id, kind, int(value) n, date(value) d FROM r QUALIFY row_number() OVER (PARTITION BY kind ORDER BY -id) < 9",
+        "SELECT id, kind, int(value) n, date(value) d FROM r QUALIFY rank() OVER (PARTITION BY id % 2, kind ORDER BY id) < 9",
         "SELECT id, kind, int(first(value)) n, date(last(value)) d FROM r GROUP BY 1, 2",
         "SELECT id, kind, int(value) n, date(value) d FROM (SELECT * FROM r QUALIFY row_number() OVER (PARTITION BY kind ORDER BY -id) < 9)",
         "SELECT id, kind, int(value) n, date(value) d FROM (SELECT * FROM r ORDER BY id LIMIT 30)",
@@ -83,13 +90,32 @@ class SharedViewTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The argument of a window that depends on the row order is evaluated for all rows",
-      withExceptions = LinealException.class)
   void castInAnUnrepeatableWindowFunctionSkipsRowsThatNoReaderNeeds() {
     String view = "SELECT id, kind, lag(int(value)) OVER (PARTITION BY kind ORDER BY id) n FROM r";
 
     assertThat(runQuery(view, READERS.getFirst() + " UNION ALL " + READERS.getLast())).hasSize(21);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100})
+  void castSkipsRowsThatManyDifferentFiltersReject(int readerCount) {
+    String view = "SELECT id, kind, int(value) n FROM r JOIN range(60) USING (id)";
+    String query =
+        IntStream.range(0, readerCount)
+            .mapToObj(i -> "SELECT n FROM v WHERE kind = 0 AND id = " + 3 * i)
+            .collect(Collectors.joining(" UNION ALL "));
+
+    assertThat(runQuery(view, query)).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The select list is evaluated before a window that only QUALIFY has",
+      withExceptions = LinealException.class)
+  void castSkipsRowsThatQualifyRejects() {
+    String view = "SELECT int(value) n FROM r QUALIFY row_number() OVER (ORDER BY kind, id) < 9";
+
+    assertThat(runQuery(view, "SELECT n FROM v")).hasSize(8);
   }
 
   private List<String> runQuery(String view, String query) {
