@@ -1,5 +1,6 @@
 package io.lineal.functions;
 
+import java.util.Set;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
@@ -47,6 +48,8 @@ final class ExpressionCompiler {
   private static final int SEVERAL_COLUMNS = -2;
   private static final int VOLATILE = -3;
 
+  private static final Set<String> CONDITIONALS = Set.of("case", "if", "coalesce");
+
   private record Compiled(Node node, int inputs) {}
 
   private final Function<String, SqlFunction> functions;
@@ -57,6 +60,7 @@ final class ExpressionCompiler {
   private final Map<Object, SharedNode> sharedNodes = new HashMap<>();
   private int slotCount;
   private boolean hasVolatileCall;
+  private boolean isInConditional;
 
   ExpressionCompiler(Function<String, SqlFunction> functions, Functions.Environment environment) {
     this.functions = functions;
@@ -194,6 +198,10 @@ final class ExpressionCompiler {
         || properties.hasTrait(Trait.EVALUATES_ALL_ARGUMENTS)) {
       return overload.createNode(site);
     }
+    boolean isReversed = properties.hasTrait(Trait.EVALUATES_LAST_ARGUMENT_FIRST);
+    if (isReversed || properties.hasTrait(Trait.EVALUATES_ARGUMENTS_IN_ORDER)) {
+      return site.createOrderedShortCircuit(isReversed, overload::createNode);
+    }
     boolean isDivision =
         site.resultType().isNumeric()
             && (properties.failure() == Failure.ON_ZERO_DIVISOR
@@ -205,10 +213,13 @@ final class ExpressionCompiler {
       Call call, boolean nullOnError, int ownInputs, Function<CallSite, Node> nodeFactory) {
     List<Compiled> arguments = new ArrayList<>();
     int inputs = ownInputs;
+    boolean isCallInConditional = isInConditional;
+    isInConditional |= CONDITIONALS.contains(call.function());
     for (Expression argument : call.arguments()) {
       arguments.add(compileExpression(argument));
       inputs = mergeInputs(inputs, arguments.getLast().inputs());
     }
+    isInConditional = isCallInConditional;
     List<Node> nodes = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
       // Only the largest subexpression of a single column needs the dictionary path.
@@ -225,7 +236,7 @@ final class ExpressionCompiler {
             call.type(),
             environment,
             nullOnError,
-            new Context(inputs != VOLATILE));
+            new Context(inputs != VOLATILE, isCallInConditional));
     return new Compiled(nodeFactory.apply(site), inputs);
   }
 
@@ -254,9 +265,16 @@ final class ExpressionCompiler {
 
   private final class Context implements CompilationContext {
     private final boolean isDeterministic;
+    private final boolean isCallInConditional;
 
-    Context(boolean isDeterministic) {
+    Context(boolean isDeterministic, boolean isCallInConditional) {
       this.isDeterministic = isDeterministic;
+      this.isCallInConditional = isCallInConditional;
+    }
+
+    @Override
+    public boolean isInConditional() {
+      return isCallInConditional;
     }
 
     @Override

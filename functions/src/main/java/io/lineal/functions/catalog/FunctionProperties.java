@@ -31,6 +31,10 @@ public record FunctionProperties(Determinism determinism, Failure failure, Set<T
     PROPAGATES_FIRST_NULL,
     /** As in Spark, an error in an argument is raised although an earlier argument is NULL. */
     EVALUATES_ALL_ARGUMENTS,
+    /** As in Spark, a NULL hides only the errors of later arguments, even if it is a literal. */
+    EVALUATES_ARGUMENTS_IN_ORDER,
+    /** As in Spark, a NULL hides only the errors of earlier arguments. */
+    EVALUATES_LAST_ARGUMENT_FIRST,
     /** A call that exists for its error, so later conjuncts must not hide rows from it. */
     ASSERTS,
     /** A cheap predicate that agrees on arguments that compare equal, such as 0.0 and -0.0. */

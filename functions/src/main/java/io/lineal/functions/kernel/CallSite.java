@@ -62,8 +62,22 @@ public record CallSite(
     List<Integer> order =
         (isDivision ? indexes.reversed() : indexes)
             .stream()
-                .sorted(Comparator.comparingInt(i -> isNullLiteral(i) ? 0 : isConstant(i) ? 1 : 2))
+                .sorted(Comparator.comparingInt(i -> isNullLiteral(i) ? 0 : isFolded(i) ? 1 : 2))
                 .toList();
+    return createShortCircuit(order, order.size(), nodeFactory);
+  }
+
+  /**
+   * As {@link #createShortCircuit}, for a call whose literals keep their positions. Beside a
+   * variable, a constant that failed to fold is first, because Spark's optimizer raises its error.
+   */
+  public Node createOrderedShortCircuit(boolean isReversed, Function<CallSite, Node> nodeFactory) {
+    List<Integer> indexes = IntStream.range(0, getArgumentCount()).boxed().toList();
+    boolean hasVariable = !indexes.stream().allMatch(this::isConstant);
+    List<Integer> order = new ArrayList<>(isReversed ? indexes.reversed() : indexes);
+    order.sort(
+        Comparator.comparingInt(
+            i -> hasVariable && isFolded(i) && arguments.get(i) instanceof Expression.Call ? 0 : 1));
     return createShortCircuit(order, order.size(), nodeFactory);
   }
 
@@ -92,6 +106,11 @@ public record CallSite(
             new CallSite(name, arguments, operands, resultType, environment, nullOnError, context)),
         order.stream().limit(testedCount).map(operands::get).toList(),
         resultType);
+  }
+
+  /** Inside a conditional, Spark's optimizer leaves a failing constant in its position. */
+  private boolean isFolded(int argument) {
+    return isConstant(argument) && !context.isInConditional();
   }
 
   private boolean isNullLiteral(int argument) {

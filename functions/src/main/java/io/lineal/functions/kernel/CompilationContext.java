@@ -9,6 +9,9 @@ public interface CompilationContext {
   /** Returns whether the call and its arguments may be evaluated repeatedly. */
   boolean isDeterministic();
 
+  /** Returns whether the call is part of an argument of CASE, IF or COALESCE. */
+  boolean isInConditional();
+
   int allocateSlot();
 
   /**

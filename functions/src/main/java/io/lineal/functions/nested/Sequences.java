@@ -1,5 +1,6 @@
 package io.lineal.functions.nested;
 
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.EXPANDING;
 
 import io.lineal.core.column.LongColumnBuilder;
@@ -94,21 +95,24 @@ final class Sequences {
 
   /**
    * Beside a DATE or TIMESTAMP_NTZ, a string takes that type, not the preferred TIMESTAMP. Strings
-   * alone could denote any of the three.
+   * alone could denote any of the three, and untyped NULLs alone any type.
    */
   private static boolean keepsCommonType(String signature, List<DataType> types) {
     DataType common = TypeCoercion.findCommonType(types.get(0), types.get(1));
     if (DataType.STRING.equals(common)) {
       return signature.startsWith("INTEGRAL");
     }
+    if (types.stream().allMatch(DataType.NULL::equals)) {
+      return false;
+    }
     return common == null || !TypeCoercion.isDateTime(common) || signature.startsWith(common + ",");
   }
 
-  /** An untyped NULL does not say which kind of interval the step is. */
+  /** An untyped NULL or a string does not say which kind of interval the step is. */
   private static boolean lacksIntervalType(String signature, List<DataType> types) {
     return signature.contains("INTERVAL")
         && types.size() > 2
-        && types.getLast().equals(DataType.NULL);
+        && List.of(DataType.NULL, DataType.STRING).contains(types.getLast());
   }
 
   private static void defineSequence(
@@ -118,7 +122,7 @@ final class Sequences {
       double valuesPerStep,
       Progression progression) {
     family
-        .define("sequence(" + signature, EXPANDING)
+        .define("sequence(" + signature, EXPANDING.with(Trait.EVALUATES_ARGUMENTS_IN_ORDER))
         .requireWidening()
         .refuseTypes(
             types -> !keepsCommonType(signature, types) || lacksIntervalType(signature, types))

@@ -43,7 +43,7 @@ final class Concatenation {
         .resolveWith(Concatenation::bindBinary)
         .implementKernel(Concatenation::concatenateColumns);
     family
-        .define("concat(ARRAY<T>...) -> ARRAY<T>", TOTAL.with(Trait.EVALUATES_ALL_ARGUMENTS))
+        .define("concat(ARRAY<T>...) -> ARRAY<T>", TOTAL.with(Trait.EVALUATES_ARGUMENTS_IN_ORDER))
         .implementKernel(Kernels.buildColumn(Concatenation::appendArrays));
     family
         .define("concat_ws(STRING, STRING or ARRAY<STRING>...) -> STRING", TOTAL)

@@ -10,11 +10,13 @@ import java.util.stream.Stream;
  * The clauses of a generated query, of which an absent one is empty. Each value of an input row or
  * a group is marked.
  *
+ * @param hasDerivedComparison whether the keys a and b can compute a key that compares them
  * @param items the select list before the generator
  * @param aliases the names of all output columns
  */
 record ClauseQuery(
     boolean isAggregated,
+    boolean hasDerivedComparison,
     String select,
     List<String> items,
     String generator,
@@ -25,6 +27,8 @@ record ClauseQuery(
     String qualify,
     String orderBy) {
   private static final Pattern VALUE = Pattern.compile("«([^»]*)»");
+  private static final Pattern COMPARISON =
+      Pattern.compile("(?<!grouping\\()int\\((a < b|b > a|NOT a >= b)\\)");
   private static final Pattern WINDOW_ARGUMENT = Pattern.compile("«[^»]*»\\) OVER");
 
   static String markValue(String expression) {
@@ -58,8 +62,8 @@ record ClauseQuery(
             .toList();
     String generated = extractValues(generator, values);
     String condition = extractValues(having, values);
-    String qualification = extractValues(foldConstants(VALUE, qualify), values);
-    String order = extractValues(foldConstants(VALUE, orderBy), values);
+    String qualification = extractValues(deriveKeys(qualify), values);
+    String order = extractValues(deriveKeys(orderBy), values);
 
     String sql =
         removeMarks("SELECT %s FROM %s %s".formatted(String.join(", ", values), source, groupBy));
@@ -89,6 +93,12 @@ record ClauseQuery(
 
   private static boolean isWindow(String item) {
     return item.contains(" OVER ");
+  }
+
+  /** In QUALIFY and ORDER BY, Spark computes a key from the other keys. Adding 0 makes it no key. */
+  private String deriveKeys(String clause) {
+    String folded = foldConstants(VALUE, clause);
+    return hasDerivedComparison ? COMPARISON.matcher(folded).replaceAll("int(a + 0 < b)") : folded;
   }
 
   /** In these {@code parts}, a constant that repeats a key is not NULL in the totals. */

@@ -46,6 +46,8 @@ class SparkQueryTest {
   private static final Pattern APPROXIMATE_PERCENTILE =
       Pattern.compile("percentile_approx|approx_percentile");
   private static final Pattern INNER_LIST = Pattern.compile("(?<=\\[|, )\\[([^\\[\\]]*)]");
+  private static final Pattern FILTERED_DISTINCT =
+      Pattern.compile("\\(DISTINCT x(.*? FILTER \\(WHERE ([^)]*)\\))");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+\\.\\d+(E-?\\d+)?");
   private static final double RELATIVE_TOLERANCE = 1e-12;
 
@@ -72,7 +74,7 @@ class SparkQueryTest {
     compareQueries(
         "aggregates",
         AggregateQueries::createQuery,
-        (_, comparison) -> matchesExactSum(comparison),
+        (_, comparison) -> matchesExactSum(comparison) || matchesFilteredArgument(comparison),
         AggregateQueries.getCallCount());
   }
 
@@ -150,6 +152,18 @@ class SparkQueryTest {
   }
 
   @Test
+  void castsAllRowsOfASharedRandomViewAsSparkDoes() {
+    SparkComparison comparison =
+        differential.compareQuery(
+            "WITH v AS (SELECT * FROM (SELECT id, int(if(id = 0, 'x', '1')) n FROM range(3)) WHERE rand() + id < 2)"
+                + " SELECT max(n) FROM v WHERE id > 0 UNION ALL SELECT count(*) FROM v",
+            TIME_ZONE);
+
+    assertThat(comparison.lineal().text()).startsWith("FAILED CAST('x' AS INT)");
+    assertThat(comparison.spark().text()).startsWith("FAILED [CAST_INVALID_INPUT]");
+  }
+
+  @Test
   void pivotsAsSparkDoes() throws IOException {
     compareQueries("pivots", PivotQueries::createQuery, (_, _) -> false, 26);
   }
@@ -171,8 +185,8 @@ class SparkQueryTest {
    * Whether a partial sum overflows in Spark depends on the row order, so it only lists the terms.
    */
   private static boolean matchesExactSum(SparkComparison comparison) {
-    if (!comparison.spark().text().startsWith("FAILED [ARITHMETIC_OVERFLOW]")
-        || !comparison.lineal().text().matches("(int, )?(bigint|decimal).*")
+    if (!comparison.spark().text().matches("FAILED \\[(INTERVAL_)?ARITHMETIC_OVERFLOW.*")
+        || !comparison.lineal().text().matches("(int, )?(bigint|decimal|interval).*")
         || !comparison.sql().contains(" sum(")) {
       return false;
     }
@@ -192,6 +206,15 @@ class SparkQueryTest {
                         .map(BigDecimal::toString)
                         .orElse("NULL"));
     return comparison.lineal().text().endsWith(sums.replaceFirst(".*? = ", " = "));
+  }
+
+  /** With DISTINCT, Spark also casts the rows that FILTER rejects, so it gets NULL for them. */
+  private static boolean matchesFilteredArgument(SparkComparison comparison) {
+    String equivalent =
+        FILTERED_DISTINCT.matcher(comparison.sql()).replaceFirst("(DISTINCT IF($2, x, NULL)$1");
+    return comparison.spark().text().startsWith("FAILED [CAST_INVALID_INPUT]")
+        && !equivalent.equals(comparison.sql())
+        && comparison.lineal().equals(differential.runInSpark(equivalent, TIME_ZONE));
   }
 
   /** {@code matchesEquivalent} compares Lineal's rows with Spark's for an equivalent query. */

@@ -65,6 +65,9 @@ class UnneededValueTest {
           SELECT sum(if(id = 0, NULL, array(5L, 7L))[int(1 DIV id)]) FROM range(3) ==> 12
           SELECT count(regexp_extract('1', string(1 DIV (id + 1)), 0)) + count(nullif(id, 0) + 1 DIV id) FROM range(3) ==> 5
           SELECT count(*) FROM range(3) WHERE nullif(id, 0) IN (2 DIV id, 1) ==> 1
+          SELECT sum(size(if(id = 0, NULL, array(1L)) || array(2 DIV id))) FROM range(3) ==> 4
+          SELECT count(round(double(concat('x', id)), NULL)) + count(bround('x', NULL)) FROM range(3) ==> 0
+          SELECT count(CASE nullif(id, 0) WHEN 'x' THEN 1 END) FROM range(1) ==> 0
           SELECT count(nullif(nullif(id, 0), 2 DIV id)) FROM range(3) ==> 2
           SELECT sum(try_multiply(id, elt(int(id) + 1, 'x', '5', '7'))) FROM range(3) ==> 19
           SELECT count(*) FROM (SELECT (SELECT b.id FROM range(4) b WHERE b.id % 2 = a.id) FROM range(3) a) ==> 3
@@ -78,6 +81,10 @@ class UnneededValueTest {
       strings = {
         "SELECT count(*) FROM range(3) WHERE id IN (SELECT id FROM range(2)) AND 2 DIV id > 0",
         "SELECT sum(nullif(id, 0) + 1 DIV (id % 5000)) FROM range(9000)",
+        "SELECT round(nullif(id, 0), int(1 DIV id)) FROM range(1)",
+        "SELECT if(id = 0, NULL, array(1L)) || array('x') FROM range(1)",
+        "SELECT sequence(concat('x', id), date(NULL)) FROM range(1)",
+        "SELECT CASE nullif(id, 0) WHEN 'x' THEN 1 END FROM range(2)",
         "SELECT try_add(id, int(concat('x', id))) FROM range(1)",
         "SELECT id FROM (SELECT id, (SELECT id FROM range(2)) n FROM range(1)) WHERE n > 5",
         "SELECT id FROM (SELECT id FROM range(2) WHERE assert_true(id > 0) IS NULL) WHERE id > 0",
