@@ -14,6 +14,7 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
   joins, unions, generators and other aggregations. A column that a filter, join or key reads keeps all its values.
 - **Arguments of such a window function,** as in `lag(int(value))`, are now computed only in the partitions that a reader of its result selects.
 - **Over 16 different filters** disabled the shared filter. That limit now applies only to a plan without a column that can fail.
+  Each filter then runs on the view's input rows: 1,500 readers of an aggregation of 3 million rows took 13.0 s instead of 5.6 s (one run each, on a loaded machine).
 - **`QUALIFY`.** A filter on a selected partition key did not pass the window, which reads the input column and not its copy. It now does.
 - **Refuted.** Below a random filter, Spark also evaluates a cast for the rows of all readers: `SparkQueryTest.castsAllRowsOfASharedRandomViewAsSparkDoes`.
 - **Open.** The select list is evaluated before a window that only `QUALIFY` has, and so for rows that it rejects; Spark succeeds. Evaluating it later was not built:

@@ -1,6 +1,5 @@
 package io.lineal.format;
 
-import io.lineal.format.scan.DecodingErrors;
 import static io.lineal.format.TestFiles.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.text.TypeParser;
+import io.lineal.format.scan.DecodingErrors;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;

@@ -1,16 +1,16 @@
 package io.lineal.format.csv;
 
-import java.util.Arrays;
-import java.util.regex.Pattern;
-import java.util.Locale;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.TextInput;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -96,8 +96,8 @@ final class ColumnMatcher {
     boolean isSwap =
         removed.length() == 2 && added.equals(removed.substring(1) + removed.charAt(0));
     return Math.max(left.length(), right.length()) >= MIN_MISSPELLED_LENGTH
-            && (removed + added).chars().allMatch(Character::isLetter)
-            && (isSwap || Math.max(removed.length(), added.length()) == 1);
+        && (removed + added).chars().allMatch(Character::isLetter)
+        && (isSwap || Math.max(removed.length(), added.length()) == 1);
   }
 
   /**

@@ -1,14 +1,14 @@
 package io.lineal.functions.catalog;
 
-import java.util.stream.IntStream;
-import io.lineal.core.type.TypeKind;
-import io.lineal.core.type.DataType;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.functions.type.TypeCoercion;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** All overloads of a canonical name. */
 public record SqlFunction(String name, boolean nullOnError, List<Overload> overloads) {

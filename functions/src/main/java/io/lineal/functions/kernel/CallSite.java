@@ -77,7 +77,8 @@ public record CallSite(
     List<Integer> order = new ArrayList<>(isReversed ? indexes.reversed() : indexes);
     order.sort(
         Comparator.comparingInt(
-            i -> hasVariable && isFolded(i) && arguments.get(i) instanceof Expression.Call ? 0 : 1));
+            i ->
+                hasVariable && isFolded(i) && arguments.get(i) instanceof Expression.Call ? 0 : 1));
     return createShortCircuit(order, order.size(), nodeFactory);
   }
 

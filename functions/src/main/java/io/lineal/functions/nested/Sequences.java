@@ -1,12 +1,12 @@
 package io.lineal.functions.nested;
 
-import io.lineal.functions.catalog.FunctionProperties.Trait;
 import static io.lineal.functions.catalog.FunctionProperties.EXPANDING;
 
 import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.type.TypeCoercion;

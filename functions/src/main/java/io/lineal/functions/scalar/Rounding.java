@@ -44,7 +44,8 @@ final class Rounding {
 
   private static void defineRound(FunctionFamily family, String name, RoundingMode mode) {
     family
-        .define(name + "(DECIMAL, INT?) -> DECIMAL", FALLIBLE.with(Trait.EVALUATES_LAST_ARGUMENT_FIRST))
+        .define(
+            name + "(DECIMAL, INT?) -> DECIMAL", FALLIBLE.with(Trait.EVALUATES_LAST_ARGUMENT_FIRST))
         .deriveResult(Rounding::getRoundedType)
         .implementPerCall(
             site ->
@@ -52,7 +53,8 @@ final class Rounding {
                     ? DecimalArithmetic.createRescale(site)
                     : createDecimalKernel(mode));
     family
-        .define(name + "(NUMERIC, INT?) -> NUMERIC", FALLIBLE.with(Trait.EVALUATES_LAST_ARGUMENT_FIRST))
+        .define(
+            name + "(NUMERIC, INT?) -> NUMERIC", FALLIBLE.with(Trait.EVALUATES_LAST_ARGUMENT_FIRST))
         .implementPerCall(
             site ->
                 site.resultType().isIntegral()
@@ -87,7 +89,8 @@ final class Rounding {
                 arguments -> tryRoundToLongs(arguments, mode),
                 Kernels.computeLong(row -> roundToLong(row.getDouble(0), mode))));
     family
-        .define(name + "(DECIMAL, INT) -> DECIMAL", FALLIBLE.with(Trait.EVALUATES_LAST_ARGUMENT_FIRST))
+        .define(
+            name + "(DECIMAL, INT) -> DECIMAL", FALLIBLE.with(Trait.EVALUATES_LAST_ARGUMENT_FIRST))
         .resolveWith(Rounding::bindScaled)
         .implementKernel(createDecimalKernel(mode));
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Lambdas;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 
 /**
@@ -70,22 +72,46 @@ final class JsonHashCheck {
     Deque<Expression> pending = new ArrayDeque<>(values);
     while (!pending.isEmpty()) {
       Expression value = pending.remove();
-      Catalog.Table table = tablesByColumn.get(value);
-      if (table == null
-          ? expandsUnsortedKeys(value, registry)
-          : hasUnsortedStruct(value.type()) && JsonFieldOrder.isInferredFromJson(table)) {
+      if (expandsUnsortedKeys(value, registry) || readsUnsortedStruct(value)) {
         return true;
       }
-      for (Expression source :
-          value instanceof ColumnReference column
-              ? registry.getSources(column)
-              : Expressions.getArguments(value)) {
+      for (Expression source : listSources(value, registry)) {
         if (showsFieldOrder(value, source) && visited.add(source)) {
           pending.add(source);
         }
       }
     }
     return false;
+  }
+
+  /** A lambda's parameter has no lineage, so its type identifies the columns. */
+  private boolean readsUnsortedStruct(Expression value) {
+    if (!hasUnsortedStruct(value.type())) {
+      return false;
+    }
+    Stream<? extends Expression> columns =
+        Lambdas.isParameter(value)
+            ? tablesByColumn.keySet().stream()
+                .filter(column -> containsType(column.type(), value.type()))
+            : Stream.of(value);
+    return columns
+        .map(tablesByColumn::get)
+        .anyMatch(table -> table != null && JsonFieldOrder.isInferredFromJson(table));
+  }
+
+  private static boolean containsType(DataType type, DataType part) {
+    return type.equals(part)
+        || type.children().stream().anyMatch(field -> containsType(field.type(), part));
+  }
+
+  private static List<? extends Expression> listSources(Expression value, ColumnRegistry registry) {
+    if (value instanceof ColumnReference column) {
+      return registry.getSources(column);
+    }
+    List<Expression> arguments = Expressions.getArguments(value);
+    return Expressions.isCall(value, "transform")
+        ? List.of(Lambdas.getBody(arguments.getLast()))
+        : arguments;
   }
 
   /** Returns whether the order of the fields in {@code source} can change {@code value}. */

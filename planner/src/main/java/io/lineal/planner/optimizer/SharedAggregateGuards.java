@@ -1,6 +1,5 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.logical.WindowFunction;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
@@ -19,6 +18,7 @@ import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,14 +138,16 @@ final class SharedAggregateGuards {
                       Lists.filter(node.functions(), call -> use.columns().contains(call.column())),
                       WindowFunction::arguments);
               return new ColumnUse(
-                  deriveGroupCondition(use, keys), Set.copyOf(Lists.concat(use.columns(), arguments)));
+                  deriveGroupCondition(use, keys),
+                  Set.copyOf(Lists.concat(use.columns(), arguments)));
             });
     Window withoutArguments =
         new Window(
             node.input(),
             node.partitionKeys(),
             node.orderings(),
-            Lists.map(node.functions(), call -> call.withCall(call.column(), call.name(), List.of())));
+            Lists.map(
+                node.functions(), call -> call.withCall(call.column(), call.name(), List.of())));
     inputUses.add(ColumnUse.createUnfiltered(withoutArguments.getExpressions()));
     return node.mapInputs(input -> guardColumns(input, inputUses));
   }

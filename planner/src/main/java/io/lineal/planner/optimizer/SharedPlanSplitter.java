@@ -159,8 +159,7 @@ final class SharedPlanSplitter {
    * Returns the columns whose computation can fail, also in shared plans other than {@code
    * commonParts}.
    */
-  static Set<ColumnReference> findFallibleColumns(
-      LogicalNode plan, List<SharedPlan> commonParts) {
+  static Set<ColumnReference> findFallibleColumns(LogicalNode plan, List<SharedPlan> commonParts) {
     Set<ColumnReference> columns = new HashSet<>();
     List<LogicalNode> readersFirst = new ArrayList<>(List.of(plan));
     List<LogicalNode> otherReads =

@@ -68,7 +68,17 @@ final class ClauseQueries {
         random.nextInt(5) == 0 ? createWindow(this::createOutputValue) + draw(" > 1", " <= 2") : "";
     String orderBy = random.nextInt(4) == 0 ? createOrderBy() : "";
     return new ClauseQuery(
-        isAggregated, keys.containsAll(KEYS.subList(0, 2)), select, items, generator, aliases, source, groupBy, having, qualify, orderBy);
+        isAggregated,
+        keys.containsAll(KEYS.subList(0, 2)),
+        select,
+        items,
+        generator,
+        aliases,
+        source,
+        groupBy,
+        having,
+        qualify,
+        orderBy);
   }
 
   private String createSource() {

@@ -95,7 +95,9 @@ record ClauseQuery(
     return item.contains(" OVER ");
   }
 
-  /** In QUALIFY and ORDER BY, Spark computes a key from the other keys. Adding 0 makes it no key. */
+  /**
+   * In QUALIFY and ORDER BY, Spark computes a key from the other keys. Adding 0 makes it no key.
+   */
   private String deriveKeys(String clause) {
     String folded = foldConstants(VALUE, clause);
     return hasDerivedComparison ? COMPARISON.matcher(folded).replaceAll("int(a + 0 < b)") : folded;

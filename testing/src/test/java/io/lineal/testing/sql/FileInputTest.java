@@ -242,6 +242,7 @@ class FileInputTest {
         "WITH v AS (SELECT *, 7 z FROM %s_flat WHERE x > 0) SELECT hash(*) = hash(x, y, 7) FROM v",
         "SELECT DISTINCT hash(*) = hash(x, y) FROM (TABLE %s_flat UNION ALL SELECT 2, 3)",
         "SELECT hash(s) = hash(struct(s.lat, s.lon)) FROM %s",
+        "SELECT forall(l, e -> hash(e) = hash(struct(e.lat, e.lon))) FROM %s",
         "SELECT hash(s.*) = hash(s.lat, s.lon) FROM %s",
         "SELECT hash(*) = hash(lat, lon) FROM (SELECT s.* FROM %s)",
         "SELECT hash(p) = hash(struct(p.lat, p.lon)) FROM (SELECT explode(l) p FROM %s)",
@@ -263,6 +264,7 @@ class FileInputTest {
         "WITH v AS (SELECT y, x FROM lon_first_flat) SELECT count(hash(*)) FROM (SELECT * FROM v)",
         "SELECT count(hash(t.*)) FROM lon_first_flat, VALUES (1, 2) t(y, x)",
         "SELECT count(hash(s.lon, l[0].lat, size(l), s IS NULL, struct(s.lon, s.lat))) FROM lon_first",
+        "SELECT count(hash(transform(l, e -> struct(e.lon, e.lat)))) FROM lon_first",
         "SELECT count(hash(p)) FROM (SELECT struct(s.lon, s.lat) p FROM lon_first)",
         "SELECT int(hash(count(*)) = hash(1L)) FROM lon_first_flat",
         "SELECT count(to_json(struct(*))) FROM lon_first"
