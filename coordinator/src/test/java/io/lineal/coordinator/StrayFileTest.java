@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -46,6 +47,7 @@ class StrayFileTest {
   private final Store store = Stores.create();
   private final CompletableFuture<Boolean> deletion = new CompletableFuture<>();
   private TestCluster cluster;
+  private volatile boolean isFull;
   private long quotaBytes = Long.MAX_VALUE;
 
   @BeforeEach
@@ -64,11 +66,82 @@ class StrayFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Cleanup waits for the job's end, which a full store cannot log",
-      withExceptions = TimeoutException.class)
   void deletesOutputThatFillsTheQuotaOfTheLog() throws Exception {
-    fillQuota(List.of("warehouse", "state"), EXPECTED_FAILURE_TIMEOUT);
+    fillQuota(List.of("warehouse", "state"), TestCluster.TIMEOUT);
+  }
+
+  @Test
+  void successorStopsAJobThatWasCleanedBeforeItsEndWasLogged() throws Exception {
+    Coordinator leader = cluster.startLeader(createFillableStore());
+    String jobId = submitWaitingJob(leader, "t", 5);
+    isFull = true;
+    waitUntil("the job is cleaned", () -> cluster.listFiles("warehouse").isEmpty());
+    leader.close();
+
+    JobService successor = cluster.startLeader(cluster.createStore()).getJobService();
+
+    assertThat(successor.waitForJob(jobId, TestCluster.TIMEOUT).errorCode())
+        .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @Test
+  void fullStoreStopsNoJobBeforeItsTimeout() throws Exception {
+    Coordinator leader = cluster.startLeader(createFillableStore());
+    String jobId = submitWaitingJob(leader, "t", 600);
+    submitWaitingJob(leader, "expiring", 2);
+    isFull = true;
+    Thread.sleep(EXPECTED_FAILURE_TIMEOUT);
+    leader.close();
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    cluster.startWorker(cluster.createStore(), successor);
+
+    assertThat(successor.getJobService().waitForJob(jobId, TestCluster.TIMEOUT).state())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A takeover, and the search for a resumed job's commits, need a log entry",
+      withExceptions = TimeoutException.class)
+  void newLeaderCleansAJobInAFullStore() throws Exception {
+    try (Coordinator leader = cluster.startLeader(cluster.createStore())) {
+      submitWaitingJob(leader, "t", 4);
+    }
+    cluster.startCoordinator(
+        createStore(
+            (methodName, uri, request) -> {
+              if (methodName.equals("deleteObjects") && uri.contains("/warehouse/t/")) {
+                deletion.complete(true);
+              }
+              if (methodName.startsWith("put") && uri.contains("/log/")) {
+                throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated full quota");
+              }
+              return request.call();
+            }));
+
+    deletion.get(2 * EXPECTED_FAILURE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the id of a job that has written its mount probe, and has no worker. */
+  private String submitWaitingJob(Coordinator leader, String table, int timeoutSeconds)
+      throws InterruptedException {
+    JobRequest request =
+        createRequest("INSERT INTO " + table + " SELECT 1 a")
+            .withSettings(Map.of("progress.timeout_seconds", String.valueOf(timeoutSeconds)));
+    String jobId = leader.getJobService().submitJob(request).jobId();
+    waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse/" + table).isEmpty());
+    return jobId;
+  }
+
+  private FaultyStore createFillableStore() {
+    return createStore(
+        (methodName, _, request) -> {
+          if (isFull && methodName.startsWith("put")) {
+            throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated full quota");
+          }
+          return request.call();
+        });
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
+import io.lineal.storage.log.ReservedRecord;
 import io.lineal.table.commit.RecordCopies;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -97,18 +99,24 @@ public final class Leader implements AutoCloseable {
       createTransientExecutor("cleanup", PassLimiter.MAX_PASS_COUNT);
   private final ExecutorService repeatedCleanupExecutor =
       createTransientExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
+  private final Set<String> cleaningJobIds = ConcurrentHashMap.newKeySet();
   private final PassLimiter passLimiter = new PassLimiter();
   private final PassLimiter firstPassLimiter = new PassLimiter();
   private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
   private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
 
-  Leader(LeaderContext context, FencedLog log, Scheduler scheduler) {
+  Leader(LeaderContext context, FencedLog log, ReservedRecord stopRecord, Scheduler scheduler) {
     this.epoch = log.getEpoch();
     this.scheduler = scheduler;
     this.history = new JobHistory(context.store(), context.layout());
     this.events = new EventLoop(scheduler, context.metrics());
-    this.logWriter = new LogWriter(log, context.metrics(), events::postEvent);
+    FullStoreRecovery recovery =
+        new FullStoreRecovery(
+            stopRecord,
+            () -> runQuery((state, _) -> state.getRunningSubmissions()),
+            this::cleanStoppedJob);
+    this.logWriter = new LogWriter(log, recovery, context.metrics(), events::postEvent);
     this.connections = new WorkerConnections(events::postEvent);
     this.storeTasks = new StoreTasks(context);
     this.commitResolver =
@@ -457,6 +465,20 @@ public final class Leader implements AutoCloseable {
       executeBlockingTask(cleanupExecutor, () -> firstPassLimiter.runPass(pass));
     } else {
       executeBlockingTask(repeatedCleanupExecutor, () -> passLimiter.runPass(pass));
+    }
+  }
+
+  /** Starts a pass that the scheduler has not asked for, unless the previous one still runs. */
+  private void cleanStoppedJob(EndedJob job) {
+    String jobId = job.status().jobId();
+    if (cleaningJobIds.add(jobId)) {
+      executeBlockingTask(
+          cleanupExecutor,
+          () -> {
+            firstPassLimiter.runPass(
+                () -> storeTasks.finishJob(new Command.CleanJob(job, true, true)));
+            cleaningJobIds.remove(jobId);
+          });
     }
   }
 

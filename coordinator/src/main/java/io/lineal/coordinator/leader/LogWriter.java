@@ -18,7 +18,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Appends records with group commit: each entry holds all that arrived during the last write. */
 final class LogWriter {
@@ -51,6 +53,7 @@ final class LogWriter {
   private static final int SNAPSHOT_PAUSE_FACTOR = 50;
 
   private final FencedLog log;
+  private final FullStoreRecovery recovery;
   private final CoordinatorMetrics metrics;
   private final Consumer<Event> eventSink;
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
@@ -63,8 +66,13 @@ final class LogWriter {
   private long nextSnapshotEntryBytes;
   private long nextSnapshotNanos = System.nanoTime();
 
-  LogWriter(FencedLog log, CoordinatorMetrics metrics, Consumer<Event> eventSink) {
+  LogWriter(
+      FencedLog log,
+      FullStoreRecovery recovery,
+      CoordinatorMetrics metrics,
+      Consumer<Event> eventSink) {
     this.log = log;
+    this.recovery = recovery;
     this.metrics = metrics;
     this.eventSink = eventSink;
     this.nextSnapshotSequence =
@@ -104,13 +112,16 @@ final class LogWriter {
   /** Runs until it is interrupted or fenced, or the store fails for good. */
   void runLoop() throws InterruptedException {
     while (true) {
+      if (streamQueuedRecords().noneMatch(LogRecord.JobEnded.class::isInstance)) {
+        recovery.reserveRecord();
+      }
       Work work = queue.poll(IDLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       switch (work) {
-        case null -> retryDuringOutage(log::checkLeadership);
+        case null -> retryDuringOutage(log::checkLeadership, _ -> false);
         case Append append -> appendGroup(append);
         case Snapshot snapshot -> writeSnapshot(snapshot.records());
         case LeadershipCheck check -> {
-          retryDuringOutage(log::checkLeadership);
+          retryDuringOutage(log::checkLeadership, _ -> false);
           check.result().complete(true);
         }
       }
@@ -125,7 +136,11 @@ final class LogWriter {
     }
     long startNanos = System.nanoTime();
     byte[] payload = LogCodec.encodeRecords(records);
-    retryDuringOutage(() -> log.appendEntry(payload));
+    retryDuringOutage(
+        () -> log.appendEntry(payload),
+        outage ->
+            recovery.handleRefusal(
+                Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage));
     durableRecordCount += records.size();
     eventSink.accept(new Event.LogDurable(durableRecordCount));
     metrics.recordLogAppend(records, payload.length, System.nanoTime() - startNanos);
@@ -155,8 +170,19 @@ final class LogWriter {
     nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (System.nanoTime() - startNanos);
   }
 
-  private void retryDuringOutage(Runnable operation) throws InterruptedException {
+  private Stream<LogRecord> streamQueuedRecords() {
+    return queue.stream()
+        .flatMap(
+            work -> work instanceof Append append ? append.records().stream() : Stream.empty());
+  }
+
+  /**
+   * {@code failureHandler} gets the outage's duration, and returns whether OUTAGE_TIMEOUT restarts.
+   */
+  private void retryDuringOutage(Runnable operation, Predicate<Duration> failureHandler)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
+    long timeoutStartNanos = startNanos;
     for (long delayMillis = MIN_RETRY_DELAY_MILLIS;
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
@@ -173,10 +199,13 @@ final class LogWriter {
           throw new InterruptedException();
         }
         if (e.getCode().getCategory() != ErrorCode.Category.TRANSIENT
-            || System.nanoTime() - startNanos > OUTAGE_TIMEOUT.toNanos()) {
+            || System.nanoTime() - timeoutStartNanos > OUTAGE_TIMEOUT.toNanos()) {
           throw e;
         }
         LOG.log(Level.WARNING, "Retrying the job log: " + e.getMessage());
+        if (failureHandler.test(Duration.ofNanos(System.nanoTime() - startNanos))) {
+          timeoutStartNanos = System.nanoTime();
+        }
         Thread.sleep(delayMillis);
       }
     }

@@ -1,9 +1,13 @@
 package io.lineal.coordinator.leader;
 
 import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
+import io.lineal.storage.log.ReservedRecord;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +47,18 @@ public final class Standby {
 
   /** Fences the previous leader. Returns null if the log has grown since {@link #replayLog}. */
   public @Nullable Leader takeOver() {
-    return log.takeOver(context.coordinatorId().getBytes(StandardCharsets.UTF_8))
-        ? new Leader(context, log, scheduler)
-        : null;
+    if (!log.takeOver(context.coordinatorId().getBytes(StandardCharsets.UTF_8))) {
+      return null;
+    }
+    ReservedRecord stopRecord =
+        new ReservedRecord(context.store(), context.layout().getLogDirectory(), log);
+    List<JobSubmission> jobs = scheduler.getRunningSubmissions();
+    if (!jobs.isEmpty() && stopRecord.isInherited()) {
+      List<LogRecord> requests = FullStoreRecovery.createStopRequests(jobs);
+      log.appendEntry(LogCodec.encodeRecords(requests));
+      requests.forEach(scheduler::replayRecord);
+    }
+    return new Leader(context, log, stopRecord, scheduler);
   }
 
   /** Replays and takes over, also from a leader that still appends. */

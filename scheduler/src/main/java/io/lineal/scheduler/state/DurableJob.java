@@ -80,7 +80,8 @@ public final class DurableJob {
       case LogRecord.RolledBack rollback -> rollBack(rollback);
       case LogRecord.IntentLogged intent -> unresolvedIntent = intent;
       case LogRecord.IntentResolved resolved -> resolveIntent(resolved.committed());
-      case LogRecord.StopRequested request -> stopRequest = request;
+      case LogRecord.StopRequested request ->
+          stopRequest = Objects.requireNonNullElse(stopRequest, request);
       case LogRecord.TimelineExtended extended -> timeline.add(extended.event());
       case LogRecord.JobSubmitted _,
           LogRecord.JobEnded _,

@@ -168,11 +168,19 @@ public final class FencedLog {
    */
   public void checkLeadership() {
     checkRole(true);
-    if (unresolvedPayload == null
-        && store.findObject(formatEntryUri(state.sequence() + 1)) != null) {
+    if (unresolvedPayload == null && hasNextEntry()) {
       leader = false;
       throw new FencedException(entriesUri, getEpoch());
     }
+  }
+
+  private boolean hasNextEntry() {
+    return store.findObject(formatEntryUri(state.sequence() + 1)) != null;
+  }
+
+  /** An append with an unknown outcome may have applied, and a successor may have truncated it. */
+  boolean isAtEnd() {
+    return !hasNextEntry() && !isNextEntryTruncated();
   }
 
   /**
