@@ -29,7 +29,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Submission, cancellation, commit, cleanup and the division of work. */
 class JobLifecycleTest {
@@ -383,9 +382,6 @@ class JobLifecycleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A duplicate needs reports of a slow processor, or the straggler delay",
-      withExceptions = AssertionError.class)
   void aReplacementWorkersLastBatchIsDuplicatedWithoutTheStragglerDelay() {
     cluster.advanceTime(5000);
     long workerId = cluster.addWorker();

@@ -1,6 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
@@ -96,8 +97,29 @@ public final class Speculator {
             && !(execution.getWaits().isEmpty() && tryReassign(run, claim, execution, rule))) {
           duplicateClaim(run, claim, execution);
         }
+      } else if (isLateOnNewWorker(run, execution)) {
+        Worker worker = findOtherWorker(run, claim);
+        if (worker != null && worker.hasFreeSlot() && !workers.isWarmingUp(worker)) {
+          duplicateClaim(run, claim, execution);
+        }
       }
     }
+  }
+
+  /**
+   * A new process that has made no step in a batch's expected time is the likely cause, so at a
+   * stage's end an idle slot does not wait for the reaction time.
+   */
+  private boolean isLateOnNewWorker(StageRun run, Execution execution) {
+    return workers.isWarmingUp(execution.getWorker())
+        && run.claims.pending.getCount() == 0
+        && run.attempt.getAcceptedTaskCount() > 0
+        && execution.findReport() == null
+        && execution.getStepCount() == 0
+        && execution.getWaits().isEmpty()
+        && (double) execution.getAgeMillis(timers.getNowMillis())
+            > run.estimateMillis(execution.getBatch().tasks())
+                + SchedulerConfig.TICK_INTERVAL_MILLIS;
   }
 
   /** A duplicate can hang too. Each further one needs an idle slot and four times the delay. */

@@ -43,6 +43,7 @@ public final class Worker {
   private final int slotCount;
   public final long memoryBytes;
   public final WorkerSpeed speed = new WorkerSpeed();
+  long warmUpEndMillis = Long.MIN_VALUE;
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
   private long planBytes;

@@ -34,6 +34,12 @@ public final class WorkerPool {
   /** How long the replacement of a lost worker may take. */
   public static final long REPLACEMENT_MILLIS = 300_000;
 
+  /** Workers that register within this time of the first one start the cluster together. */
+  private static final long CLUSTER_START_MILLIS = 3000;
+
+  /** How long a new process may need to load and compile its code. */
+  private static final long WARM_UP_MILLIS = 30_000;
+
   private final LongSupplier clock;
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
   private final Map<Long, Worker> workersByConnection = new HashMap<>();
@@ -53,6 +59,7 @@ public final class WorkerPool {
   private int freeSlotCount;
   private double medianSlowdown = 1;
   private boolean warm;
+  private long firstRegistrationMillis;
 
   /** Until when the cluster counts as having several workers, although at most one is left. */
   private long replacementDeadlineMillis = Long.MIN_VALUE;
@@ -62,6 +69,9 @@ public final class WorkerPool {
   }
 
   public void addWorker(Worker worker) {
+    if (workersById.isEmpty()) {
+      firstRegistrationMillis = clock.getAsLong();
+    }
     workersById.put(worker.getId(), worker);
     workersByConnection.put(worker.getConnectionId(), worker);
     connectedWorkers.put(worker.getConnectionId(), worker);
@@ -292,6 +302,14 @@ public final class WorkerPool {
     if (warm) {
       worker.speed.assumeLowestSpeed();
     }
+    if (clock.getAsLong() - firstRegistrationMillis > CLUSTER_START_MILLIS) {
+      worker.warmUpEndMillis = clock.getAsLong() + WARM_UP_MILLIS;
+    }
+  }
+
+  /** Returns whether it is a new process that has recently joined older workers. */
+  public boolean isWarmingUp(Worker worker) {
+    return clock.getAsLong() < worker.warmUpEndMillis;
   }
 
   /** An idle slow worker is not measured, so its slowdown decays until it is tried again. */
