@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConditionalWrites {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  private static final String PROBE_NAME = "put-if-absent-probe";
+  static final String PROBE_NAME = "put-if-absent-probe";
 
   private ConditionalWrites() {}
 

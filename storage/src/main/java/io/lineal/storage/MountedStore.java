@@ -1,5 +1,13 @@
 package io.lineal.storage;
 
+import java.util.Set;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.SecureDirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.DirectoryStream;
+import java.nio.channels.Channels;
+import java.io.InputStream;
+import java.io.IOException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.nio.ByteBuffer;
@@ -29,6 +37,10 @@ public final class MountedStore implements Store {
   private final byte[] probeContent;
   private final Duration timeout;
   private final Path mountTable;
+
+  /** False for a store that keeps file URIs in memory. */
+  private final boolean isOnDisk;
+
   private volatile MountSnapshot mounts;
   private final AtomicReference<@Nullable Outage> outage = new AtomicReference<>();
 
@@ -41,6 +53,7 @@ public final class MountedStore implements Store {
     this.directoryUri = directoryUri;
     this.uriPrefix = Uris.resolveUri(directoryUri, "");
     this.probeContent = probeContent;
+    this.isOnDisk = Files.exists(Uris.convertToPath(directoryUri).resolve(ConditionalWrites.PROBE_NAME));
   }
 
   /** Verifies put-if-absent in a directory, and guards it if it is in a file system. */
@@ -79,16 +92,21 @@ public final class MountedStore implements Store {
   @Override
   public void putObject(String uri, List<ByteBuffer> content) {
     runAction(List.of(uri), () -> delegate.putObject(uri, content));
+    checkWritten(uri);
   }
 
   @Override
   public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
-    return runRequest(candidateUris, () -> delegate.putEquivalentObject(candidateUris, content));
+    String uri = runRequest(candidateUris, () -> delegate.putEquivalentObject(candidateUris, content));
+    checkWritten(uri);
+    return uri;
   }
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    return runRequest(List.of(uri), () -> delegate.putIfAbsent(uri, content));
+    boolean isCreated = runRequest(List.of(uri), () -> delegate.putIfAbsent(uri, content));
+    checkWritten(uri);
+    return isCreated;
   }
 
   @Override
@@ -159,6 +177,36 @@ public final class MountedStore implements Store {
     }
     checkMount();
     return result;
+  }
+
+  /**
+   * A mount can vanish and return between two reads of the probe. An open directory stays on one
+   * file system, so the probe and the object are looked up through it.
+   */
+  private void checkWritten(String uri) {
+    if (!uri.startsWith(uriPrefix) || !isOnDisk) {
+      return;
+    }
+    Path directory = Uris.convertToPath(directoryUri);
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
+      if (stream instanceof SecureDirectoryStream<Path> root) {
+        root.getFileAttributeView(
+                directory.relativize(Uris.convertToPath(uri)), BasicFileAttributeView.class)
+            .readAttributes();
+        try (InputStream probe =
+            Channels.newInputStream(
+                root.newByteChannel(Path.of(ConditionalWrites.PROBE_NAME), Set.of()))) {
+          if (!Arrays.equals(probe.readAllBytes(), probeContent)) {
+            throw createOutage(directoryUri);
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "Cannot find %s after its write, as after a brief unmount: %s".formatted(uri, e),
+          e);
+    }
   }
 
   private boolean hasProbe() {

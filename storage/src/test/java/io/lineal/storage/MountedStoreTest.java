@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +39,35 @@ class MountedStoreTest {
     assertThatThrownBy(() -> store.putIfAbsent(DIRECTORY + "/entry", new byte[0]))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
     assertThat(store.putIfAbsent("file:///state2/other", new byte[0])).isTrue();
+  }
+
+  @Test
+  void writeBetweenAnUnmountAndARemountIsNotAcknowledged(@TempDir Path directory) {
+    Path state = directory.resolve("state");
+    Store remounting =
+        new ForwardingStore(Stores.create()) {
+          @Override
+          protected <T> T runRequest(String uri, Supplier<T> request) {
+            if (!uri.endsWith("/lost")) {
+              return request.get();
+            }
+            try {
+              Path mountedDirectory = Files.move(state, directory.resolve("disk"));
+              T result = request.get();
+              Files.move(state, directory.resolve("mount-point"));
+              Files.move(mountedDirectory, state);
+              return result;
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+    String stateUri = Uris.convertToUri(state);
+    Store store = MountedStore.guardDirectory(remounting, stateUri);
+
+    assertThatThrownBy(() -> store.putIfAbsent(stateUri + "/log/lost", new byte[0]))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThat(store.putIfAbsent(stateUri + "/log/entry", new byte[0])).isTrue();
   }
 
   @Test
