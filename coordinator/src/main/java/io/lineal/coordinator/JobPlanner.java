@@ -42,7 +42,7 @@ public final class JobPlanner {
   private final Store store;
   private final @Nullable String defaultWarehouse;
   private final boolean hasRemoteWorkers;
-  private final KnownMounts mounts = new KnownMounts();
+  private final KnownMounts mounts = KnownMounts.PROCESS_MOUNTS;
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.hasRemoteWorkers = hasRemoteWorkers;

@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import java.util.HashSet;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.nio.file.Path;
@@ -8,10 +9,13 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The mount points that this process had at its start, or has seen above a checked directory.
+ * The mount points that this process had at its start, or has seen in a check.
  * Without them, an empty mount point looks like a warehouse that has no table yet. Thread-safe.
  */
 public final class KnownMounts {
+  /** Shared by the planner, the listing of inputs and the file store. */
+  public static final KnownMounts PROCESS_MOUNTS = new KnownMounts();
+
   private final Path mountTable;
   private final Set<String> mountPoints = ConcurrentHashMap.newKeySet();
 
@@ -22,6 +26,23 @@ public final class KnownMounts {
   public KnownMounts(Path mountTable) {
     this.mountTable = mountTable;
     mountPoints.addAll(MountSnapshot.readAllMountPoints(mountTable));
+  }
+
+  /** Records all current mount points, and returns the other known ones. */
+  public Set<String> findMissingMountPoints() {
+    Set<String> missing = new HashSet<>(mountPoints);
+    List<String> current = MountSnapshot.readAllMountPoints(mountTable);
+    mountPoints.addAll(current);
+    current.forEach(missing::remove);
+    return missing;
+  }
+
+  /** Reads the mount table only if the local directory is below one of {@code missingMountPoints}. */
+  public void checkMounted(String directoryUri, Set<String> missingMountPoints) {
+    String directory = MountSnapshot.escapeDirectory(Uris.convertToPath(directoryUri));
+    if (missingMountPoints.stream().anyMatch(point -> directory.startsWith(point + "/"))) {
+      checkMounted(directoryUri);
+    }
   }
 
   /** Throws STORE_UNAVAILABLE if a known mount at or above the directory is missing. */

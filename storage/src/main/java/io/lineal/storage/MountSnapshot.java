@@ -22,12 +22,7 @@ final class MountSnapshot {
 
   MountSnapshot(Path directory, Path mountTable) {
     this.mountTable = mountTable;
-    escapedDirectory =
-        (resolveLinks(directory) + "/")
-            .replace("\\", "\\134")
-            .replace(" ", "\\040")
-            .replace("\t", "\\011")
-            .replace("\n", "\\012");
+    escapedDirectory = escapeDirectory(directory);
     mountIds = readMountIds();
   }
 
@@ -43,6 +38,15 @@ final class MountSnapshot {
   /** {@code mountPoint} has the escapes of the mount table. */
   boolean isAtOrBelow(String mountPoint) {
     return escapedDirectory.startsWith(mountPoint + "/");
+  }
+
+  /** Returns the real path with a trailing slash, in the spelling of the mount table. */
+  static String escapeDirectory(Path directory) {
+    return (resolveLinks(directory) + "/")
+        .replace("\\", "\\134")
+        .replace(" ", "\\040")
+        .replace("\t", "\\011")
+        .replace("\n", "\\012");
   }
 
   static List<String> readAllMountPoints(Path mountTable) {

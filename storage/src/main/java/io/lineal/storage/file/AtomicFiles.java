@@ -30,7 +30,7 @@ public final class AtomicFiles {
       new DurableDirectories(AtomicFiles::syncDirectory);
 
   /** A write would otherwise create its directories below an empty mount point. */
-  private static final KnownMounts MOUNTS = new KnownMounts();
+  private static final KnownMounts MOUNTS = KnownMounts.PROCESS_MOUNTS;
 
   private AtomicFiles() {}
 

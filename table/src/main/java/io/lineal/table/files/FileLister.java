@@ -1,5 +1,7 @@
 package io.lineal.table.files;
 
+import io.lineal.storage.KnownMounts;
+import java.util.Set;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -34,9 +36,15 @@ public final class FileLister {
       List.of("/_delta_log/", "/.hoodie/", "/_spark_metadata/");
 
   private final Store store;
+  private final KnownMounts mounts;
 
   public FileLister(Store store) {
+    this(store, KnownMounts.PROCESS_MOUNTS);
+  }
+
+  FileLister(Store store, KnownMounts mounts) {
     this.store = store;
+    this.mounts = mounts;
   }
 
   /** Returns the files in URI order, without hidden ones. */
@@ -53,7 +61,14 @@ public final class FileLister {
     String rootUri = Globs.unescapeText(String.join("/", segments.subList(0, literalCount))) + "/";
     List<String> globSegments = segments.subList(literalCount, segments.size());
     List<ListedFile> files = listDataFiles(rootUri, globSegments);
-    if (files.isEmpty() || !rootUri.startsWith(Uris.FILE_PREFIX)) {
+    if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
+      return files;
+    }
+    Set<String> missingMountPoints = mounts.findMissingMountPoints();
+    if (!missingMountPoints.isEmpty()) {
+      checkMounts(rootUri, globSegments, missingMountPoints);
+    }
+    if (files.isEmpty()) {
       return files;
     }
     // A directory looks empty while its mount is missing. An outage that began during the first
@@ -66,6 +81,23 @@ public final class FileLister {
     Stream.concat(files.stream(), laterFiles.stream())
         .forEach(listed -> filesByUri.put(listed.object().uri(), listed));
     return List.copyOf(filesByUri.values());
+  }
+
+  /** Throws STORE_UNAVAILABLE if the listing enters a directory that has lost its mount. */
+  private void checkMounts(String directoryUri, List<String> segments, Set<String> missingMountPoints) {
+    mounts.checkMounted(directoryUri, missingMountPoints);
+    boolean isRecursive = segments.isEmpty() || segments.getFirst().equals("**");
+    if (!isRecursive && segments.size() == 1) {
+      return;
+    }
+    Predicate<String> matcher = isRecursive ? _ -> true : Globs.compileSegment(segments.getFirst());
+    List<String> remainder = isRecursive ? List.of() : segments.subList(1, segments.size());
+    for (String uri : store.listDirectory(directoryUri).directoryUris()) {
+      String name = Uris.getFileName(uri);
+      if (matcher.test(name) && !isHiddenName(name)) {
+        checkMounts(uri, remainder, missingMountPoints);
+      }
+    }
   }
 
   private List<ListedFile> listDataFiles(String rootUri, List<String> segments) {

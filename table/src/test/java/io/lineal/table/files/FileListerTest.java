@@ -1,5 +1,12 @@
 package io.lineal.table.files;
 
+import io.lineal.storage.Uris;
+import org.junit.jupiter.api.io.TempDir;
+import io.lineal.storage.Stores;
+import io.lineal.storage.KnownMounts;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,5 +81,26 @@ class FileListerTest {
     assertThat(new FileLister(store).listFiles("s3://bucket/u"))
         .extracting(FileLister.ListedFile::relativePath)
         .containsExactly("day=1//a.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mnt, true", "mnt/v[01]/*.csv, true", "mnt/**/*.csv, true", "links, true", "mnt/v[0]/*.csv, false", "mnt/v0, false"})
+  void refusesOnlyAListingThatEntersALostMount(String pattern, boolean isRefused, @TempDir Path directory) throws IOException {
+    Path volume = Files.createDirectories(directory.resolve("mnt/v0"));
+    Path mountPoint = Files.createDirectories(directory.resolve("mnt/v1")).toRealPath();
+    Path links = Files.createDirectory(directory.resolve("links"));
+    Files.createSymbolicLink(links.resolve("a"), volume);
+    Files.createSymbolicLink(links.resolve("b"), mountPoint);
+    Files.writeString(volume.resolve("a.csv"), "1");
+    Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:1 / " + mountPoint + " rw - tmpfs none rw\n");
+    FileLister lister = new FileLister(Stores.create(), new KnownMounts(mountTable));
+    Files.writeString(mountTable, "");
+    String uri = Uris.convertToUri(directory) + "/" + pattern;
+
+    if (isRefused) {
+      assertThatThrownBy(() -> lister.listFiles(uri)).hasMessageContaining("no longer mounted");
+    } else {
+      assertThat(lister.listFiles(uri)).hasSize(1);
+    }
   }
 }
