@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
@@ -160,6 +161,17 @@ class ForeignEngineTest {
     setProperty(TableProperties.DEFAULT_NAME_MAPPING, "[]");
 
     assertThat(warehouse.readIds(null, predicate)).containsExactly(1L, 7L);
+  }
+
+  @Test
+  void refusesAColumnWithTheNameOfADroppedImportedOneInAnotherLetterCase() {
+    setProperty(
+        TableProperties.DEFAULT_NAME_MAPPING,
+        """
+        [{"field-id": 99, "names": ["ID"]}, {"field-id": 1, "names": ["id"]}]
+        """);
+
+    assertThatThrownBy(warehouse::readIds).hasMessageContaining("another letter case");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.iceberg.IcebergErrors;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.table.TableTarget;
@@ -51,10 +52,18 @@ public final class TableChanges {
       // them.
       builder.removeRef(SnapshotRef.MAIN_BRANCH);
     }
+    try {
+      builder.setCurrentSchema(
+          schema, Math.max(schema.highestFieldId(), base == null ? 0 : base.lastColumnId()));
+    } catch (IllegalArgumentException e) {
+      // Iceberg binds each earlier partition spec, with its field names, to the new schema.
+      throw IcebergErrors.createUnsupportedException(
+          target.name(),
+          "cannot have a column with the name of another column's partition field (%s); choose another name"
+              .formatted(e.getMessage()));
+    }
     return builder
         .setProperties(DeclaredTypes.createProperties(target))
-        .setCurrentSchema(
-            schema, Math.max(schema.highestFieldId(), base == null ? 0 : base.lastColumnId()))
         .setDefaultPartitionSpec(createSpec(base, schema, target.partitionColumns()))
         .setDefaultSortOrder(SortOrder.unsorted())
         .build();

@@ -1,5 +1,9 @@
 package io.lineal.table.iceberg;
 
+import org.apache.iceberg.mapping.MappedFields;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.HashSet;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -254,6 +258,24 @@ public final class IcebergTable implements Catalog.Table {
         deleteIndex.findDeletes(file));
   }
 
+  /** Returns the ids of the fields that have a sibling's name in another letter case. */
+  private static Set<Integer> findAmbiguousIds(MappedFields fields) {
+    Set<Integer> ids = new HashSet<>();
+    Map<String, MappedField> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (MappedField field : fields.fields()) {
+      for (String fieldName : field.names()) {
+        MappedField other = fieldsByName.put(fieldName, field);
+        if (other != null && !Objects.equals(other.id(), field.id())) {
+          Stream.of(other.id(), field.id()).filter(Objects::nonNull).forEach(ids::add);
+        }
+      }
+      if (field.nestedMapping() != null) {
+        ids.addAll(findAmbiguousIds(field.nestedMapping()));
+      }
+    }
+    return ids;
+  }
+
   private void checkNameMapping() {
     String mappingJson = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mappingJson == null) {
@@ -261,10 +283,17 @@ public final class IcebergTable implements Catalog.Table {
     }
     // Imported files have no field ids and are matched by current name, which a rename breaks.
     NameMapping mapping = NameMappingParser.fromJson(mappingJson);
+    Set<Integer> ambiguousIds = findAmbiguousIds(mapping.asMappedFields());
     IcebergSchemas.indexFields(visibleSchema)
         .forEach(
             (path, field) -> {
               MappedField mapped = mapping.find(field.fieldId());
+              if (ambiguousIds.contains(field.fieldId())) {
+                throw IcebergErrors.createUnsupportedException(
+                    name,
+                    "maps the name of column %s, in another letter case, to another column of imported files; rewrite those files and remove the property %s"
+                        .formatted(path, TableProperties.DEFAULT_NAME_MAPPING));
+              }
               if (mapped != null && !mapped.names().equals(Set.of(field.name()))) {
                 throw IcebergErrors.createUnsupportedException(
                     name,

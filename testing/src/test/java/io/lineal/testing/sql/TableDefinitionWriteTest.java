@@ -87,6 +87,23 @@ class TableDefinitionWriteTest {
   }
 
   @Test
+  void refusesAColumnWithTheFormerNameOfAPartitionColumn() {
+    warehouse.runJob("CREATE TABLE renamed_partition PARTITIONED BY (p) AS SELECT 1 id, 1 p");
+    changeMetadata(
+        "renamed_partition",
+        table ->
+            TableMetadata.buildFrom(table)
+                .setCurrentSchema(
+                    new Schema(
+                        table.schema().findField("id"),
+                        Types.NestedField.from(table.schema().findField("p")).withName("q").build()),
+                    table.lastColumnId()));
+
+    assertFailure(
+        "CREATE OR REPLACE TABLE renamed_partition AS SELECT 1 id, 1 q, 2 p", "choose another name");
+  }
+
+  @Test
   void overwriteKeepsTheDefinitionAndHistory() {
     warehouse.runJob(
         "CREATE TABLE spend (campaign_id INT, spend DECIMAL(18, 2) COMMENT 'EUR'); INSERT INTO spend VALUES (7, 5)");
