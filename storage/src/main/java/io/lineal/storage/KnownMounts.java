@@ -1,16 +1,16 @@
 package io.lineal.storage;
 
-import java.util.HashSet;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The mount points that this process had at its start, or has seen in a check.
- * Without them, an empty mount point looks like a warehouse that has no table yet. Thread-safe.
+ * The mount points that this process had at its start, or has seen in a check. Without them, an
+ * empty mount point looks like a warehouse that has no table yet. Thread-safe.
  */
 public final class KnownMounts {
   /** Shared by the planner, the listing of inputs and the file store. */
@@ -37,7 +37,9 @@ public final class KnownMounts {
     return missing;
   }
 
-  /** Reads the mount table only if the local directory is below one of {@code missingMountPoints}. */
+  /**
+   * Reads the mount table only if the local directory is below one of {@code missingMountPoints}.
+   */
   public void checkMounted(String directoryUri, Set<String> missingMountPoints) {
     String directory = MountSnapshot.escapeDirectory(Uris.convertToPath(directoryUri));
     if (missingMountPoints.stream().anyMatch(point -> directory.startsWith(point + "/"))) {

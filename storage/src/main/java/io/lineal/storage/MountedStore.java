@@ -1,21 +1,21 @@
 package io.lineal.storage;
 
-import java.util.Set;
-import java.nio.file.attribute.BasicFileAttributeView;
-import java.nio.file.SecureDirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.DirectoryStream;
-import java.nio.channels.Channels;
-import java.io.InputStream;
-import java.io.IOException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,8 @@ public final class MountedStore implements Store {
     this.directoryUri = directoryUri;
     this.uriPrefix = Uris.resolveUri(directoryUri, "");
     this.probeContent = probeContent;
-    this.isOnDisk = Files.exists(Uris.convertToPath(directoryUri).resolve(ConditionalWrites.PROBE_NAME));
+    this.isOnDisk =
+        Files.exists(Uris.convertToPath(directoryUri).resolve(ConditionalWrites.PROBE_NAME));
   }
 
   /** Verifies put-if-absent in a directory, and guards it if it is in a file system. */
@@ -97,7 +98,8 @@ public final class MountedStore implements Store {
 
   @Override
   public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
-    String uri = runRequest(candidateUris, () -> delegate.putEquivalentObject(candidateUris, content));
+    String uri =
+        runRequest(candidateUris, () -> delegate.putEquivalentObject(candidateUris, content));
     checkWritten(uri);
     return uri;
   }

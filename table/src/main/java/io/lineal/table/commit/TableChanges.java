@@ -1,9 +1,9 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.IcebergErrors;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.table.TableTarget;
+import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,9 @@
 package io.lineal.table.files;
 
-import io.lineal.storage.KnownMounts;
-import java.util.Set;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.storage.KnownMounts;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -84,7 +84,8 @@ public final class FileLister {
   }
 
   /** Throws STORE_UNAVAILABLE if the listing enters a directory that has lost its mount. */
-  private void checkMounts(String directoryUri, List<String> segments, Set<String> missingMountPoints) {
+  private void checkMounts(
+      String directoryUri, List<String> segments, Set<String> missingMountPoints) {
     mounts.checkMounted(directoryUri, missingMountPoints);
     boolean isRecursive = segments.isEmpty() || segments.getFirst().equals("**");
     if (!isRecursive && segments.size() == 1) {

@@ -1,21 +1,21 @@
 package io.lineal.table.files;
 
-import io.lineal.storage.Uris;
-import org.junit.jupiter.api.io.TempDir;
-import io.lineal.storage.Stores;
-import io.lineal.storage.KnownMounts;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.storage.KnownMounts;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -84,15 +84,25 @@ class FileListerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mnt, true", "mnt/v[01]/*.csv, true", "mnt/**/*.csv, true", "links, true", "mnt/v[0]/*.csv, false", "mnt/v0, false"})
-  void refusesOnlyAListingThatEntersALostMount(String pattern, boolean isRefused, @TempDir Path directory) throws IOException {
+  @CsvSource({
+    "mnt, true",
+    "mnt/v[01]/*.csv, true",
+    "mnt/**/*.csv, true",
+    "links, true",
+    "mnt/v[0]/*.csv, false",
+    "mnt/v0, false"
+  })
+  void refusesOnlyAListingThatEntersALostMount(
+      String pattern, boolean isRefused, @TempDir Path directory) throws IOException {
     Path volume = Files.createDirectories(directory.resolve("mnt/v0"));
     Path mountPoint = Files.createDirectories(directory.resolve("mnt/v1")).toRealPath();
     Path links = Files.createDirectory(directory.resolve("links"));
     Files.createSymbolicLink(links.resolve("a"), volume);
     Files.createSymbolicLink(links.resolve("b"), mountPoint);
     Files.writeString(volume.resolve("a.csv"), "1");
-    Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:1 / " + mountPoint + " rw - tmpfs none rw\n");
+    Path mountTable =
+        Files.writeString(
+            directory.resolve("mountinfo"), "2 1 0:1 / " + mountPoint + " rw - tmpfs none rw\n");
     FileLister lister = new FileLister(Stores.create(), new KnownMounts(mountTable));
     Files.writeString(mountTable, "");
     String uri = Uris.convertToUri(directory) + "/" + pattern;

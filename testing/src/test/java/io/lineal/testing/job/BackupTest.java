@@ -161,6 +161,7 @@ class BackupTest {
         find() {
           command find "$@"
           echo {} >"$WAREHOUSE/t/metadata/v2.metadata.json"
+          echo crc >"$WAREHOUSE/t/metadata/.v2.metadata.json.crc"
           [[ $* != *versions.list* ]] || command find "$@"
         }
         """;
@@ -172,6 +173,7 @@ class BackupTest {
     runShell(restoreScript).getCheckedOutput();
     assertThat(version).exists();
     assertThat(version.resolveSibling("v2.metadata.json")).doesNotExist();
+    assertThat(version.resolveSibling(".v2.metadata.json.crc")).doesNotExist();
   }
 
   private Path createVersionFile() throws IOException {

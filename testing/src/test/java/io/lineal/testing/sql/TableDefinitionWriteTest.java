@@ -96,11 +96,14 @@ class TableDefinitionWriteTest {
                 .setCurrentSchema(
                     new Schema(
                         table.schema().findField("id"),
-                        Types.NestedField.from(table.schema().findField("p")).withName("q").build()),
+                        Types.NestedField.from(table.schema().findField("p"))
+                            .withName("q")
+                            .build()),
                     table.lastColumnId()));
 
     assertFailure(
-        "CREATE OR REPLACE TABLE renamed_partition AS SELECT 1 id, 1 q, 2 p", "choose another name");
+        "CREATE OR REPLACE TABLE renamed_partition AS SELECT 1 id, 1 q, 2 p",
+        "choose another name");
   }
 
   @Test
