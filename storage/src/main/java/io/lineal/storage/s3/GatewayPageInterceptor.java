@@ -1,5 +1,8 @@
 package io.lineal.storage.s3;
 
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayInputStream;
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -40,6 +43,27 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
       context.responseBody().ifPresent(body -> IoUtils.closeQuietlyV2(body, null));
       throw createException(
           !isPage ? "ETag" : REQUEST_ID + (isPut ? "" : " and the Content-Type text/html"));
+    }
+  }
+
+  /** The SDK takes an empty reply to a deletion for one without errors. */
+  @Override
+  public Optional<InputStream> modifyHttpResponseContent(
+      Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+    if (!(context.request() instanceof DeleteObjectsRequest)
+        || !context.httpResponse().isSuccessful()
+        || hasRequestId(context.httpResponse())) {
+      return context.responseBody();
+    }
+    try (InputStream body = context.responseBody().orElse(InputStream.nullInputStream())) {
+      byte[] content = body.readAllBytes();
+      String text = new String(content, StandardCharsets.UTF_8);
+      if (!text.contains("Delete") && !text.contains("<Error")) {
+        throw createException(REQUEST_ID + " or DeleteResult");
+      }
+      return Optional.of(new ByteArrayInputStream(content));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

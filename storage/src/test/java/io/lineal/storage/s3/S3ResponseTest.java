@@ -193,9 +193,10 @@ class S3ResponseTest {
         });
   }
 
-  @Test
-  void pageOfAGatewayDoesNotConfirmADeletion() {
-    String page =
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pageOfAGatewayDoesNotConfirmADeletion(boolean isEmpty) {
+    String page = isEmpty ? formatError("200 OK", "") :
         "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: text/html\r\nContent-Length: 7\r\n\r\n<html/>";
     Function<Store, Boolean> deleteObject =
         store -> {
