@@ -25,10 +25,6 @@ import org.apache.iceberg.TableMetadata;
  * be a copy or a restored backup. Only snapshots after the job's submit are read.
  */
 final class JobSnapshots {
-  private static final Pattern JOB_FILE =
-      Pattern.compile(
-          "/" + JobLayout.JOB_DIRECTORY_PREFIX + JobLayout.GENERATED_JOB_ID + "/[^/]+$");
-
   private final Store store;
   private final String jobId;
   private final TableTarget target;
@@ -154,7 +150,7 @@ final class JobSnapshots {
    */
   Set<String> collectReachableNames(List<Snapshot> snapshots) {
     return collectReachableUris(snapshots).stream()
-        .filter(uri -> uri.contains(jobId) || !JOB_FILE.matcher(uri).find())
+        .filter(uri -> uri.contains(jobId) || !JobLayout.JOB_FILE.matcher(uri).find())
         .map(Uris::getFileName)
         .collect(Collectors.toSet());
   }

@@ -223,21 +223,58 @@ class TableMaintenanceTest {
     DataFile file = warehouse.stageFile(source, "a", 1);
     warehouse.commitFiles(source, "a", file);
     warehouse.commitRow(CREATE, "b", 2);
+    appendForeignFile(file.uri());
+    warehouse.commitRow(OVERWRITE, "c", 3);
+
+    assertThat(maintenance.expireSnapshots(FUTURE, 1).snapshotIds()).hasSize(2);
+
+    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Another engine's file outside the table's directory looks imported",
+      withExceptions = AssertionError.class)
+  void expiryDeletesAnotherEnginesFileInTheDataPath() {
+    String dataUri = warehouse.location + "/bulk";
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.changeMetadata(builder -> builder.setProperties(Map.of("write.data.path", dataUri)));
+    String uri = appendNewForeignFile("bulk");
+    warehouse.commitRow(OVERWRITE, "b", 2);
+
+    maintenance.expireSnapshots(FUTURE, 1);
+
+    assertThat(warehouse.store.findObject(uri)).isNull();
+  }
+
+  @Test
+  void onlyAFileInAJobDirectoryNeedsARecord() {
+    warehouse.commitRow(CREATE, "a", 1);
+    appendNewForeignFile("lineal-data");
+    String jobFileUri = appendNewForeignFile("lineal-20270109-010203004-0123456789");
+
+    assertThat(maintenance.verifySnapshot(null).problems())
+        .containsExactly(jobFileUri + " is in no consistency record");
+  }
+
+  private String appendNewForeignFile(String directoryName) {
+    String uri = Uris.convertToUri(directory.resolve(directoryName).resolve("0.parquet"));
+    warehouse.store.putIfAbsent(uri, new byte[1]);
+    appendForeignFile(uri);
+    return uri;
+  }
+
+  private void appendForeignFile(String uri) {
     warehouse.commitForeignSnapshot(
         table ->
             table
                 .newAppend()
                 .appendFile(
                     DataFiles.builder(table.spec())
-                        .withPath(file.uri())
-                        .withFileSizeInBytes(file.size())
+                        .withPath(uri)
+                        .withFileSizeInBytes(warehouse.store.findObject(uri).size())
                         .withRecordCount(1)
                         .build()));
-    warehouse.commitRow(OVERWRITE, "c", 3);
-
-    assertThat(maintenance.expireSnapshots(FUTURE, 1).snapshotIds()).hasSize(2);
-
-    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.Digests;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.ConsistencyRecord;
@@ -159,7 +160,7 @@ final class SnapshotVerifier {
           "%s is missing or does not have %s bytes".formatted(file.uri(), file.size()));
     }
     if (recorded == null) {
-      return JobRecords.isJobFile(file.uri())
+      return JobLayout.JOB_FILE.matcher(file.uri()).find()
           ? Optional.of(file.uri() + " is in no consistency record")
           : Optional.empty();
     }
