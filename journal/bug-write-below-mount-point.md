@@ -19,3 +19,6 @@ A mount that is removed on purpose needs a restart of the coordinators and worke
 
 **Still open.** Another file system in place of the warehouse looks like a restored one, so a new leader ends its job after 20 s.
 `history-7-standby-without-mount-reports-false-success` requires that end. A process that starts without the mount still accepts a new table there.
+
+A pending job of an earlier release has no metadata probe and no logged mount. If it creates the first table of an empty directory, with its data elsewhere, that directory and an empty mount point are the same state.
+Committing there could confirm a table that the remount hides, so the job still fails, and can be run again.

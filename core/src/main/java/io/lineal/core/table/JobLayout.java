@@ -16,7 +16,8 @@ public final class JobLayout {
   public static final String GENERATED_JOB_ID = "\\d{8}-\\d{9}-\\p{XDigit}{10}";
 
   /** Finds the end of the URI of a file that is directly in a job's directory. */
-  public static final Pattern JOB_FILE = Pattern.compile("/" + JOB_DIRECTORY_PREFIX + GENERATED_JOB_ID + "/[^/]+$");
+  public static final Pattern JOB_FILE =
+      Pattern.compile("/" + JOB_DIRECTORY_PREFIX + GENERATED_JOB_ID + "/[^/]+$");
 
   /** S3 serves 3,500 PUT and 5,500 GET requests per second for each prefix. */
   public static final int CHECKPOINT_PREFIX_COUNT = 16;

@@ -196,8 +196,10 @@ class S3ResponseTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void pageOfAGatewayDoesNotConfirmADeletion(boolean isEmpty) {
-    String page = isEmpty ? formatError("200 OK", "") :
-        "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: text/html\r\nContent-Length: 7\r\n\r\n<html/>";
+    String page =
+        isEmpty
+            ? formatError("200 OK", "")
+            : "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: text/html\r\nContent-Length: 7\r\n\r\n<html/>";
     Function<Store, Boolean> deleteObject =
         store -> {
           store.deleteObjects(List.of("s3://bucket/object"));

@@ -1,7 +1,7 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.core.table.JobLayout;
 import io.lineal.core.Digests;
+import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.ConsistencyRecord.OutputFile;
