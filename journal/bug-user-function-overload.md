@@ -6,4 +6,7 @@ No script; a lead from a model that tested user functions, reproduced in a unit 
 - **Cause.** All widening casts have one cost, and the first overload won. `BIGINT` sorts before `INT`.
 - **Fix.** Among equal costs, an overload wins if it differs only by narrower integers that hold the arguments, also in arrays.
   Sorting the overloads by width was rejected: the string `'5000000000'` would then select `int` and fail.
-- **Cost.** Such calls change their method. **Test.** `UserFunctionTest.widensAnIntegerToTheNarrowestOverload`.
+- **Decimals.** A model that tested the connectors showed that `f(sum(amount))` selected `double` beside `BigDecimal`, and lost digits (`connector-2-decimal-argument-selects-double-overload`):
+  a type with over 20 integer digits counted as narrowing. A decimal now always prefers a decimal. A fraction also selected `long` beside `BigDecimal` or `float`, and no longer does.
+- **Cost.** Such calls change their method. A decimal value beyond `DECIMAL(38,18)` then fails, or is rounded to 18 digits, as without the second overload.
+- **Tests.** `UserFunctionTest.widensAnIntegerToTheNarrowestOverload`, `selectsAnOverloadThatKeepsTheDigits`.

@@ -82,9 +82,20 @@ public record SqlFunction(String name, boolean nullOnError, List<Overload> overl
   private static int sumCastCosts(List<Expression> arguments, Binding binding) {
     int cost = 0;
     for (int i = 0; i < arguments.size(); i++) {
-      cost +=
-          TypeCoercion.getImplicitCastCost(arguments.get(i).type(), binding.argumentTypes().get(i));
+      cost += rankCast(arguments.get(i).type(), binding.argumentTypes().get(i));
     }
     return cost;
+  }
+
+  /** A decimal of any precision prefers a decimal, and a cast that drops a fraction loses a tie. */
+  private static int rankCast(DataType source, DataType target) {
+    if (source.kind() == TypeKind.ARRAY && target.kind() == TypeKind.ARRAY) {
+      return rankCast(source.getElementType(), target.getElementType());
+    }
+    int cost = 2 * TypeCoercion.getImplicitCastCost(source, target);
+    if (source.kind() == TypeKind.DECIMAL && target.kind() == TypeKind.DECIMAL) {
+      return Math.min(cost, 1);
+    }
+    return source.isNumeric() && !source.isIntegral() && target.isIntegral() ? cost + 1 : cost;
   }
 }

@@ -90,6 +90,28 @@ class UserFunctionTest {
   }
 
   @Test
+  void selectsAnOverloadThatKeepsTheDigits() throws IOException {
+    Functions functions =
+        loadMethods(
+            """
+        @UserFunction public static String f(BigDecimal x) { return "decimal"; }
+        @UserFunction public static String f(double x) { return "double"; }
+        @UserFunction(name = "f") public static String decimals(List<BigDecimal> x) { return "decimal"; }
+        @UserFunction(name = "f") public static String doubles(List<Double> x) { return "double"; }
+        @UserFunction public static String g(BigDecimal x) { return "decimal"; }
+        @UserFunction public static String g(long x) { return "long"; }
+        """);
+
+    for (String call : List.of("f(%s)", "f(array(%s))", "g(%s)", "g(CAST(%s AS DOUBLE))")) {
+      assertThat(evaluateCall(functions, call.formatted("CAST(1.5 AS DECIMAL(28,3))")))
+          .as(call)
+          .isEqualTo("decimal");
+    }
+    assertThat(evaluateCall(functions, "f(CAST(1.5 AS DOUBLE))")).isEqualTo("double");
+    assertThat(evaluateCall(functions, "g(1)")).isEqualTo("long");
+  }
+
+  @Test
   void findsTheServiceProvidersOfTheJars() throws IOException {
     Path services = Files.createDirectories(directory.resolve("classes/META-INF/services"));
     Files.writeString(services.resolve("java.lang.Runnable"), "sample.Sample$Provider");
