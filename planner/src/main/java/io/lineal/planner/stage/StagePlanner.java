@@ -207,8 +207,15 @@ public final class StagePlanner {
     taskCount.raiseEstimate(sizing.countForInput(estimator.estimateSize(union).getByteCount()));
     StageTraits traits =
         inputs.stream().map(Fragment::traits).reduce(StageTraits::combine).orElseThrow();
-    PlanNode node =
-        new PlanNode.Union(Lists.map(inputs, Fragment::root), Fragment.getTypes(union.columns()));
+    // Each INSERT INTO of a script nests another union, which must not count toward the depth.
+    List<PlanNode> roots =
+        Lists.flatMap(
+            inputs,
+            input ->
+                input.root() instanceof PlanNode.Union nested
+                    ? nested.getInputs()
+                    : List.of(input.root()));
+    PlanNode node = new PlanNode.Union(roots, Fragment.getTypes(union.columns()));
     return new Fragment(node, union.columns(), Distribution.ARBITRARY, taskCount, traits)
         .addStep("union");
   }

@@ -40,6 +40,20 @@ class LongScriptTest {
         .isLessThan(100);
   }
 
+  @Test
+  void appendsDoNotCountTowardTheNestingLimit() throws IOException {
+    String script =
+        IntStream.range(0, 410)
+            .mapToObj("INSERT INTO t SELECT %d id;"::formatted)
+            .collect(Collectors.joining());
+
+    try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
+      warehouse.runJob(script);
+
+      assertThat(warehouse.readRows("SELECT count(DISTINCT id) FROM t")).containsExactly("410");
+    }
+  }
+
   private long measureAllocatedMebibytes(String script) throws IOException {
     try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
       warehouse.runJob("CREATE TABLE t AS SELECT id, 0 v FROM range(100)");
