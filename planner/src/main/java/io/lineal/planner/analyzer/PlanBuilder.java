@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.functions.FunctionRegistry;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
@@ -218,11 +219,14 @@ final class PlanBuilder {
     List<Expression> early = new ArrayList<>();
     List<Expression> late = new ArrayList<>();
     boolean keepsOrder = false;
-    for (Expression conjunct : conjuncts) {
+    for (int i = 0; i < conjuncts.size(); i++) {
+      Expression conjunct = conjuncts.get(i);
       if (Fallibility.hasAssertion(conjunct) && (!late.isEmpty() || dependent.contains(conjunct))) {
         keepsOrder = !isAboveJoin(predicate);
         late.add(keepsOrder ? Fallibility.createRecheck(conjunct) : conjunct);
-      } else if (keepsOrder || dependent.contains(conjunct)) {
+      } else if (keepsOrder
+          || dependent.contains(conjunct)
+          || (!late.isEmpty() && callsUserFunction(conjunct) && conjuncts.stream().skip(i).noneMatch(PlanBuilder::canFailEarly))) {
         late.add(conjunct);
       } else if (!late.isEmpty()
           && Fallibility.canFail(conjunct)
@@ -240,6 +244,20 @@ final class PlanBuilder {
     }
     addConjuncts(early, node);
     late.forEach(conjunct -> addConjuncts(List.of(conjunct), node));
+  }
+
+  /** Such a conjunct runs before the subqueries, and so must the user functions that guard it. */
+  private static boolean canFailEarly(Expression conjunct) {
+    return Fallibility.canFail(conjunct)
+        && (EquiCondition.isKeyEquality(conjunct)
+            || (Expressions.isVolatile(conjunct) && !callsUserFunction(conjunct)));
+  }
+
+  /** A prefilter and its recheck would call the function twice. */
+  private static boolean callsUserFunction(Expression conjunct) {
+    return conjunct instanceof Expression.Call call
+        && (FunctionRegistry.isUserCall(call)
+            || call.arguments().stream().anyMatch(PlanBuilder::callsUserFunction));
   }
 
   /** Returns whether a conjunct of {@code predicate} may become the condition of a join. */
