@@ -185,14 +185,19 @@ class SparkQueryTest {
    * Whether a partial sum overflows in Spark depends on the row order, so it only lists the terms.
    */
   private static boolean matchesExactSum(SparkComparison comparison) {
-    if (!comparison.spark().text().matches("FAILED \\[(INTERVAL_)?ARITHMETIC_OVERFLOW.*")
+    String overflow =
+        comparison.sql().contains(" try_sum(")
+            ? ".*NULL.*"
+            : "FAILED \\[(INTERVAL_)?ARITHMETIC_OVERFLOW.*";
+    String listing = comparison.sql().replaceFirst(" (try_)?sum\\(", " collect_list(");
+    if (!comparison.spark().text().matches(overflow)
         || !comparison.lineal().text().matches("(int, )?(bigint|decimal|interval).*")
-        || !comparison.sql().contains(" sum(")) {
+        || listing.equals(comparison.sql())) {
       return false;
     }
     String terms =
         differential
-            .runInSpark(comparison.sql().replace(" sum(", " collect_list("), TIME_ZONE)
+            .runInSpark(listing, TIME_ZONE)
             .text();
     String sums =
         INNER_LIST
