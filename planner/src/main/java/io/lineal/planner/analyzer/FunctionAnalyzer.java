@@ -199,6 +199,13 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     if (call.name().equals("count") && call.arguments().isEmpty()) {
       throw SqlErrors.createInvalid(node, "count needs an argument; use count(*)");
     }
+    if (call.name().equals("count")
+        && call.arguments().size() == 1
+        && isTableStar(call.arguments().getFirst())) {
+      throw SqlErrors.createInvalid(
+          node,
+          "count(table.*) is ambiguous for rows with a NULL; use count(*), or list the columns that must not be NULL");
+    }
     for (SqlNode argument : call.arguments()) {
       if (!(argument instanceof SqlIdentifier star && star.isStar())) {
         arguments.add(argumentAnalyzer.analyzeExpression(argument));
@@ -212,6 +219,14 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       arguments.removeIf(argument -> argument instanceof Literal && !Expressions.isNull(argument));
     }
     return arguments;
+  }
+
+  private boolean isTableStar(SqlNode argument) {
+    if (!(argument instanceof SqlIdentifier star && star.isStar() && star.names.size() > 1)) {
+      return false;
+    }
+    String qualifier = String.join(".", star.skipLast(1).names);
+    return analyzer.scope().columns().stream().anyMatch(column -> column.isVisibleWith(qualifier));
   }
 
   Functions.Signature resolveAggregate(List<Expression> arguments) {

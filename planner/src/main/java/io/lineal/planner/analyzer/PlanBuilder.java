@@ -1,8 +1,8 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.functions.FunctionRegistry;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
@@ -226,7 +226,9 @@ final class PlanBuilder {
         late.add(keepsOrder ? Fallibility.createRecheck(conjunct) : conjunct);
       } else if (keepsOrder
           || dependent.contains(conjunct)
-          || (!late.isEmpty() && callsUserFunction(conjunct) && conjuncts.stream().skip(i).noneMatch(PlanBuilder::canFailEarly))) {
+          || (!late.isEmpty()
+              && callsUserFunction(conjunct)
+              && conjuncts.stream().skip(i).noneMatch(PlanBuilder::canFailEarly))) {
         late.add(conjunct);
       } else if (!late.isEmpty()
           && Fallibility.canFail(conjunct)

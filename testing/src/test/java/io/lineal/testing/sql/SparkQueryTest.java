@@ -195,10 +195,7 @@ class SparkQueryTest {
         || listing.equals(comparison.sql())) {
       return false;
     }
-    String terms =
-        differential
-            .runInSpark(listing, TIME_ZONE)
-            .text();
+    String terms = differential.runInSpark(listing, TIME_ZONE).text();
     String sums =
         INNER_LIST
             .matcher(terms)
