@@ -16,6 +16,7 @@ These cases were narrowed later.
 | A worker returns over a day, or 1,000 jobs, after its job's end | The log keeps the cleanup record of the last 1,000 such jobs for 30 days | `LateCleanupTest` |
 | A standalone run is killed while another runs in its warehouse | A live run looks for free locks every 20 s. It ignores heartbeats, which are all old after an outage of the store | `StrayFileTest.liveRunCleansARunThatIsKilledBesideIt` |
 | The live run's one attempt fails, or the killed run was on another machine | After each 2 minutes in which its own heartbeat had no gap, a live run repeats the whole check of its start. Other runs have renewed their heartbeats by then | `AbandonedRunsTest` |
+| A worker is killed and not replaced, beside live workers on its data directory | Each worker looks for free locks every minute | `WorkerTest.deletesTheDirectoryOfAWorkerThatDiesLater` |
 
 **Cost.** Up to 172 more passes for a job that met a fault, for at most 2,000 jobs. One listing per standalone run and 20 s.
 

@@ -1,5 +1,8 @@
 package io.lineal.worker;
 
+import java.io.UncheckedIOException;
+import io.lineal.core.task.DelayedTasks;
+import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.file.Deletions;
@@ -9,16 +12,23 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 
 /**
- * A worker's own subdirectory of the configured data directory. A new worker deletes what dead
+ * A worker's own subdirectory of the configured data directory. A worker deletes what dead
  * workers left, and nothing of live workers or of the user.
  */
 final class DataDirectory implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(DataDirectory.class.getName());
   private static final String PREFIX = "lineal-worker-";
 
+  private static final Duration CLEANUP_INTERVAL = Duration.ofMinutes(1);
+
   private final LockedDirectory directory;
+  private volatile boolean isClosed;
 
   DataDirectory(Path parent) {
+    this(parent, CLEANUP_INTERVAL);
+  }
+
+  DataDirectory(Path parent, Duration cleanupInterval) {
     try {
       directory = LockedDirectory.createDirectory(parent, PREFIX);
       directory.cleanAbandonedSiblings(DataDirectory::deleteDirectory);
@@ -27,6 +37,23 @@ final class DataDirectory implements AutoCloseable {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "Cannot use data directory %s: %s".formatted(parent, e), e);
     }
+    scheduleCleanup(cleanupInterval);
+  }
+
+  private void scheduleCleanup(Duration interval) {
+    DelayedTasks.scheduleTask(
+        interval,
+        () -> {
+          if (isClosed) {
+            return;
+          }
+          try {
+            directory.cleanAbandonedSiblings(LockedDirectory::deleteDirectory);
+          } catch (IOException | UncheckedIOException e) {
+            LOG.log(Level.WARNING, "Cannot look for dead workers beside " + getPath() + ": " + e);
+          }
+          scheduleCleanup(interval);
+        });
   }
 
   Path getPath() {
@@ -44,6 +71,7 @@ final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     try {
       directory.close();
     } catch (IOException e) {

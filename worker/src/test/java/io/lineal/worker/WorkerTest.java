@@ -1,5 +1,6 @@
 package io.lineal.worker;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -457,6 +458,23 @@ class WorkerTest {
       owner.destroyForcibly();
     }
     assertThat(listFiles()).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  @Timeout(30)
+  void deletesTheDirectoryOfAWorkerThatDiesLater() throws Exception {
+    Path parent = directory.resolve("shared");
+    try (DataDirectory live = new DataDirectory(parent, Duration.ofMillis(10))) {
+      for (int index = 0; index < 2; index++) {
+        Path dead = Files.createDirectory(parent.resolve("lineal-worker-0123456789abcdef-1"));
+        Files.createFile(dead.resolve(LockedDirectory.LOCK_FILE));
+        while (Files.exists(dead)) {
+          Thread.sleep(10);
+        }
+      }
+
+      assertThat(parent.toFile().listFiles()).containsExactly(live.getPath().toFile());
+    }
   }
 
   @Test
