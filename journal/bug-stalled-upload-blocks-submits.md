@@ -7,3 +7,5 @@ No script. Noted by a model that read the HTTP server.
 - **Rejected.** Closing a slow upload fails a valid client. A temporary file needs a writable disk.
 - **Cost.** Up to a 64th of the heap, and at least 8 MiB.
 - **Test.** `StalledUploadTest`.
+- **Open.** Uploads that stall just before their 8 MiB end fill both budgets, and a submit of 100 KB then waits (`stalledUploadsOfTheLargestSizeDelayNoSubmit`, an expected failure).
+  Every bound has such an input unless it closes uploads before their documented 60 s, and 4,096 connections need 32 GiB. Spilling would move that to a disk that can be the job log's, or memory. Nothing was built.

@@ -1,5 +1,13 @@
 package io.lineal.coordinator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -18,6 +26,20 @@ class StalledUploadTest {
   @Test
   @Timeout(50)
   void stalledUploadsDelayNoSubmit(@TempDir Path directory) throws Exception {
+    submitBesideStalledUploads(directory, 20_000, 1, TestCluster.TIMEOUT);
+  }
+
+  @Test
+  @Timeout(50)
+  @ExpectedToFail(
+      value = "The bytes that have arrived fill the budget",
+      withExceptions = TimeoutException.class)
+  void stalledUploadsOfTheLargestSizeDelayNoSubmit(@TempDir Path directory) throws Exception {
+    submitBesideStalledUploads(directory, JobRequest.MAX_BYTES - 1, 3, Duration.ofSeconds(5));
+  }
+
+  private static void submitBesideStalledUploads(
+      Path directory, int sentBytes, int budgetMultiple, Duration timeout) throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         Closer sockets = Closer.create()) {
       Coordinator leader = cluster.startLeader(cluster.createStore());
@@ -31,21 +53,35 @@ class StalledUploadTest {
               "Content-Type: application/json",
               "Transfer-Encoding: chunked",
               "",
-              "10000",
-              " ".repeat(20_000));
+              Integer.toHexString(JobRequest.MAX_BYTES),
+              " ".repeat(sentBytes));
       // Requests of the largest size that would fill the budget, a 64th of the heap.
       long uploadCount = 2 + Runtime.getRuntime().maxMemory() / 64 / JobRequest.MAX_BYTES;
-      for (long index = 0; index < uploadCount; index++) {
-        sockets
-            .register(new Socket(url.getHost(), url.getPort()))
-            .getOutputStream()
-            .write(start.getBytes(StandardCharsets.UTF_8));
+      byte[] bytes = start.getBytes(StandardCharsets.UTF_8);
+      // The server reads no more than its budgets hold, so later writes can block.
+      CountDownLatch sentUploads = new CountDownLatch((int) uploadCount);
+      for (long index = 0; index < budgetMultiple * uploadCount; index++) {
+        OutputStream output =
+            sockets.register(new Socket(url.getHost(), url.getPort())).getOutputStream();
+        Thread.startVirtualThread(
+            new FutureTask<>(
+                () -> {
+                  output.write(bytes);
+                  sentUploads.countDown();
+                  return true;
+                }));
       }
+      var _ = sentUploads.await(2, TimeUnit.SECONDS);
       JobRequest request = TestCluster.createRequest("SELECT 1 -- " + "x".repeat(100_000));
-      // The first submit gives the uploads time to reach their handler.
-      for (int index = 0; index < 2; index++) {
-        assertThat(cluster.createClient(leader).submitJob(request).state())
+      // The first submits give the uploads time to reach their handler.
+      for (int index = 0; index < 20; index++) {
+        assertThat(
+                CompletableFuture.supplyAsync(
+                        () -> cluster.createClient(leader).submitJob(request), Thread::startVirtualThread)
+                    .get(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                    .state())
             .isEqualTo(JobState.RUNNING);
+        Thread.sleep(100);
       }
     }
   }
