@@ -326,6 +326,21 @@ class JobLogTest {
     }
   }
 
+  @Test
+  void movedStateResumesAPendingWrite(@TempDir Path movedDirectory) throws Exception {
+    String jobId = service.submitJob(KEYED_APPEND).jobId();
+    leader.close();
+    Files.move(cluster.directory.resolve("state"), movedDirectory.resolve("state"));
+    try (TestCluster moved = new TestCluster(movedDirectory)) {
+      Coordinator movedLeader = moved.startLeader(moved.createStore());
+      moved.startWorker(moved.createStore(), movedLeader);
+      moved.startWorker(moved.createStore(), movedLeader);
+
+      assertThat(movedLeader.getJobService().waitForJob(jobId, TIMEOUT).state())
+          .isEqualTo(JobState.SUCCEEDED);
+    }
+  }
+
   private Coordinator startCopy(TestCluster copy) throws InterruptedException {
     Store store = copy.createStore().asStore();
     for (String uri : cluster.listFiles("state/log")) {

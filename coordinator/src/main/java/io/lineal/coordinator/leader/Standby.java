@@ -72,6 +72,6 @@ public final class Standby {
   }
 
   private void replayPayload(LogPayload payload) {
-    LogCodec.decodeRecords(payload, scheduler::replayRecord);
+    LogCodec.decodeRecords(payload, record -> scheduler.replayRecord(MovedState.relocateRecord(record, context.layout().rootUri())));
   }
 }
