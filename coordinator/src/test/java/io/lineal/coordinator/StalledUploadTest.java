@@ -1,25 +1,25 @@
 package io.lineal.coordinator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledUploadTest {
   /** The server closes a stalled request after 60 s. */
@@ -77,7 +77,8 @@ class StalledUploadTest {
       for (int index = 0; index < 20; index++) {
         assertThat(
                 CompletableFuture.supplyAsync(
-                        () -> cluster.createClient(leader).submitJob(request), Thread::startVirtualThread)
+                        () -> cluster.createClient(leader).submitJob(request),
+                        Thread::startVirtualThread)
                     .get(timeout.toMillis(), TimeUnit.MILLISECONDS)
                     .state())
             .isEqualTo(JobState.RUNNING);

@@ -1,19 +1,19 @@
 package io.lineal.worker;
 
-import java.io.UncheckedIOException;
-import io.lineal.core.task.DelayedTasks;
-import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.task.DelayedTasks;
 import io.lineal.storage.file.Deletions;
 import io.lineal.storage.file.LockedDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
- * A worker's own subdirectory of the configured data directory. A worker deletes what dead
- * workers left, and nothing of live workers or of the user.
+ * A worker's own subdirectory of the configured data directory. A worker deletes what dead workers
+ * left, and nothing of live workers or of the user.
  */
 final class DataDirectory implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(DataDirectory.class.getName());

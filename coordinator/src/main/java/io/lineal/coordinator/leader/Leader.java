@@ -186,6 +186,11 @@ public final class Leader implements AutoCloseable {
             .orElse(null);
   }
 
+  /** Lets a standby that can write the warehouse take over. */
+  public void recordMissingMount(String warehouseUri) {
+    lastWriteFailure.set(new WriteFailure(List.of(warehouseUri), false, System.nanoTime()));
+  }
+
   /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
   public @Nullable Throwable awaitEnd(Duration timeout) {
     return Futures.awaitCompletion(endCause, timeout) ? endCause.resultNow() : null;

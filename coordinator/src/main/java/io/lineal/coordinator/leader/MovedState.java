@@ -1,10 +1,10 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
-import io.lineal.core.plan.StageOutput;
-import io.lineal.coordinator.common.StateLayout;
 import io.lineal.storage.Uris;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -72,6 +72,9 @@ public final class Standby {
   }
 
   private void replayPayload(LogPayload payload) {
-    LogCodec.decodeRecords(payload, record -> scheduler.replayRecord(MovedState.relocateRecord(record, context.layout().rootUri())));
+    LogCodec.decodeRecords(
+        payload,
+        record ->
+            scheduler.replayRecord(MovedState.relocateRecord(record, context.layout().rootUri())));
   }
 }

@@ -16,6 +16,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
 import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.time.Duration;
@@ -34,6 +35,8 @@ public final class LocalJobService implements JobService {
   private final Leadership leadership;
   private final JobPlanner planner;
   private final JobSubmitter submitter;
+  private final WarehouseMountCheck mountCheck =
+      new WarehouseMountCheck(KnownMounts.PROCESS_MOUNTS, this::reportMissingMount);
 
   public LocalJobService(CoordinatorConfig config, LeaderContext context, Leadership leadership) {
     this.config = config;
@@ -69,7 +72,19 @@ public final class LocalJobService implements JobService {
 
   @Override
   public JobStatus submitJob(JobRequest request) {
-    return callLeader(() -> submitter.submitJob(request));
+    try {
+      return callLeader(() -> submitter.submitJob(request));
+    } catch (LinealException e) {
+      throw mountCheck.explainRefusal(
+          e, request.warehouse() != null ? request.warehouse() : config.defaultWarehouse());
+    }
+  }
+
+  private void reportMissingMount(String warehouseUri) {
+    Leader leader = leadership.findLeader();
+    if (leader != null) {
+      leader.recordMissingMount(warehouseUri);
+    }
   }
 
   @Override
