@@ -26,3 +26,6 @@ Table seed 130024 was a fault of the generator. Spark folded `c IS NULL` of a co
 The first REST sequences, from seed 132000, ran Spark's row changes after Lineal had given a partition column another type, and so a new id.
 Spark failed in 4 of 5 with `Cannot find field`, because the former partition field had lost its source. The concurrent steps now precede that replacement; Spark's failure [stays open](bug-retyped-partition-column.md).
 They also precede the replacement that keeps its ancestry only in Lineal, after which a rollback differed (seed 134008).
+
+The concurrent steps first accepted any `COMMIT_CONFLICT`, and `created-at` was ignored on both tables. A conflict now needs a documented cause in Spark's table, and only Spark's table may have that property,
+which the REST server adds to a staged creation. Seeds 4100 to 4109 showed no fault of Lineal. In two of them Spark failed with `Cannot find field`, because these steps lacked the other steps' change to copy-on-write.

@@ -65,6 +65,7 @@ final class ManualCluster {
   private long nextWorkerId = 1;
   private Function<Command.FindCommit, Event> commitSearch =
       find -> new Event.CommitSearchFinished(find.job().jobId(), find.requestId(), null);
+  private boolean isWarehouseMounted = true;
   private long durableRecordCount;
   private long totalDiskBytes = 1L << 40;
   private long batchNanos = 1_000_000;
@@ -127,6 +128,10 @@ final class ManualCluster {
     commitSearch = search;
   }
 
+  void setWarehouseMounted(boolean isMounted) {
+    isWarehouseMounted = isMounted;
+  }
+
   void submitJob(PlanBuilder plan) {
     submitJob(JOB_ID, plan);
   }
@@ -157,7 +162,11 @@ final class ManualCluster {
     }
     for (Command command : released) {
       if (command instanceof Command.WriteMountProbes write) {
-        handleEvent(new Event.MountProbesWritten(write.job().jobId(), write.requestId()));
+        String jobId = write.job().jobId();
+        handleEvent(
+            isWarehouseMounted
+                ? new Event.MountProbesWritten(jobId, write.requestId())
+                : new Event.PrepareFailed(jobId, write.requestId(), ErrorCode.STORE_UNAVAILABLE, "unmounted"));
       } else if (command instanceof Command.FindCommit find) {
         handleEvent(commitSearch.apply(find));
       }

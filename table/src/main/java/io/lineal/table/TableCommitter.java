@@ -113,9 +113,7 @@ public final class TableCommitter {
    * @throws CommitBlockedException if the table is missing, as it is without its mount
    */
   public void writeMountProbe(String jobId, TableTarget target, boolean isResumed) {
-    if (target.catalogUrl() == null && target.existedAtSubmit()) {
-      checkDirectoryExists(target.location() + "/metadata");
-    }
+    checkTableMounted(target);
     checkExternalDataMounted(target);
     // Once the job has files, an earlier leader has written this probe, maybe on another disk.
     if (needsMetadataProbe(target)
@@ -127,6 +125,22 @@ public final class TableCommitter {
       // Without the mount, workers would see an earlier leader's probe. They empty what they see.
       boolean needsConfirmation = isResumed && !target.existedAtSubmit();
       store.putObject(probeUri, List.of(ByteBuffer.allocate(needsConfirmation ? 1 : 0)));
+      // Workers would follow a probe that went below the mount point.
+      checkTableMounted(target);
+    }
+  }
+
+  private void checkTableMounted(TableTarget target) {
+    if (target.catalogUrl() == null && target.existedAtSubmit()) {
+      checkDirectoryExists(target.location() + "/metadata");
+    }
+  }
+
+  /** Throws CommitBlockedException if the probe is missing. Writes nothing. */
+  public void checkMountProbe(String jobId, TableTarget target) {
+    String probeUri = JobLayout.getMountProbeUri(target, jobId);
+    if (probeUri.startsWith(Uris.FILE_PREFIX) && store.findObject(probeUri) == null) {
+      throw CommitBlockedException.createForMissingTable(getParentUri(probeUri));
     }
   }
 

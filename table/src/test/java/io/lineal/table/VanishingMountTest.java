@@ -33,13 +33,7 @@ class VanishingMountTest {
       TableTarget target = warehouse.planWrite(WriteMode.APPEND);
       DataFile file = warehouse.stageFile(target, "b", 2);
       AtomicInteger remainingCount = new AtomicInteger(index);
-      TestWarehouse unmounting =
-          warehouse.interceptRequests(
-              _ -> {
-                if (remainingCount.getAndDecrement() == 0) {
-                  unmountDirectory(mountPoint);
-                }
-              });
+      TestWarehouse unmounting = scheduleUnmount(warehouse, mountPoint, remainingCount);
 
       Throwable failure = catchThrowable(() -> unmounting.prepareCommit(target, "b", file));
 
@@ -51,6 +45,32 @@ class VanishingMountTest {
       }
     }
     assertThat(blockedCount).isGreaterThan(2);
+  }
+
+  @Test
+  void aProbeBelowTheMountPointDoesNotCountAsWritten() throws IOException {
+    for (int index = 0; ; index++) {
+      Path mountPoint = Files.createDirectory(directory.resolve("mount-" + index));
+      TestWarehouse warehouse =
+          new TestWarehouse(new FileStore(new StoreMetrics()), Uris.convertToUri(mountPoint));
+      warehouse.commitRow(WriteMode.CREATE, "a", 1);
+      TableTarget target = warehouse.planWrite(WriteMode.APPEND);
+      AtomicInteger remainingCount = new AtomicInteger(index);
+      TestWarehouse unmounting = scheduleUnmount(warehouse, mountPoint, remainingCount);
+
+      Throwable failure = catchThrowable(() -> unmounting.committer.writeMountProbe("b", target));
+
+      if (remainingCount.get() >= 0) {
+        assertThat(failure).isNull();
+        assertThat(index).isGreaterThan(2);
+        return;
+      }
+      assertThat(failure).as("request %d", index).isInstanceOf(CommitBlockedException.class);
+    }
+  }
+
+  private static TestWarehouse scheduleUnmount(TestWarehouse warehouse, Path mountPoint, AtomicInteger remainingCount) {
+    return warehouse.interceptRequests(_ -> { if (remainingCount.getAndDecrement() == 0) { unmountDirectory(mountPoint); } });
   }
 
   private static void unmountDirectory(Path mountPoint) {

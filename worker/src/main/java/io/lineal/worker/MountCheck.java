@@ -79,7 +79,6 @@ final class MountCheck {
   private static LinealException createFailure(String directoryUri) {
     return new LinealException(
         ErrorCode.ACCESS_DENIED,
-        "The worker does not see the coordinator's files in %s. Mount that file system at the same path on every node"
-            .formatted(directoryUri));
+        JobLayout.MISSING_PROBE_PREFIX + directoryUri + ". Mount that file system at the same path on every node");
   }
 }

@@ -34,9 +34,13 @@ final class ObservedJobs {
 
   /** Returns whether this leader has lost the mount of one of the job's tables. */
   boolean isUnmounted(String jobId) {
-    List<DirectoryIdentity> directories = getObservation(jobId).directories();
-    return directories.stream().anyMatch(DirectoryIdentity::isUnmounted)
-        && directories.stream().noneMatch(DirectoryIdentity::isReplaced);
+    return hasOtherDirectory(jobId)
+        && getObservation(jobId).directories().stream().noneMatch(DirectoryIdentity::isReplaced);
+  }
+
+  /** Returns whether a directory of the job's tables was unmounted or replaced. */
+  boolean hasOtherDirectory(String jobId) {
+    return getObservation(jobId).directories().stream().anyMatch(DirectoryIdentity::isUnmounted);
   }
 
   /** Returns whether this leader has never seen the job's tables, and may lack their mount. */

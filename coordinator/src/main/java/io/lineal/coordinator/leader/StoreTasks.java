@@ -80,6 +80,11 @@ final class StoreTasks {
       // A copy would not delete its probes, and the original may have cleaned the job already.
       originalState.checkInactive(command.job().attachment(), command.job().rootUri());
       List<TableTarget> targets = listTargets(command.job());
+      if (command.checksOnly()) {
+        targets.forEach(target -> committer.checkMountProbe(jobId, target));
+        timeouts.removeJob(jobId);
+        return new Event.MountProbesWritten(jobId, command.requestId());
+      }
       // An existing table shows the mount of its own directory.
       boolean needsCheck =
           targets.stream()
@@ -95,6 +100,7 @@ final class StoreTasks {
           target -> committer.writeMountProbe(jobId, target, observedJobs.isResumed(jobId)));
       if (needsCheck) {
         checkMounts(command.job().attachment());
+        checkSameDirectories(jobId);
       }
       observedJobs.addJob(jobId, targets, true);
       timeouts.removeJob(jobId);
@@ -122,8 +128,12 @@ final class StoreTasks {
       timeouts.removeJob(jobId);
       return new Event.CommitPrepared(jobId, command.requestId(), intent);
     } catch (LinealException e) {
+      // A record's copy that was written below the mount point looks like that of a moved table.
+      boolean mayBeUnmounted =
+          e.getCode() == ErrorCode.OUTCOME_UNKNOWN && !observedJobs.isResumed(jobId);
       boolean isBlocked =
           e instanceof CommitBlockedException
+              || mayBeUnmounted
               || (e.getCode() == ErrorCode.ACCESS_DENIED && command.target().catalogUrl() != null);
       return describeFailure(command.job(), command.requestId(), e, isBlocked);
     } catch (RuntimeException e) {
@@ -194,6 +204,13 @@ final class StoreTasks {
     return JobAttachment.decodeText(attachment).mounts().stream()
         .filter(ExpectedMount::isMissing)
         .findFirst();
+  }
+
+  /** A directory that is another one than at submit counts as replaced only after the timeout. */
+  private void checkSameDirectories(String jobId) {
+    if (observedJobs.hasOtherDirectory(jobId) && !timeouts.recordFailure(jobId, ErrorCode.STORE_UNAVAILABLE)) {
+      throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "A directory of the job's tables has another inode than at the job's submit");
+    }
   }
 
   private static void checkMounts(String attachment) {

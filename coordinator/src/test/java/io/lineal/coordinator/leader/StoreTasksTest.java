@@ -1,5 +1,9 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.core.table.TableCommit;
+import io.lineal.table.commit.RecordCopies;
+import java.util.Objects;
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -114,6 +118,64 @@ class StoreTasksTest {
   }
 
   @Test
+  void repeatedProbeCheckWritesNothingBelowTheMountPoint() throws IOException {
+    Command.WriteMountProbes check = new Command.WriteMountProbes(submitCreation(), 2, true);
+    Path disk = Files.move(warehouse, warehouse.resolveSibling("second-disk"));
+    assertThat(tasks.writeMountProbes(check)).hasFieldOrPropertyWithValue("code", ErrorCode.TABLE_NOT_FOUND);
+    Files.createDirectory(warehouse);
+
+    assertThat(tasks.writeMountProbes(check)).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThat(warehouse).isEmptyDirectory();
+
+    Files.move(disk, warehouse, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(tasks.writeMountProbes(check)).isInstanceOf(Event.MountProbesWritten.class);
+  }
+
+  @Test
+  void recordCopyBelowTheMountPointDelaysACreation() throws IOException {
+    tasks = createTasks(Duration.ofDays(1));
+    JobSubmission job = submitCreation();
+    TableTarget target = StoreTasks.listTargets(job).getFirst();
+    Command.PrepareCommit creation =
+        new Command.PrepareCommit(job, 2, 1, target, List.of(), Map.of(), List.of(), List.of());
+    TableCommit commit = ((Event.CommitPrepared) tasks.prepareCommit(creation)).intent().commit();
+    byte[] record = Objects.requireNonNull(store.readObject(commit.recordUri()));
+    Path disk = Files.move(warehouse, warehouse.resolveSibling("second-disk"));
+    RecordCopies.streamCopyUris(target, "job", commit.snapshotId())
+        .forEach(uri -> RecordCopies.writeCopy(store, uri, record));
+
+    assertThat(tasks.prepareCommit(creation)).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+
+    Directories.deleteRecursively(warehouse);
+    Files.move(disk, warehouse);
+    assertThat(tasks.prepareCommit(creation)).isInstanceOf(Event.CommitPrepared.class);
+  }
+
+  @Test
+  void creationWaitsIfItsWarehouseIsHiddenDirectlyAfterTheSubmit() throws IOException {
+    StoreTasks waitingTasks = createTasks(Duration.ofDays(1));
+    Command.WriteMountProbes probes = new Command.WriteMountProbes(submitCreation(), 1, false);
+    waitingTasks.addSubmittedJob(probes.job());
+    Path disk = Files.move(warehouse, warehouse.resolveSibling("second-disk"));
+
+    assertThat(waitingTasks.writeMountProbes(probes)).isInstanceOfSatisfying(Event.PrepareFailed.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
+    assertThat(tasks.writeMountProbes(probes)).as("after the timeout").isInstanceOf(Event.MountProbesWritten.class);
+
+    Directories.deleteRecursively(warehouse);
+    Files.move(disk, warehouse);
+    assertThat(waitingTasks.writeMountProbes(probes)).isInstanceOf(Event.MountProbesWritten.class);
+  }
+
+  /** Submits a job that creates its table in a new warehouse. */
+  private JobSubmission submitCreation() throws IOException {
+    Files.createDirectory(warehouse);
+    JobSubmission job = createJob(planAppend(), "");
+    tasks.addSubmittedJob(job);
+    tasks.writeMountProbes(new Command.WriteMountProbes(job, 1, false));
+    return job;
+  }
+
+  @Test
   void cleanupIsRepeatedAfterAnUnmount() throws IOException {
     assertCleanupWaitsForMount(createCancelledJob(JobAttachment.decodeText("").encodeText()));
   }
@@ -191,7 +253,7 @@ class StoreTasksTest {
   void newTableIsNotCreatedBelowAMountPoint() throws IOException {
     Files.createDirectory(warehouse);
     Command.WriteMountProbes probes =
-        new Command.WriteMountProbes(createJob(planAppend(), encodeMount(1)), 1);
+        new Command.WriteMountProbes(createJob(planAppend(), encodeMount(1)), 1, false);
     StoreTasks newTasks = createTasks(Duration.ZERO);
 
     assertThat(newTasks.writeMountProbes(probes))
@@ -246,7 +308,7 @@ class StoreTasksTest {
     Command.PublishCommit resumed = new Command.PublishCommit(job, 2, publication.intent());
     StoreTasks newTasks = createTasks(Duration.ZERO);
 
-    assertThat(newTasks.writeMountProbes(new Command.WriteMountProbes(job, 1)))
+    assertThat(newTasks.writeMountProbes(new Command.WriteMountProbes(job, 1, false)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
     assertThat(newTasks.publishCommit(resumed)).isInstanceOf(Event.CommitOutcomeUnknown.class);
 

@@ -43,10 +43,6 @@ public final class UniqueRows {
         && (isIdentifiedByLeft(join) || isIdentifiedByRight(join));
   }
 
-  public static boolean hasAtMostOneRow(LogicalNode plan) {
-    return isUnique(plan, List.of());
-  }
-
   /** Returns whether no two rows of {@code plan} are equal in all of {@code values}. */
   private static boolean isUnique(LogicalNode plan, List<Expression> values) {
     return switch (plan) {

@@ -32,8 +32,12 @@ public sealed interface Command {
    */
   record Reply(long requestId, @Nullable String jobId) implements Command {}
 
-  /** Writes the files by which workers recognize the file systems of the job's tables. */
-  record WriteMountProbes(JobSubmission job, long requestId) implements Command {}
+  /**
+   * Writes the files by which workers recognize the file systems of the job's tables.
+   *
+   * @param checksOnly whether they were written before; a second write could go to a mount point
+   */
+  record WriteMountProbes(JobSubmission job, long requestId, boolean checksOnly) implements Command {}
 
   /**
    * Writes the manifests of the output of stage {@code stageId}, and publishes nothing.

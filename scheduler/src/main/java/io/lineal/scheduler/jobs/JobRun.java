@@ -1,5 +1,6 @@
 package io.lineal.scheduler.jobs;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
@@ -58,6 +59,9 @@ public final class JobRun {
 
   /** Whether this leader has written the mount probes, before which no table stage runs. */
   private boolean mountProbesWritten;
+
+  private boolean mountSuspected;
+  private boolean mountRechecked;
 
   /** Whether the job's log was replayed, and so may be a backup that lacks later commits. */
   private boolean unloggedCommitsPossible;
@@ -312,7 +316,32 @@ public final class JobRun {
     return mountProbesWritten;
   }
 
+  public boolean isMountConfirmed() {
+    return mountProbesWritten && !mountSuspected;
+  }
+
+  /**
+   * Suspends the table stages until the leader has found its probes again. Returns false if its
+   * last such check found them at once, so that the workers are at fault.
+   */
+  public boolean tryRecheckMount() {
+    if (mountRechecked && !mountSuspected) {
+      return false;
+    }
+    mountRechecked = true;
+    mountSuspected = true;
+    getRuns().forEach(run -> run.failures.forgetFailures(ErrorCode.ACCESS_DENIED));
+    markChanged();
+    return true;
+  }
+
+  /** Called when a worker has written to a table, or the leader could not reach one. */
+  public void forgetMountCheck() {
+    mountRechecked = false;
+  }
+
   public void markMountProbesWritten() {
+    mountSuspected = false;
     mountProbesWritten = true;
   }
 

@@ -164,6 +164,9 @@ public final class StageRun {
   }
 
   public void resetRetryCounts(TaskRange acceptedTasks) {
+    if (stage.findTarget() != null) {
+      job.forgetMountCheck();
+    }
     failureCounts.resetCounts(acceptedTasks);
     firstFailureMillis.clear();
     incompleteSegments.removeSegments(acceptedTasks);

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -92,7 +93,7 @@ final class BatchFailures {
         code != ErrorCode.SEGMENT_UNAVAILABLE
             && run.failures.recordFailure(worker, batch.tasks(), code, code + ": " + message);
     if (WORKER_INDEPENDENT_CODES.contains(code)
-        || (!transientFailure && run.failures.hasQuorum(batch.tasks(), code))) {
+        || (!transientFailure && run.failures.hasQuorum(batch.tasks(), code) && !(isMissingProbe(run, message) && run.job.tryRecheckMount()))) {
       lifecycle.stopJob(run.job, code, message);
       return;
     }
@@ -139,6 +140,11 @@ final class BatchFailures {
         }
       }
     }
+  }
+
+  /** A worker cannot always tell its own misconfiguration from an outage of the table's mount. */
+  private static boolean isMissingProbe(StageRun run, String message) {
+    return run.stage.findTarget() != null && message.startsWith(JobLayout.MISSING_PROBE_PREFIX);
   }
 
   /** Fails a job that no deletion of other files can resume. */

@@ -98,10 +98,10 @@ public final class Commits {
               JobLifecycle.getCommits(job)));
     } else if (stop != null && !(staged && nextTable == null) && !isStopDeferred(job, stop)) {
       lifecycle.stopJob(job, stop.code(), stop.message());
-    } else if (!staged && nextTable != null && !job.areMountProbesWritten()) {
+    } else if (!staged && nextTable != null && !job.isMountConfirmed()) {
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
-          new Command.WriteMountProbes(job.state.getSubmission(), job.getCommitRequestId()));
+          new Command.WriteMountProbes(job.state.getSubmission(), job.getCommitRequestId(), job.areMountProbesWritten()));
     } else if (staged && verifyConsistency(job)) {
       if (nextTable == null) {
         completeJob(job);
@@ -385,7 +385,8 @@ public final class Commits {
   private void retryLater(String jobId, long requestId, String message) {
     JobRun job = takeRequest(jobId, requestId);
     if (job != null) {
-      job.setLastError("the commit failed: " + message);
+      job.forgetMountCheck();
+job.setLastError("the commit failed: " + message);
       job.markLateWritesPossible();
       // An id that no command carries blocks the next step until the timer takes it.
       long timerId = ids.allocateSequence();

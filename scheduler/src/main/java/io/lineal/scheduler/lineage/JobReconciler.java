@@ -162,7 +162,7 @@ public final class JobReconciler {
             || (job.isAwaitingRegistrations() && replicas.getStage(run).hasUnreadableSegments());
     if (active
         && !awaitingWorkers
-        && (run.stage.findTarget() == null || job.areMountProbesWritten())) {
+        && (run.stage.findTarget() == null || job.isMountConfirmed())) {
       boolean runnable = replicas.areInputsReadable(run) && !replicas.isWaitingForRestores(run);
       (runnable ? job.runnableStages : job.blockedStages).add(run);
     }

@@ -70,7 +70,7 @@ final class JobFaults {
   boolean explainsError() {
     return switch (outcome.errorCode()) {
       case ACCESS_DENIED ->
-          countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum || hasMovedWarehouse();
+          countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum;
       case OUTCOME_UNKNOWN -> isCommitUndecidable();
       case TABLE_NOT_FOUND -> hasRefusal(true) || hasLongUnmount();
       case TABLE_UNSUPPORTED -> hasRefusal(false);
@@ -143,12 +143,6 @@ final class JobFaults {
                         fault.table().equals(table)
                             && (fault.kind() == CommitFaultKind.COMPACT_AND_EXPIRE
                                 || fault.kind() == CommitFaultKind.DELAY_COMMIT)));
-  }
-
-  /** The fault changes no mount table, so a worker cannot tell it from a deletion of the table. */
-  private boolean hasMovedWarehouse() {
-    return commitFaults.stream()
-        .anyMatch(fault -> fault.kind() == CommitFaultKind.UNMOUNT_WAREHOUSE);
   }
 
   private boolean hasLongUnmount() {

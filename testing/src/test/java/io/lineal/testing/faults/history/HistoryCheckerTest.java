@@ -313,11 +313,12 @@ class HistoryCheckerTest {
     assertViolation(isExplained ? null : "P4: job 3 is FAILED without a valid cause");
   }
 
-  @Test
-  void unmountedStateExplainsNoFailure() {
+  @ParameterizedTest
+  @CsvSource({"UNMOUNT_STATE", "UNMOUNT_WAREHOUSE"})
+  void unmountExplainsNoDenial(CommitFaultKind kind) {
     addJob(3, JobState.FAILED, ErrorCode.ACCESS_DENIED, "t");
     addRead("t", createRows(3));
-    events.add(new CommitFault(305, 306, CommitFaultKind.UNMOUNT_STATE, ""));
+    events.add(new CommitFault(305, 306, kind, ""));
     assertViolation("P4: job 3 is FAILED without a valid cause");
   }
 
