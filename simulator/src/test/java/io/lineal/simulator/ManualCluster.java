@@ -166,7 +166,8 @@ final class ManualCluster {
         handleEvent(
             isWarehouseMounted
                 ? new Event.MountProbesWritten(jobId, write.requestId())
-                : new Event.PrepareFailed(jobId, write.requestId(), ErrorCode.STORE_UNAVAILABLE, "unmounted"));
+                : new Event.PrepareFailed(
+                    jobId, write.requestId(), ErrorCode.STORE_UNAVAILABLE, "unmounted"));
       } else if (command instanceof Command.FindCommit find) {
         handleEvent(commitSearch.apply(find));
       }

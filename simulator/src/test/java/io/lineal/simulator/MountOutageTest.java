@@ -1,6 +1,5 @@
 package io.lineal.simulator;
 
-import io.lineal.scheduler.api.Command;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.table.JobLayout;
+import io.lineal.scheduler.api.Command;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
@@ -34,7 +34,9 @@ class MountOutageTest {
     cluster.completeBatches(_ -> true);
     cluster.completeCommit();
     assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(cluster.getCommands(Command.WriteMountProbes.class)).filteredOn(command -> !command.checksOnly()).hasSize(1);
+    assertThat(cluster.getCommands(Command.WriteMountProbes.class))
+        .filteredOn(command -> !command.checksOnly())
+        .hasSize(1);
   }
 
   @ParameterizedTest

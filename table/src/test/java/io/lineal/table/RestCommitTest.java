@@ -602,7 +602,8 @@ class RestCommitTest extends RestoredStateContract {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void creationOfALostJobBlocksAnotherLetterCaseOnlyTemporarily(boolean isApplied) throws Exception {
+  void creationOfALostJobBlocksAnotherLetterCaseOnlyTemporarily(boolean isApplied)
+      throws Exception {
     Path marker = sendCreationOfLostJob(isApplied);
     CommitIntent second = prepareAppend("b", 2);
     assertBlocked(second, Evidence.UNSENT);

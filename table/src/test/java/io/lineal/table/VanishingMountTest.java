@@ -69,8 +69,14 @@ class VanishingMountTest {
     }
   }
 
-  private static TestWarehouse scheduleUnmount(TestWarehouse warehouse, Path mountPoint, AtomicInteger remainingCount) {
-    return warehouse.interceptRequests(_ -> { if (remainingCount.getAndDecrement() == 0) { unmountDirectory(mountPoint); } });
+  private static TestWarehouse scheduleUnmount(
+      TestWarehouse warehouse, Path mountPoint, AtomicInteger remainingCount) {
+    return warehouse.interceptRequests(
+        _ -> {
+          if (remainingCount.getAndDecrement() == 0) {
+            unmountDirectory(mountPoint);
+          }
+        });
   }
 
   private static void unmountDirectory(Path mountPoint) {

@@ -79,6 +79,8 @@ final class MountCheck {
   private static LinealException createFailure(String directoryUri) {
     return new LinealException(
         ErrorCode.ACCESS_DENIED,
-        JobLayout.MISSING_PROBE_PREFIX + directoryUri + ". Mount that file system at the same path on every node");
+        JobLayout.MISSING_PROBE_PREFIX
+            + directoryUri
+            + ". Mount that file system at the same path on every node");
   }
 }

@@ -208,8 +208,11 @@ final class StoreTasks {
 
   /** A directory that is another one than at submit counts as replaced only after the timeout. */
   private void checkSameDirectories(String jobId) {
-    if (observedJobs.hasOtherDirectory(jobId) && !timeouts.recordFailure(jobId, ErrorCode.STORE_UNAVAILABLE)) {
-      throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "A directory of the job's tables has another inode than at the job's submit");
+    if (observedJobs.hasOtherDirectory(jobId)
+        && !timeouts.recordFailure(jobId, ErrorCode.STORE_UNAVAILABLE)) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "A directory of the job's tables has another inode than at the job's submit");
     }
   }
 

@@ -1,9 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.core.table.TableCommit;
-import io.lineal.table.commit.RecordCopies;
-import java.util.Objects;
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -23,6 +19,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -38,12 +35,15 @@ import io.lineal.storage.file.Directories;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.TableCommitter;
 import io.lineal.table.WarehouseCatalog;
+import io.lineal.table.commit.RecordCopies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,10 +121,12 @@ class StoreTasksTest {
   void repeatedProbeCheckWritesNothingBelowTheMountPoint() throws IOException {
     Command.WriteMountProbes check = new Command.WriteMountProbes(submitCreation(), 2, true);
     Path disk = Files.move(warehouse, warehouse.resolveSibling("second-disk"));
-    assertThat(tasks.writeMountProbes(check)).hasFieldOrPropertyWithValue("code", ErrorCode.TABLE_NOT_FOUND);
+    assertThat(tasks.writeMountProbes(check))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TABLE_NOT_FOUND);
     Files.createDirectory(warehouse);
 
-    assertThat(tasks.writeMountProbes(check)).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThat(tasks.writeMountProbes(check))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
     assertThat(warehouse).isEmptyDirectory();
 
     Files.move(disk, warehouse, StandardCopyOption.REPLACE_EXISTING);
@@ -144,7 +146,8 @@ class StoreTasksTest {
     RecordCopies.streamCopyUris(target, "job", commit.snapshotId())
         .forEach(uri -> RecordCopies.writeCopy(store, uri, record));
 
-    assertThat(tasks.prepareCommit(creation)).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThat(tasks.prepareCommit(creation))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
 
     Directories.deleteRecursively(warehouse);
     Files.move(disk, warehouse);
@@ -158,8 +161,13 @@ class StoreTasksTest {
     waitingTasks.addSubmittedJob(probes.job());
     Path disk = Files.move(warehouse, warehouse.resolveSibling("second-disk"));
 
-    assertThat(waitingTasks.writeMountProbes(probes)).isInstanceOfSatisfying(Event.PrepareFailed.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
-    assertThat(tasks.writeMountProbes(probes)).as("after the timeout").isInstanceOf(Event.MountProbesWritten.class);
+    assertThat(waitingTasks.writeMountProbes(probes))
+        .isInstanceOfSatisfying(
+            Event.PrepareFailed.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
+    assertThat(tasks.writeMountProbes(probes))
+        .as("after the timeout")
+        .isInstanceOf(Event.MountProbesWritten.class);
 
     Directories.deleteRecursively(warehouse);
     Files.move(disk, warehouse);

@@ -27,7 +27,8 @@ public final class JobLayout {
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
 
   /** Starts the error of a worker that misses a probe, by which the leader recognizes it. */
-  public static final String MISSING_PROBE_PREFIX = "The worker does not see the coordinator's files in ";
+  public static final String MISSING_PROBE_PREFIX =
+      "The worker does not see the coordinator's files in ";
 
   private JobLayout() {}
 

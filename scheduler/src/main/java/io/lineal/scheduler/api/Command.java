@@ -37,7 +37,8 @@ public sealed interface Command {
    *
    * @param checksOnly whether they were written before; a second write could go to a mount point
    */
-  record WriteMountProbes(JobSubmission job, long requestId, boolean checksOnly) implements Command {}
+  record WriteMountProbes(JobSubmission job, long requestId, boolean checksOnly)
+      implements Command {}
 
   /**
    * Writes the manifests of the output of stage {@code stageId}, and publishes nothing.

@@ -1,7 +1,7 @@
 package io.lineal.scheduler.jobs;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.client.TimelineEvent;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.plan.Settings;

@@ -1,12 +1,12 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.core.table.JobLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -93,7 +93,9 @@ final class BatchFailures {
         code != ErrorCode.SEGMENT_UNAVAILABLE
             && run.failures.recordFailure(worker, batch.tasks(), code, code + ": " + message);
     if (WORKER_INDEPENDENT_CODES.contains(code)
-        || (!transientFailure && run.failures.hasQuorum(batch.tasks(), code) && !(isMissingProbe(run, message) && run.job.tryRecheckMount()))) {
+        || (!transientFailure
+            && run.failures.hasQuorum(batch.tasks(), code)
+            && !(isMissingProbe(run, message) && run.job.tryRecheckMount()))) {
       lifecycle.stopJob(run.job, code, message);
       return;
     }

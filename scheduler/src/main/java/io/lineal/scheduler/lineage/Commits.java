@@ -101,7 +101,8 @@ public final class Commits {
     } else if (!staged && nextTable != null && !job.isMountConfirmed()) {
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
-          new Command.WriteMountProbes(job.state.getSubmission(), job.getCommitRequestId(), job.areMountProbesWritten()));
+          new Command.WriteMountProbes(
+              job.state.getSubmission(), job.getCommitRequestId(), job.areMountProbesWritten()));
     } else if (staged && verifyConsistency(job)) {
       if (nextTable == null) {
         completeJob(job);
@@ -386,7 +387,7 @@ public final class Commits {
     JobRun job = takeRequest(jobId, requestId);
     if (job != null) {
       job.forgetMountCheck();
-job.setLastError("the commit failed: " + message);
+      job.setLastError("the commit failed: " + message);
       job.markLateWritesPossible();
       // An id that no command carries blocks the next step until the timer takes it.
       long timerId = ids.allocateSequence();

@@ -160,9 +160,7 @@ public final class JobReconciler {
     boolean awaitingWorkers =
         job.isAwaitingAdoption()
             || (job.isAwaitingRegistrations() && replicas.getStage(run).hasUnreadableSegments());
-    if (active
-        && !awaitingWorkers
-        && (run.stage.findTarget() == null || job.isMountConfirmed())) {
+    if (active && !awaitingWorkers && (run.stage.findTarget() == null || job.isMountConfirmed())) {
       boolean runnable = replicas.areInputsReadable(run) && !replicas.isWaitingForRestores(run);
       (runnable ? job.runnableStages : job.blockedStages).add(run);
     }

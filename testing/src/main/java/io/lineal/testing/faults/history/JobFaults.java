@@ -69,8 +69,7 @@ final class JobFaults {
   /** The workloads are valid, so an error that is not listed here blames the wrong cause. */
   boolean explainsError() {
     return switch (outcome.errorCode()) {
-      case ACCESS_DENIED ->
-          countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum;
+      case ACCESS_DENIED -> countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum;
       case OUTCOME_UNKNOWN -> isCommitUndecidable();
       case TABLE_NOT_FOUND -> hasRefusal(true) || hasLongUnmount();
       case TABLE_UNSUPPORTED -> hasRefusal(false);
