@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.Collections;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -34,13 +35,22 @@ final class CommitAdoption {
     TableCommit commit = findUnloggedCommit(store, request, table);
     if (commit == null
         && !request.stageAttemptIds().isEmpty()
-        && request.earlierCommits().stream().anyMatch(TableCommit::adopted)) {
+        && request.earlierCommits().stream().anyMatch(earlier -> earlier.adopted() && mayShareStage(store, request, earlier))) {
       throw new LinealException(
           ErrorCode.CONSUMER_ALREADY_COMMITTED,
-          "The job log was restored or copied after the job had published a table, so table %s could derive from other attempts of the nondeterministic stages %s. Run the job again"
+          "The job log was restored or copied after the job had published a table, so table %s could derive from other attempts of the nondeterministic stages %s. Check its tables before you run it again"
               .formatted(request.target().name(), request.stageAttemptIds().keySet()));
     }
     return commit;
+  }
+
+  /** Without its record, the commit may derive from any of the request's nondeterministic stages. */
+  private static boolean mayShareStage(Store store, CommitRequest request, TableCommit commit) {
+    byte[] content = commit.recordUri().isEmpty() ? null : store.readObject(commit.recordUri());
+    return content == null
+        || !Collections.disjoint(
+            ConsistencyRecord.decodeRecord(commit.recordUri(), content).stageAttemptIds().keySet(),
+            request.stageAttemptIds().keySet());
   }
 
   /** Returns whether the job's directory has the record of a snapshot that its log lacks. */

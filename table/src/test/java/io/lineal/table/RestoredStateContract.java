@@ -79,6 +79,17 @@ abstract class RestoredStateContract extends CommitContract {
   }
 
   @Test
+  void newCommitOfAnotherRandomStageFollowsAnAdoptedOne() {
+    TableTarget target = warehouse.planWrite(APPEND);
+    commitAppend(target, 1, List.of());
+    TableCommit adopted = commitAppend(target, 1, List.of());
+
+    commitAppend(target, 2, 3, List.of(adopted));
+
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void expiredCommitThatTheLogLacksIsNotRepeated() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
@@ -437,6 +448,10 @@ abstract class RestoredStateContract extends CommitContract {
   }
 
   private TableCommit commitAppend(TableTarget target, long id, List<TableCommit> earlierCommits) {
+    return commitAppend(target, id, 2, earlierCommits);
+  }
+
+  private TableCommit commitAppend(TableTarget target, long id, int randomStageId, List<TableCommit> earlierCommits) {
     CommitIntent intent =
         warehouse.committer.prepareCommit(
             new CommitRequest(
@@ -444,7 +459,7 @@ abstract class RestoredStateContract extends CommitContract {
                 target,
                 List.of(warehouse.stageFile(target, "b", id)),
                 List.of(),
-                Map.of(2, 77L),
+                Map.of(randomStageId, 77L),
                 earlierCommits));
     assertThat(warehouse.committer.publishCommit(intent)).isTrue();
     return intent.commit();
