@@ -8,7 +8,7 @@ A model that checked the fixes for 0.3.0 found these regressions of [the heap ch
 - **Cause.** A refusal interrupts user code anywhere, but failed only the current call. The retry used the partial map. A refusal on another thread was not seen at all.
 - **Fix.** A refusal marks the class loaders on the stack before it is thrown. No function of a marked loader is called or returns a result, and `FunctionRegistry` loads the jars again for the next batch.
 - **Cost.** One refusal fails all running batches of the job on that worker that still call a user function.
-- **Open.** A function whose data nearly fills the heap is refused although it ran in `ac5a70b3`: with `-Xmx256m`, the script's map of 1,500,000 entries fails with `OUT_OF_MEMORY`, and one of 1,200,000 works. `HeapExhaustionTest.aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds` is an expected failure.
+- **Another regression.** With `-Xmx256m`, the script's map of 1,500,000 entries was refused, although it ran in `ac5a70b3`. See the last section.
 - **Tests.** `UserFunctionTest.discardsTheStaticStateOfAFunctionWhoseAllocationWasRefused` and `failsAFunctionThatCatchesARefusalOnAnotherThread`.
 
 ## `recheck-73-other-job-clears-reachable-soft-references`
@@ -34,4 +34,12 @@ A model that checked the fixes for 0.3.0 found these regressions of [the heap ch
 - **Fix.** The loader keeps one per jar. The script now measures 0.7 s.
 - **Test.** `UserFunctionTest.verifiesTheSignatureOfAJarOnce`.
 
-The case `presized_list` first used 100 MiB of a heap of 128 MiB. With the start-up cache that is inside the margin of the open bug above, so it failed; it now uses 80 MiB, and the case of 100 MiB is another expected failure.
+## Data that nearly fills the heap
+
+- **Cause.** The limit of 90%, of which `HeapSentinel` took up to a sixteenth of the heap, also applied where no other job needed protection.
+- **Partial fix.** Above that limit, a worker's only job may allocate whenever the sentinel can hold the new array plus a margin for the slots' unchecked allocations. The sentinel has one soft reference per block, so that this probe cannot exhaust the heap.
+- **Measured,** once each, with arrays of 64 KiB. A heap of 768 MiB now holds 680 MiB, which it refused. A worker's heap of 128 MiB holds 96 MiB instead of 92, against 104 in `ac5a70b3`.
+  Four functions that allocate without bound on three slots still end with `OUT_OF_MEMORY`.
+- **Cost.** Those took 12 to 16 s instead of 5 to 10 s. A job that starts beside such a function's data finds less free heap, as in the release.
+- **Test.** `HeapExhaustionTest.aPresizedListThatNearlyFillsTheHeapSucceeds`.
+- **Open.** The release's exact maximum needs a margin of zero, with which an unbounded function kills the worker. `aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds` remains an expected failure.

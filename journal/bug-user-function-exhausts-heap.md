@@ -12,7 +12,8 @@ Scripts: `stress-K4-unreserved-memory-kills-worker` (third case) and `stress-K5-
 - **Cost.** A thread-local counter per call or loop iteration that may allocate. A function has about 84% of the heap, and a growing container needs room for its next growth.
   Beside a nondeterministic job, each stage of a job with jars can be delayed by up to 5 s, because the scheduler does not know which stages call the jars.
 - **Regressions.** See [heap checks changed user functions](bug-heap-checks-changed-user-functions.md).
-- **Open.** One call into the JDK that allocates more than the free heap still ends the process. Surviving that needs a JVM that exits on an `OutOfMemoryError` of some threads only.
+- **Follow-up.** `SizedCalls` lists the JDK's calls whose argument is the new array's length, such as `ByteBuffer.allocate`, `Arrays.copyOf` and `new ArrayList(int)`. They are checked like arrays.
+- **Open.** Any other call into the JDK that allocates more than the free heap, such as `String.join`, still ends the process. Surviving that needs a JVM that exits on an `OutOfMemoryError` of some threads only.
   A task that crashes after its stage's trial can still kill several workers.
 - **Tests.** `HeapExhaustionTest`, `CrashIsolationTest`, `FailureAgreementTest.aJobThatKillsWorkersCostsAnotherJobNoRollback`. That test's fatal job now has a jar, as in the script.
 - **Jobs without a jar.** Giving every job's stages a trial passes `FailureAgreementTest.aJobWithoutAJarThatKillsWorkersCostsAnotherJobNoRollback`.

@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import java.util.Collections;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -12,6 +11,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.EarlierCommits;
 import io.lineal.table.commit.RecordCopies;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +35,8 @@ final class CommitAdoption {
     TableCommit commit = findUnloggedCommit(store, request, table);
     if (commit == null
         && !request.stageAttemptIds().isEmpty()
-        && request.earlierCommits().stream().anyMatch(earlier -> earlier.adopted() && mayShareStage(store, request, earlier))) {
+        && request.earlierCommits().stream()
+            .anyMatch(earlier -> earlier.adopted() && mayShareStage(store, request, earlier))) {
       throw new LinealException(
           ErrorCode.CONSUMER_ALREADY_COMMITTED,
           "The job log was restored or copied after the job had published a table, so table %s could derive from other attempts of the nondeterministic stages %s. Check its tables before you run it again"
@@ -44,7 +45,9 @@ final class CommitAdoption {
     return commit;
   }
 
-  /** Without its record, the commit may derive from any of the request's nondeterministic stages. */
+  /**
+   * Without its record, the commit may derive from any of the request's nondeterministic stages.
+   */
   private static boolean mayShareStage(Store store, CommitRequest request, TableCommit commit) {
     byte[] content = commit.recordUri().isEmpty() ? null : store.readObject(commit.recordUri());
     return content == null

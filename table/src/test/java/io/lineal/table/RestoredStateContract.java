@@ -451,7 +451,8 @@ abstract class RestoredStateContract extends CommitContract {
     return commitAppend(target, id, 2, earlierCommits);
   }
 
-  private TableCommit commitAppend(TableTarget target, long id, int randomStageId, List<TableCommit> earlierCommits) {
+  private TableCommit commitAppend(
+      TableTarget target, long id, int randomStageId, List<TableCommit> earlierCommits) {
     CommitIntent intent =
         warehouse.committer.prepareCommit(
             new CommitRequest(

@@ -6,6 +6,8 @@ import java.io.ByteArrayOutputStream;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,9 @@ public final class AllocatingFunctions {
       case "output_stream" -> fillOutputStream(byteCount);
       case "repeat" -> "x".repeat((int) byteCount).length();
       case "buffer" -> ByteBuffer.allocate((int) byteCount).capacity();
+      case "copy" -> Arrays.copyOf(new long[1], (int) (byteCount / 8)).length;
+      case "join" ->
+          String.join("", Collections.nCopies((int) mebibytes, "x".repeat(1 << 20))).length();
       case "stream" ->
           LongStream.range(0, byteCount >> 12).mapToObj(_ -> new byte[4096]).toList().size();
       case "caught" -> allocateOrReturnZero(byteCount);

@@ -65,6 +65,9 @@ class HeapExhaustionTest {
         "builder",
         "output_stream",
         "repeat",
+        "buffer",
+        "copy",
+        "presized_list",
         "stream",
         "caught",
         "medium_arrays"
@@ -77,7 +80,7 @@ class HeapExhaustionTest {
   @Test
   @ExpectedToFail(value = "The JDK's classes have no checks", withExceptions = AssertionError.class)
   void oneCallThatExhaustsTheHeapInsideTheJdkFailsOnlyItsJob() throws Exception {
-    assertThat(runAllocation("buffer", 1000)).isEqualTo(ErrorCode.OUT_OF_MEMORY);
+    assertThat(runAllocation("join", 1000)).isEqualTo(ErrorCode.OUT_OF_MEMORY);
   }
 
   @ParameterizedTest
@@ -100,7 +103,6 @@ class HeapExhaustionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
   void aPresizedListThatNearlyFillsTheHeapSucceeds() throws Exception {
     assertThat(runAllocation("presized_list", 100)).isNull();
   }
