@@ -8,3 +8,9 @@ Found by the simulator, after a model's review noted that its checker accepted `
 - **Fix.** While all of a job's running batches are on suspected workers and another job runs elsewhere, `SlotWaits` excludes the time since those workers' last messages.
 - **Cost.** Beside other jobs, each silent loss can delay a correct `NO_PROGRESS` by one lease.
 - **Tests.** `ScenarioTest.aSlotWaitDuringALeaseDoesNotCountTowardTheProgressTimeout`, `SimulatedClientTest.requiresTheWholeTimeoutWithoutSlotWaits`.
+
+## Open: progress that a leader had not logged (seed 106112987)
+
+After a stall of 12 s, a heartbeat shows new rows at 29.02 s. The leader dies at 29.39 s, before the review that would log the stall's end, and the batch's success is lost with it.
+The next leader continues from 12 s, and fails the job after 18 s of repeated work. No fix was tried.
+Logging the end of a stall with the heartbeat would shorten this window to one log write. Closing it needs workers that report the step counts of finished batches when they register.

@@ -113,7 +113,8 @@ final class AllocationCheckInserter implements CodeTransform {
           callCheck(builder.dup2(), "checkRepetition", CD_String, CD_int);
       case InvokeInstruction call when mayGrowContainer(call) ->
           accessReceiver(builder, call, slots -> checkGrowth(builder, call, slots));
-      case InvokeInstruction call -> SizedCalls.findElementKind(call).ifPresent(kind -> checkArray(builder, kind));
+      case InvokeInstruction call ->
+          SizedCalls.findElementKind(call).ifPresent(kind -> checkArray(builder, kind));
       default -> {}
     }
     builder.with(element);

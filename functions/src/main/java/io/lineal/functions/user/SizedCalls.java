@@ -22,23 +22,24 @@ final class SizedCalls {
     if (!type.parameterList().equals(List.of(CD_int))) {
       return Optional.empty();
     }
-    return Optional.ofNullable(switch (method) {
-      case "java/nio/ByteBuffer.allocate",
-          "java/io/ByteArrayOutputStream.<init>",
-          "java/lang/StringBuilder.<init>",
-          "java/lang/StringBuffer.<init>" ->
-          TypeKind.BYTE;
-      case "java/nio/CharBuffer.allocate" -> TypeKind.CHAR;
-      case "java/nio/ShortBuffer.allocate" -> TypeKind.SHORT;
-      case "java/nio/IntBuffer.allocate" -> TypeKind.INT;
-      case "java/nio/FloatBuffer.allocate" -> TypeKind.FLOAT;
-      case "java/nio/LongBuffer.allocate" -> TypeKind.LONG;
-      case "java/nio/DoubleBuffer.allocate" -> TypeKind.DOUBLE;
-      case "java/util/ArrayList.<init>",
-          "java/util/ArrayDeque.<init>",
-          "java/util/PriorityQueue.<init>" ->
-          TypeKind.REFERENCE;
-      default -> null;
-    });
+    return Optional.ofNullable(
+        switch (method) {
+          case "java/nio/ByteBuffer.allocate",
+              "java/io/ByteArrayOutputStream.<init>",
+              "java/lang/StringBuilder.<init>",
+              "java/lang/StringBuffer.<init>" ->
+              TypeKind.BYTE;
+          case "java/nio/CharBuffer.allocate" -> TypeKind.CHAR;
+          case "java/nio/ShortBuffer.allocate" -> TypeKind.SHORT;
+          case "java/nio/IntBuffer.allocate" -> TypeKind.INT;
+          case "java/nio/FloatBuffer.allocate" -> TypeKind.FLOAT;
+          case "java/nio/LongBuffer.allocate" -> TypeKind.LONG;
+          case "java/nio/DoubleBuffer.allocate" -> TypeKind.DOUBLE;
+          case "java/util/ArrayList.<init>",
+              "java/util/ArrayDeque.<init>",
+              "java/util/PriorityQueue.<init>" ->
+              TypeKind.REFERENCE;
+          default -> null;
+        });
   }
 }
