@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.Field;
 import io.lineal.format.csv.CsvSampler;
 import io.lineal.format.json.JsonSampler;
@@ -143,10 +144,17 @@ public record FileSample(
         (double) totalBytes
             / Math.max(summaries.stream().mapToLong(FileSummary::byteCount).sum(), 1);
     List<Catalog.ColumnStatistics> statistics = new ArrayList<>();
-    for (Field field : schema) {
+    for (int i = 0; i < schema.size(); i++) {
+      Cancellation.checkCancelled();
+      Field field = schema.get(i);
       List<Catalog.ColumnStatistics> parts = new ArrayList<>();
       for (FileSummary summary : summaries) {
-        int index = FieldNames.findField(summary.fields(), field.name());
+        List<Field> fields = summary.fields();
+        // Most files have the table's columns, and a search for each would be quadratic.
+        int index =
+            i < fields.size() && fields.get(i).name().equals(field.name())
+                ? i
+                : FieldNames.findField(fields, field.name());
         if (index >= 0) {
           parts.add(summary.statistics().get(index));
         }

@@ -8,13 +8,17 @@ import static io.lineal.format.TestFiles.writeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.text.TypeParser;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +28,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An inferred schema does not depend on which rows the sample has, or the scan fails. */
 class TextInferenceTest {
   @TempDir Path directory;
+
+  @Test
+  void inferenceOfManyJsonKeysIsBoundedAndCancellable() {
+    String text =
+        IntStream.range(0, 100_000)
+            .mapToObj("{\"u%d\":1}\n"::formatted)
+            .collect(Collectors.joining());
+    Path accepted = writeText(directory.resolve("a.json"), text);
+    Path refused = writeText(directory.resolve("b.json"), text + "{\"v\":1}\n");
+    Runnable cancel =
+        () -> {
+          throw new LinealException(ErrorCode.CANCELLED, "planning timeout");
+        };
+
+    assertThat(planScan(accepted).schema()).hasSize(100_000);
+    assertFailure(() -> planScan(refused), ErrorCode.TABLE_UNSUPPORTED, "100001 distinct keys");
+    assertFailure(
+        () -> Cancellation.runWithCheck(cancel, () -> planScan(accepted)),
+        ErrorCode.CANCELLED,
+        "planning timeout");
+  }
 
   @Test
   void infersTheOrderOfJsonKeysThatSomeRowsOmit() {

@@ -1,5 +1,8 @@
 package io.lineal.format.json;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ObservedType {
   /** An object with more distinct keys is a map, and stays JSON text. */
   private static final int MAX_FIELD_COUNT = 2000;
+
+  private static final int MAX_COLUMN_COUNT = 100_000;
 
   private static final int MAX_SAFE_LONG_DIGITS = 18;
 
@@ -93,6 +98,12 @@ final class ObservedType {
   }
 
   List<Field> inferFields() {
+    if (children.size() > MAX_COLUMN_COUNT) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "The sampled JSON objects have %d distinct keys; the limit is %d. Declare the columns with the option schema"
+              .formatted(children.size(), MAX_COLUMN_COUNT));
+    }
     return sortChildren().stream().map(child -> new Field(child.name, child.inferType())).toList();
   }
 
@@ -104,6 +115,7 @@ final class ObservedType {
     Set<ObservedType> remaining = new LinkedHashSet<>(children.values());
     List<ObservedType> sorted = new ArrayList<>();
     while (!remaining.isEmpty()) {
+      Cancellation.checkCancelled();
       Optional<ObservedType> next =
           remaining.stream()
               .filter(child -> child.predecessors.stream().noneMatch(remaining::contains))
@@ -137,7 +149,8 @@ final class ObservedType {
 
   /** Returns the size of the JSON text of a field's values. */
   long getFieldBytes(String fieldName) {
-    return getField(fieldName).byteCount;
+    ObservedType field = children.get(fieldName.toLowerCase(Locale.ROOT));
+    return field == null ? 0 : field.byteCount;
   }
 
   /** Values of different kinds, and paths without any value, are STRING. */
