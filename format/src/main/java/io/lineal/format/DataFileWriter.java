@@ -1,5 +1,9 @@
 package io.lineal.format;
 
+import io.lineal.storage.Stores;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.Heap;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
@@ -42,6 +46,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
 
   /** A smaller budget is exceeded, because it would give only tiny files. */
   private static final long MIN_BUFFER_BYTES = 16 << 20;
+
+  private static final int HEAP_CHECK_FILE_COUNT = 256;
 
   private final Store store;
   private final long executionSequence;
@@ -189,6 +195,14 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private void storeFile(List<Expression.Literal> partition) {
     ParquetWriter writer = Objects.requireNonNull(openFiles.remove(partition));
     adjustReservation(-writer.getRetainedBytes());
+    // The budget does not cover the metrics, which stay until the batch ends.
+    if ((storedFiles.size() + 1) % HEAP_CHECK_FILE_COUNT == 0
+        && !Heap.hasAvailableBytes(Heap.LARGE_BYTES)) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The heap is full after one batch has written %d files. Use fewer table partitions or a larger heap"
+              .formatted(storedFiles.size()));
+    }
     FileContent content = writer.finishFile();
     // Concurrent batches have consecutive sequences, so their files load all servers evenly.
     List<String> candidateUris =

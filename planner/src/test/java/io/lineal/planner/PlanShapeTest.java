@@ -1,5 +1,11 @@
 package io.lineal.planner;
 
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.Values;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.Expression;
@@ -164,5 +170,23 @@ class PlanShapeTest {
     assertThat(plan.stages())
         .extracting(StagePlan::description)
         .containsExactly("scan t", "sort, write x");
+  }
+
+  @Test
+  void clustersTheTasksOfAnArrangedQuery() {
+    assertThat(countLastSortKeys("SORT BY b")).isEqualTo(2);
+    assertThat(countLastSortKeys("ORDER BY a DESC, b")).isEqualTo(3);
+    assertThat(countLastSortKeys("DISTRIBUTE BY a")).isEqualTo(1);
+    assertThat(countLastSortKeys("SORT BY day, b")).isEqualTo(2);
+  }
+
+  private int countLastSortKeys(String clause) {
+    JobPlan plan =
+        catalog.planJob("CREATE TABLE x PARTITIONED BY (day) AS SELECT a, day FROM t " + clause);
+    PlanNode node = plan.stages().getLast().root();
+    while (!(node instanceof PlanNode.Sort sort)) {
+      node = node.getInputs().getFirst();
+    }
+    return sort.keys().size();
   }
 }

@@ -38,17 +38,25 @@ record OutputPlanner(StageContext context) {
 
   Fragment planOutput(QueryOutput output) {
     Union rewrite = clusterNewRows(output);
-    Fragment rows = context.planInput(rewrite == null ? output.plan() : rewrite, List.of());
     Estimate size = context.estimateSize(output.plan());
+    TableTarget target =
+        output.destination() instanceof StageOutput.TableWrite write ? write.target() : null;
+    List<ColumnReference> keys =
+        target == null
+            ? List.of()
+            : Lists.removeDuplicates(Lists.select(output.columns(), target.partitionColumns()));
+    boolean needsClustering =
+        rewrite == null && size.countGroups(keys) > MAX_UNCLUSTERED_PARTITION_COUNT;
+    boolean isArranged = isArrangedByQuery(output.plan());
+    LogicalNode plan = rewrite == null ? output.plan() : rewrite;
+    Fragment rows =
+        context.planInput(
+            needsClustering && isArranged ? sortByPartition(plan, keys) : plan, List.of());
     rows.taskCount().raiseEstimate(context.sizing().countForInput(size.getByteCount()));
-    if (!(output.destination() instanceof StageOutput.TableWrite(TableTarget target))) {
+    if (target == null) {
       return rows.selectColumns(output.columns()).addStep("return rows");
     }
-    List<ColumnReference> keys =
-        Lists.removeDuplicates(Lists.select(output.columns(), target.partitionColumns()));
-    if (size.countGroups(keys) > MAX_UNCLUSTERED_PARTITION_COUNT
-        && rewrite == null
-        && !isArrangedByQuery(output.plan())) {
+    if (needsClustering && !isArranged) {
       rows = clusterRows(rows, keys, size);
     }
     return rows.selectColumns(output.columns()).addStep("write " + target.name());
@@ -90,6 +98,30 @@ record OutputPlanner(StageContext context) {
     return plan instanceof Project project
         ? isArrangedByQuery(project.input())
         : plan instanceof Sort || plan instanceof Repartition;
+  }
+
+  /** Keeps the query's tasks, and its order of the rows within each file. */
+  private static LogicalNode sortByPartition(LogicalNode plan, List<ColumnReference> keys) {
+    LogicalNode rows = addSortColumns(plan);
+    List<Ordering> orderings = Plans.findTaskOrderings(rows);
+    List<Ordering> leading = orderings.subList(0, Math.min(keys.size(), orderings.size()));
+    return Ordering.getColumns(leading).containsAll(keys)
+        ? plan
+        : new Sort(
+            rows, Lists.concat(Lists.map(keys, Ordering::createAscending), orderings), false);
+  }
+
+  private static LogicalNode addSortColumns(LogicalNode plan) {
+    if (!(plan instanceof Project project)) {
+      return plan;
+    }
+    LogicalNode input = addSortColumns(project.input());
+    List<ColumnReference> omitted =
+        Lists.filter(
+            Lists.removeDuplicates(Ordering.getColumns(Plans.findTaskOrderings(input))),
+            column -> !project.getExpressions().contains(column));
+    return new Project(
+        input, Lists.concat(project.assignments(), Assignment.createIdentities(omitted)));
   }
 
   /** Sends each table partition to as few tasks as its size and the slot count allow. */
