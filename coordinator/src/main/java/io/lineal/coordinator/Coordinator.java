@@ -14,6 +14,7 @@ import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
+import io.lineal.coordinator.leader.RejectedEntries;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.coordinator.service.LocalJobService;
 import io.lineal.coordinator.standalone.StandaloneLeadership;
@@ -55,6 +56,7 @@ public final class Coordinator implements AutoCloseable {
             new StateLayout(config.stateUri()),
             SchedulerConfig.DEFAULT.withStateUri(config.stateUri()),
             new CoordinatorMetrics(),
+            new RejectedEntries(),
             false);
     try {
       controlServer =

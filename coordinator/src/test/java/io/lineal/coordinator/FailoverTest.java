@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +91,46 @@ class FailoverTest {
         .hasSize(1);
     cluster.startWorker(cluster.createStore(), successor);
     assertTableComplete(successor.getJobService());
+  }
+
+  @Test
+  void standbyReplacesALeaderWhoseLogEntriesAreDenied() throws InterruptedException {
+    Coordinator standby = cluster.startCoordinator(cluster.createStore());
+    leaderStore.denyWritesTo("/log/");
+
+    assertThatThrownBy(() -> leader.getJobService().submitJob(createRequest(WRITE_SQL)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER);
+
+    waitUntil("the standby leads", standby::isLeader);
+  }
+
+  @Test
+  void refusesASubmitWhoseLogEntryTheStoreRejects() {
+    LinealClient client = cluster.createClient(leader);
+    JobRequest request = createRequest(WRITE_SQL).withSubmissionKey("nightly");
+    leaderStore.setMaxEntryBytes(500);
+
+    assertThatThrownBy(() -> client.submitJob(request))
+        .hasMessageContainingAll("STORE_UNSUPPORTED", "Simulated size limit");
+
+    leaderStore.setMaxEntryBytes(Integer.MAX_VALUE);
+    assertThat(client.submitJob(request).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void failsAJobWhoseLogEntryTheStoreRejects() throws InterruptedException {
+    LinealClient client = cluster.createClient(leader);
+    String columns =
+        IntStream.range(0, 400).mapToObj(i -> "1 c" + i).collect(Collectors.joining(", "));
+    String jobId = client.submitJob(createRequest("CREATE TABLE t AS SELECT " + columns)).jobId();
+    leaderStore.setMaxEntryBytes(20_000);
+
+    cluster.startWorker(cluster.createStore(), leader);
+
+    assertThat(client.waitForJob(jobId, TIMEOUT).errorMessage()).contains("Simulated size limit");
+    String nextJobId = client.submitJob(createRequest(WRITE_SQL)).jobId();
+    assertThat(client.waitForJob(nextJobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+    assertTableComplete(client);
   }
 
   @Test

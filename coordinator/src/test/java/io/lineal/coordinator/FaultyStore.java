@@ -26,6 +26,7 @@ final class FaultyStore {
   private volatile Predicate<String> crashUris = _ -> false;
   private volatile Predicate<String> failingUris = _ -> false;
   private volatile ErrorCode failureCode = ErrorCode.STORE_UNAVAILABLE;
+  private volatile int maxEntryBytes = Integer.MAX_VALUE;
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -50,6 +51,11 @@ final class FaultyStore {
               checkAlive();
               if (write && failingUris.test(arguments[0].toString())) {
                 throw new LinealException(failureCode, "Simulated write error");
+              }
+              if (method.getName().equals("putIfAbsent")
+                  && arguments[0].toString().contains("/log/entries/")
+                  && ((byte[]) arguments[1]).length > maxEntryBytes) {
+                throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Simulated size limit");
               }
               try {
                 Object result = method.invoke(delegate, arguments);
@@ -91,6 +97,10 @@ final class FaultyStore {
   void denyWritesTo(String uriPart) {
     failureCode = ErrorCode.ACCESS_DENIED;
     failWritesTo(uriPart);
+  }
+
+  void setMaxEntryBytes(int byteCount) {
+    maxEntryBytes = byteCount;
   }
 
   void setUnavailable(boolean value) {

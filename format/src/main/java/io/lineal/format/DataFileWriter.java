@@ -1,10 +1,9 @@
 package io.lineal.format;
 
-import io.lineal.storage.Stores;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.Heap;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;

@@ -1,11 +1,5 @@
 package io.lineal.planner;
 
-import io.lineal.planner.logical.LogicalNode.Scan;
-import io.lineal.planner.logical.LogicalNode.Values;
-import io.lineal.planner.logical.LogicalNode.TopN;
-import io.lineal.planner.logical.LogicalNode.Aggregate;
-import io.lineal.planner.logical.LogicalNode.Filter;
-import io.lineal.planner.logical.LogicalNode.Join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.Expression;

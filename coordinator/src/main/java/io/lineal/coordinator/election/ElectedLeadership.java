@@ -194,10 +194,13 @@ public final class ElectedLeadership implements Leadership {
     }
   }
 
-  /** A store may accept heartbeats and refuse log entries. Silence then lets a standby try. */
+  /**
+   * A store may accept heartbeats and refuse log entries. Silence, also after the term has failed,
+   * then lets a standby try.
+   */
   private boolean isLogFailing() {
     Leader current = leader;
-    return current != null && current.isLogFailing();
+    return current == null ? leaderId.equals(context.coordinatorId()) : current.isLogFailing();
   }
 
   private void probeTables() {

@@ -75,6 +75,7 @@ public final class Leader implements AutoCloseable {
   private final JobHistory history;
   private final EventLoop events;
   private final LogWriter logWriter;
+  private final RejectedEntries rejectedEntries;
   private final WorkerConnections connections;
   private final StoreTasks storeTasks;
   private final Function<Command.PublishCommit, Event> commitResolver;
@@ -109,6 +110,7 @@ public final class Leader implements AutoCloseable {
   Leader(LeaderContext context, FencedLog log, ReservedRecord stopRecord, Scheduler scheduler) {
     this.epoch = log.getEpoch();
     this.scheduler = scheduler;
+    this.rejectedEntries = context.rejectedEntries();
     this.history = new JobHistory(context.store(), context.layout());
     this.events = new EventLoop(scheduler, context.metrics());
     FullStoreRecovery recovery =
@@ -116,7 +118,7 @@ public final class Leader implements AutoCloseable {
             stopRecord,
             () -> runQuery((state, _) -> state.getRunningSubmissions()),
             this::cleanStoppedJob);
-    this.logWriter = new LogWriter(log, recovery, context.metrics(), events::postEvent);
+    this.logWriter = new LogWriter(log, recovery, context, events::postEvent);
     this.connections = new WorkerConnections(events::postEvent);
     this.storeTasks = new StoreTasks(context);
     this.commitResolver =
@@ -203,6 +205,7 @@ public final class Leader implements AutoCloseable {
    */
   public String submitJob(
       JobSubmission submission, long startCpuNanos, Runnable admissionListener) {
+    rejectedEntries.checkSubmission(submission);
     admission.reserveJob(submission);
     try {
       admissionListener.run();

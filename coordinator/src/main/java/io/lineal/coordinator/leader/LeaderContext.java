@@ -17,13 +17,21 @@ public record LeaderContext(
     StateLayout layout,
     SchedulerConfig schedulerConfig,
     CoordinatorMetrics metrics,
+    RejectedEntries rejectedEntries,
     boolean isAbandonedRun) {
   public LeaderContext createForAbandonedRun(StateLayout runLayout) {
-    return new LeaderContext(coordinatorId, store, runLayout, schedulerConfig, metrics, true);
+    return new LeaderContext(
+        coordinatorId, store, runLayout, schedulerConfig, metrics, rejectedEntries, true);
   }
 
   public LeaderContext withStore(Store otherStore) {
     return new LeaderContext(
-        coordinatorId, otherStore, layout, schedulerConfig, metrics, isAbandonedRun);
+        coordinatorId,
+        otherStore,
+        layout,
+        schedulerConfig,
+        metrics,
+        rejectedEntries,
+        isAbandonedRun);
   }
 }

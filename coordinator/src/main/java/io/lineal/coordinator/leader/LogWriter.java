@@ -54,6 +54,7 @@ final class LogWriter {
 
   private final FencedLog log;
   private final FullStoreRecovery recovery;
+  private final RejectedEntries rejectedEntries;
   private final CoordinatorMetrics metrics;
   private final Consumer<Event> eventSink;
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
@@ -67,13 +68,11 @@ final class LogWriter {
   private long nextSnapshotNanos = System.nanoTime();
 
   LogWriter(
-      FencedLog log,
-      FullStoreRecovery recovery,
-      CoordinatorMetrics metrics,
-      Consumer<Event> eventSink) {
+      FencedLog log, FullStoreRecovery recovery, LeaderContext context, Consumer<Event> eventSink) {
     this.log = log;
     this.recovery = recovery;
-    this.metrics = metrics;
+    this.rejectedEntries = context.rejectedEntries();
+    this.metrics = context.metrics();
     this.eventSink = eventSink;
     this.nextSnapshotSequence =
         Math.ceilDiv(log.getSequence(), SNAPSHOT_ENTRY_COUNT) * SNAPSHOT_ENTRY_COUNT;
@@ -136,11 +135,18 @@ final class LogWriter {
     }
     long startNanos = System.nanoTime();
     byte[] payload = LogCodec.encodeRecords(records);
-    retryDuringOutage(
-        () -> log.appendEntry(payload),
-        outage ->
-            recovery.handleRefusal(
-                Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage));
+    try {
+      retryDuringOutage(
+          () -> log.appendEntry(payload),
+          outage ->
+              recovery.handleRefusal(
+                  Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage));
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        rejectedEntries.recordRejection(records, e);
+      }
+      throw e;
+    }
     durableRecordCount += records.size();
     eventSink.accept(new Event.LogDurable(durableRecordCount));
     metrics.recordLogAppend(records, payload.length, System.nanoTime() - startNanos);

@@ -53,8 +53,11 @@ public final class Standby {
     ReservedRecord stopRecord =
         new ReservedRecord(context.store(), context.layout().getLogDirectory(), log);
     List<JobSubmission> jobs = scheduler.getRunningSubmissions();
-    if (!jobs.isEmpty() && stopRecord.isInherited()) {
-      List<LogRecord> requests = FullStoreRecovery.createStopRequests(jobs);
+    List<LogRecord> requests =
+        !jobs.isEmpty() && stopRecord.isInherited()
+            ? FullStoreRecovery.createStopRequests(jobs)
+            : context.rejectedEntries().createStopRequests(jobs);
+    if (!requests.isEmpty()) {
       log.appendEntry(LogCodec.encodeRecords(requests));
       requests.forEach(scheduler::replayRecord);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.leader.LeaderContext;
+import io.lineal.coordinator.leader.RejectedEntries;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.storage.Store;
@@ -39,6 +40,7 @@ class AbandonedRunsTest {
             new StateLayout(ownRun.uri()),
             SchedulerConfig.DEFAULT,
             new CoordinatorMetrics(),
+            new RejectedEntries(),
             false);
     abandonedRuns = new AbandonedRuns(context, ownRun, new KeyedRuns(ownRun));
   }
