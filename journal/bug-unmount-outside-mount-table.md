@@ -9,7 +9,7 @@ Found by the fault harness (`--commit-faults UNMOUNT_WAREHOUSE`) once its checke
 | The same race for a new table, by reading | Only the mount table was checked | The job waits up to 20 s while a directory is another one than at its submit | `StoreTasksTest.creationWaitsIfItsWarehouseIsHiddenDirectlyAfterTheSubmit` |
 | `OUTCOME_UNKNOWN` for a new table, once | Inferred: the record's copy was written below the mount point, and looked like that of a moved table | Without a failover, that preparation is repeated for 20 s | `StoreTasksTest.recordCopyBelowTheMountPointDelaysACreation` |
 
-Each of the last three could fail `CommitFaultHarnessTest`.
+Before the fixes, the second failed `CommitFaultHarnessTest` in one of nine runs; its probe was found below the mount point.
 
 - **Measured.** With these fixes, 800 jobs met 159 such outages without a violation, 300 of them with a REST catalog.
 - **Failed attempt.** Writing the probes again instead of looking for them. The harness then showed tables that were committed below the mount point.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileStoreTest extends StoreContract {
   @TempDir Path directory;
@@ -51,6 +52,23 @@ class FileStoreTest extends StoreContract {
     assertThat(store.listDirectory(root + "/job").directoryUris())
         .containsExactly(root + "/job/full");
     assertThat(directory.resolve("other")).exists();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only its content tells a restored file from a replaced one",
+      withExceptions = AssertionError.class)
+  void restoredFileKeepsItsVersion() throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "old");
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    Object changeTime = Files.getAttribute(file, "unix:ctime");
+    Store.ObjectInfo pinned = store.findObject(root + "/input");
+
+    do {
+      Files.setLastModifiedTime(Files.writeString(file, "old"), modificationTime);
+    } while (Files.getAttribute(file, "unix:ctime").equals(changeTime));
+
+    assertThat(store.findObject(root + "/input")).isEqualTo(pinned);
   }
 
   @Test
