@@ -61,6 +61,9 @@ public final class TableCommitter {
   private final Set<TableCommit> ownCommits =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
+  private final Set<TableCommit> retainedCommits =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   public TableCommitter(Store store) {
     this.store = store;
   }
@@ -162,6 +165,21 @@ public final class TableCommitter {
    */
   public void checkCommit(CommitRequest request) {
     var _ = runPreparation(request, () -> checkSnapshot(request));
+  }
+
+  /**
+   * Throws CommitBlockedException if a restore has removed one of a resumed job's {@code commits}
+   * from its table. Each commit of an earlier leader is checked once.
+   */
+  public void checkCommitsRetained(List<TableTarget> targets, List<TableCommit> commits) {
+    for (TableCommit commit : commits) {
+      if (!ownCommits.contains(commit) && !retainedCommits.contains(commit)) {
+        TableTarget target = targets.stream().filter(commit::isTo).findFirst().orElseThrow();
+        LoggedCommits.checkRetained(
+            target, commit, loadBase(MetadataCatalog.openForTarget(store, target)));
+        retainedCommits.add(commit);
+      }
+    }
   }
 
   private <T> T runPreparation(CommitRequest request, Supplier<T> preparation) {

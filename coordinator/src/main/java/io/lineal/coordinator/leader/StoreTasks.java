@@ -122,6 +122,9 @@ final class StoreTasks {
           jobId, command.requestId(), ErrorCode.CANCELLED, "The job was cancelled.");
     }
     try {
+      if (observedJobs.isResumed(jobId)) {
+        committer.checkCommitsRetained(listTargets(command.job()), command.earlierCommits());
+      }
       command.laterCommits().forEach(later -> committer.checkCommit(createRequest(later)));
       CommitIntent intent = committer.prepareCommit(createRequest(command));
       observedJobs.addJob(jobId, List.of(command.target()), true);

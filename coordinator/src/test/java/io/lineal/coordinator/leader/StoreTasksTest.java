@@ -36,11 +36,13 @@ import io.lineal.table.CommitRequest;
 import io.lineal.table.TableCommitter;
 import io.lineal.table.WarehouseCatalog;
 import io.lineal.table.commit.RecordCopies;
+import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +50,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -353,6 +356,49 @@ class StoreTasksTest {
                 JOB, 3, 1, target, List.of(file), Map.of(), List.of(), List.of()));
 
     assertThat(((Event.PrepareFailed) event).code()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void resumedJobCommitsOnlyIfItsEarlierCommitWasNotUndone(
+      boolean isRestored, boolean hasLaterCommit) throws IOException {
+    Files.move(warehouse.resolveSibling("disk"), warehouse);
+    tasks.publishCommit(publication);
+    if (isRestored) {
+      store.deleteObjects(List.of(publication.intent().key()));
+    }
+    TableCommitter committer = new TableCommitter(store);
+    if (hasLaterCommit) {
+      committer.publishCommit(
+          committer.prepareCommit(
+              new CommitRequest("later", planAppend(), List.of(), List.of(), Map.of())));
+      new TableMaintenance(store, "t", Map.of(), warehouse.toString())
+          .expireSnapshots(Instant.now().plusSeconds(60), 1);
+    }
+    TableTarget next =
+        new WarehouseCatalog(store, Map.of(), warehouse.toString(), Settings.DEFAULT)
+            .planWrite(
+                "next", TableTarget.WriteMode.APPEND, preparation.target().schema(), null, false);
+    committer.writeMountProbe("job", next);
+
+    Event event =
+        createTasks(Duration.ZERO)
+            .prepareCommit(
+                new Command.PrepareCommit(
+                    createJob(preparation.target(), ""),
+                    3,
+                    2,
+                    next,
+                    List.of(),
+                    Map.of(),
+                    List.of(publication.intent().commit()),
+                    List.of()));
+
+    if (isRestored) {
+      assertThat(event).hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_CONFLICT);
+    } else {
+      assertThat(event).isInstanceOf(Event.CommitPrepared.class);
+    }
   }
 
   private StoreTasks createTasks(Duration blockedTimeout) {
