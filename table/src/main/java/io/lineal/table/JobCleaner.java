@@ -189,7 +189,7 @@ public final class JobCleaner {
             .filter(target -> target.catalogUrl() == null)
             .map(TableTarget::location)
             .distinct()
-            .mapToInt(this::cleanSharedMetadata)
+            .mapToInt(location -> deleteWriteProbes(location) + cleanSharedMetadata(location))
             .sum();
   }
 
@@ -352,6 +352,22 @@ public final class JobCleaner {
       // `verify` needs the record of a live file, also after its snapshot has expired.
       candidateUris.removeIf(ConsistencyRecord::isRecordUri);
     }
+  }
+
+  /** A coordinator that is killed during a probe leaves it, or its temporary file. */
+  private int deleteWriteProbes(String location) {
+    List<String> uris =
+        store.listDirectory(location).objects().stream()
+            .map(Store.ObjectInfo::uri)
+            .filter(
+                uri ->
+                    Uris.getFileName(uri).startsWith(JobLayout.WRITE_PROBE_PREFIX)
+                        || AtomicFiles.isTemporaryFile(uri))
+            .toList();
+    if (!uris.isEmpty()) {
+      store.deleteObjects(uris);
+    }
+    return uris.size();
   }
 
   /** Repairs what a kill during a publication leaves: a temporary file or a stale hint. */

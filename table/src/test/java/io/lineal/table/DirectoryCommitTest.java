@@ -68,6 +68,28 @@ class DirectoryCommitTest extends RestoredStateContract {
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"t/.lineal-write-probe-1", "t/.lineal-0123456789abcdef.tmp"})
+  void cleanupDeletesTheWriteProbeOfAKilledCoordinator(String relativePath) throws IOException {
+    TableCommit commit = warehouse.commitRow(CREATE, "a", 1);
+    Path probe = Files.createFile(directory.resolve(relativePath));
+    Path userFile = Files.createFile(directory.resolve("t/.notes"));
+
+    new JobCleaner(warehouse.store)
+        .cleanTables("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
+
+    assertThat(userFile).exists();
+    assertThat(probe).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Cleanup lists only the table's directory",
+      withExceptions = AssertionError.class)
+  void cleanupDeletesAWriteProbeInTheWarehouse() throws IOException {
+    cleanupDeletesTheWriteProbeOfAKilledCoordinator(".lineal-write-probe-1");
+  }
+
   @Test
   void newTableDoesNotClashWithItselfThroughALink() throws IOException {
     Files.createSymbolicLink(

@@ -3,6 +3,8 @@ package io.lineal.coordinator.election;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
+import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
@@ -35,14 +37,20 @@ final class WriteProbe {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Store store;
+  private final KnownMounts mounts;
   private final String fileName;
   private volatile @Nullable UnwritableDirectory unwritableDirectory;
   private volatile @Nullable RunningProbe runningProbe;
   private volatile int successCount;
 
   WriteProbe(Store store, String coordinatorId) {
+    this(store, coordinatorId, KnownMounts.PROCESS_MOUNTS);
+  }
+
+  WriteProbe(Store store, String coordinatorId, KnownMounts mounts) {
+    this.mounts = mounts;
     this.store = store;
-    this.fileName = ".lineal-write-probe-" + coordinatorId;
+    this.fileName = JobLayout.WRITE_PROBE_PREFIX + coordinatorId;
   }
 
   void probeAsLeader(Leader.@Nullable WriteFailure failure) {
@@ -94,6 +102,7 @@ final class WriteProbe {
   private Result writeProbe(UnwritableDirectory directory) {
     String uri = Uris.resolveUri(directory.uri(), fileName);
     try {
+      mounts.checkMounted(directory.uri());
       // A missing or empty directory may be a mount point, below which nothing must be written.
       if (!directory.mayBeEmpty()
           && directory.uri().startsWith(Uris.FILE_PREFIX)

@@ -3,6 +3,7 @@ package io.lineal.coordinator.election;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.leader.Leader;
+import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import java.io.IOException;
@@ -10,11 +11,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteProbeTest {
+  @Test
+  void unmountedWarehouseOfANewTableIsUnwritable(@TempDir Path directory) throws IOException {
+    Path warehouse = Files.createDirectory(directory.toRealPath().resolve("warehouse"));
+    Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:2 / " + warehouse);
+    try (Stores store = Stores.create()) {
+      WriteProbe leader = new WriteProbe(store, "leader", new KnownMounts(mountTable));
+      Leader.WriteFailure failure =
+          new Leader.WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), true, 0);
+      leader.probeAsLeader(failure);
+      assertThat(leader.findUnwritableDirectory()).isNull();
+
+      Files.writeString(mountTable, "1 0 0:1 / /");
+      leader.probeAsLeader(failure);
+
+      assertThat(leader.findUnwritableDirectory())
+          .isEqualTo(new WriteProbe.UnwritableDirectory(Uris.convertToUri(warehouse), true));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void onlyAStandbyWithTheMountReplacesALeaderWithoutIt(

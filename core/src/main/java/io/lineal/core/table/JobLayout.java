@@ -12,6 +12,9 @@ public final class JobLayout {
   /** Starts the name of each job directory inside a table. */
   public static final String JOB_DIRECTORY_PREFIX = "lineal-";
 
+  /** Starts the name of the file by which a coordinator tests that it can write a directory. */
+  public static final String WRITE_PROBE_PREFIX = ".lineal-write-probe-";
+
   /** The regular expression of the ids that a coordinator generates. */
   public static final String GENERATED_JOB_ID = "\\d{8}-\\d{9}-\\p{XDigit}{10}";
 
