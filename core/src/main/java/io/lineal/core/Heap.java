@@ -55,8 +55,7 @@ public final class Heap {
 
   /** Throws if {@code columnCount} is large and the heap is nearly full. */
   public static void checkColumns(int columnCount) {
-    if (columnCount >= MIN_CHECKED_COLUMN_COUNT
-        && !Reservations.hasUnreservedBytes(LARGE_BYTES, 0)) {
+    if (columnCount >= MIN_CHECKED_COLUMN_COUNT && !hasBytesForSmallObjects(LARGE_BYTES)) {
       throw new LinealException(
           ErrorCode.OUT_OF_MEMORY,
           "The heap of %d MiB is full while processing rows with at least %d columns, aggregates or window functions. Use fewer per query"
@@ -67,6 +66,11 @@ public final class Heap {
   /** Returns whether {@code byteCount} bytes could be reserved now. */
   public static boolean hasAvailableBytes(long byteCount) {
     return Reservations.hasAvailableBytes(byteCount);
+  }
+
+  /** Returns whether the engine may now allocate unreserved objects of {@code byteCount} bytes. */
+  public static boolean hasBytesForSmallObjects(long byteCount) {
+    return Reservations.hasUnreservedBytes(byteCount, 0);
   }
 
   /** Returns whether a user function may allocate {@code byteCount} bytes now. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The soft references that {@link Heap} clears before it refuses an allocation. The collector does
@@ -18,6 +19,10 @@ public final class SoftReferences {
   private static final Set<Reference<SoftReference<?>>> USER_ENTRIES =
       ConcurrentHashMap.newKeySet();
   private static final ReferenceQueue<SoftReference<?>> STALE_ENTRIES = new ReferenceQueue<>();
+
+  /** The collector clears it with the values of libraries' caches. */
+  private static volatile SoftReference<?> cacheIndicator =
+      new SoftReference<@Nullable Object>(null);
 
   private SoftReferences() {}
 
@@ -30,6 +35,11 @@ public final class SoftReferences {
     addEntry(USER_ENTRIES, reference);
   }
 
+  /** Records that a library's cache has soft values, whose references are not accessible. */
+  public static void markCacheFilled() {
+    cacheIndicator = new SoftReference<>(new Object());
+  }
+
   private static void addEntry(
       Set<Reference<SoftReference<?>>> entries, SoftReference<?> reference) {
     for (Reference<?> stale = STALE_ENTRIES.poll(); stale != null; stale = STALE_ENTRIES.poll()) {
@@ -40,9 +50,10 @@ public final class SoftReferences {
   }
 
   static boolean hasUserValues() {
-    return USER_ENTRIES.stream()
-        .map(Reference::get)
-        .anyMatch(reference -> reference != null && !reference.refersTo(null));
+    return !cacheIndicator.refersTo(null)
+        || USER_ENTRIES.stream()
+            .map(Reference::get)
+            .anyMatch(reference -> reference != null && !reference.refersTo(null));
   }
 
   /**

@@ -2,6 +2,8 @@ package io.lineal.format.deletes;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lineal.core.Heap;
+import io.lineal.core.SoftReferences;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DeleteFile;
@@ -24,6 +26,9 @@ final class DeleteLoader {
   private static final int ENTRY_BYTES = 48;
 
   private static final int VALUE_BYTES = 64;
+
+  /** Per key, the array that the hash table allocates when it doubles. */
+  private static final long TABLE_BYTES = 22;
 
   /** The types change when a key column is widened. */
   private record GroupKey(DeleteGroup group, List<DataType> types) {}
@@ -69,6 +74,7 @@ final class DeleteLoader {
             .distinct()
             .toList();
     EqualityKey key = new EqualityKey(scan.schema(), columns, paths);
+    SoftReferences.markCacheFilled();
     return KEYS.get(
         new GroupKey(group, key.getTypes()),
         _ -> {
@@ -83,6 +89,7 @@ final class DeleteLoader {
                 EqualityKey.listFieldIds(scan, paths),
                 columns,
                 page -> {
+                  checkFreeHeap(group, sequenceNumbers.size(), page.rowCount());
                   for (int row = 0; row < page.rowCount(); row++) {
                     sequenceNumbers.merge(
                         key.extractKey(page, row),
@@ -95,10 +102,25 @@ final class DeleteLoader {
         });
   }
 
+  private static long estimateKeyBytes(DeleteGroup group) {
+    return ENTRY_BYTES + (long) VALUE_BYTES * group.equalityIds().size();
+  }
+
+  /** Each slot may load another partition's keys, and together they can exhaust the heap. */
+  private void checkFreeHeap(DeleteGroup group, int keyCount, int addedCount) {
+    if (!Heap.hasBytesForSmallObjects(
+        addedCount * estimateKeyBytes(group) + TABLE_BYTES * keyCount)) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The heap of %d MiB is full while loading the equality deletes of table %s. Compact the table with the engine that wrote them, or give the process more memory per core"
+              .formatted(Runtime.getRuntime().maxMemory() >> 20, scan.tableName()));
+    }
+  }
+
   private void checkMemory(DeleteGroup group) {
     long rowCount = group.files().stream().mapToLong(DeleteFile::rowCount).sum();
     long limitBytes = Runtime.getRuntime().maxMemory() / 4;
-    if (rowCount > limitBytes / (ENTRY_BYTES + (long) VALUE_BYTES * group.equalityIds().size())) {
+    if (rowCount > limitBytes / estimateKeyBytes(group)) {
       throw new LinealException(
           ErrorCode.OUT_OF_MEMORY,
           "The %d equality deletes of one partition of table %s exceed %d MiB, a quarter of the heap. Compact the table with the engine that wrote them, or give the process more memory"

@@ -2,9 +2,21 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.FileStore;
+import io.lineal.table.TableResolver;
+import io.lineal.testing.faults.commit.ForeignMaintenance;
 import io.lineal.testing.process.LinealCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.RowDelta;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +58,44 @@ class SmallHeapTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("OUT_OF_MEMORY");
+  }
+
+  /** The keys are longer than the estimate by which a partition's deletes are admitted. */
+  @Test
+  void namesEqualityDeletesThatExceedTheHeap(@TempDir Path directory) throws IOException {
+    Path script =
+        Files.writeString(
+            directory.resolve("job.sql"),
+            "CREATE TABLE t AS SELECT lpad(CAST(id AS STRING), 700, 'x') AS s FROM range(400000)");
+    String warehouseOption = "--warehouse=" + directory;
+    assertThat(
+            COMMAND
+                .runCommand("run", script.toString(), warehouseOption, "--worker-cores=1")
+                .exitCode())
+        .isZero();
+    FileStore store = new FileStore(new StoreMetrics());
+    String uri = Uris.convertToUri(directory);
+    new ForeignMaintenance(store, new TableResolver(store, Map.of(), uri).getCatalog("t"), "t", uri)
+        .commitSnapshot(
+            table -> {
+              RowDelta delta = table.newRowDelta();
+              for (FileScanTask task : table.newScan().planFiles()) {
+                delta.addDeletes(
+                    FileMetadata.deleteFileBuilder(table.spec())
+                        .ofEqualityDeletes(1)
+                        .withPath(task.file().location())
+                        .withFileSizeInBytes(task.length())
+                        .withRecordCount(task.file().recordCount())
+                        .build());
+              }
+              return delta.apply();
+            });
+
+    LinealCommand.Result result =
+        COMMAND.runCommand("query", "SELECT count(*) FROM t", warehouseOption, "--worker-cores=1");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("OUT_OF_MEMORY", "equality deletes of table t");
   }
 
   private static LinealCommand.Result runQuery(String query) {

@@ -80,7 +80,7 @@ public final class ForeignMaintenance {
         .expireSnapshots(Instant.now(), 1);
   }
 
-  private void commitSnapshot(Function<Table, Snapshot> writer) {
+  public void commitSnapshot(Function<Table, Snapshot> writer) {
     while (true) {
       TableMetadata base = Objects.requireNonNull(catalog.loadMetadata());
       long snapshotId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
