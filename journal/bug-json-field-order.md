@@ -42,3 +42,11 @@ A model that tested these checks reported that `hash(j.*)` differs for equal rec
 It follows the columns' lineage, because a check by name would also refuse the table that the script loads from those files.
 Sorting the arguments instead would change stored hashes, and make a table's hash differ from its copy's. `SELECT *` and `to_json` keep the order of the keys, and show the names.
 Cost: such a hash needs a list or a schema, also if no other job sees it. Tests: `FileInputTest.hashOfJsonFieldsNeedsTheOrderOfTheirNames`, `hashOfListedJsonFieldsIsAccepted`.
+
+A model that tested this check found three faults of it. The tests above and `LongScriptTest.plansAChainOfHashedStars` cover them.
+
+| Script | Fix |
+| --- | --- |
+| `recheck-205-hash-of-fixed-columns-is-refused` | The lineage ends at an `INSERT`, whose table fixes the order, and at functions that read JSON text by key |
+| `recheck-206-array-of-json-text-passes-hash-check` | It continues through arrays of text |
+| `recheck-207-hash-check-takes-exponential-time` | One search per hash visits each value once |

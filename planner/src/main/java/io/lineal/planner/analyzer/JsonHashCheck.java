@@ -33,11 +33,13 @@ import org.apache.calcite.sql.SqlNode;
 final class JsonHashCheck {
   private static final Set<String> HASH_FUNCTIONS =
       Set.of("hash", "xxhash64", "md5", "sha1", "sha2", "crc32");
-  private static final Set<String> FORMATTING_FUNCTIONS =
-      Set.of("to_json", "cast", "try_cast", "concat_ws", "array_join");
+  private static final Set<String> FORMATTING_FUNCTIONS = Set.of("to_json", "cast", "try_cast");
+  private static final Set<String> PARSING_FUNCTIONS =
+      Set.of("get_json_object", "json_tuple", "from_json");
 
   private final Map<ColumnReference, Catalog.Table> tablesByColumn = new HashMap<>();
   private final Set<ColumnReference> listedColumns = new HashSet<>();
+  private final Set<ColumnReference> insertedColumns = new HashSet<>();
   private final Map<Expression, List<NamedValue>> starValuesByCall = new HashMap<>();
 
   void addScan(Catalog.Table table, List<ColumnReference> columns) {
@@ -47,6 +49,13 @@ final class JsonHashCheck {
   /** Records a select item whose position the script shows. */
   void addListedColumn(ColumnReference column) {
     listedColumns.add(column);
+  }
+
+  /** Records the columns of an INSERT, which have the order and the types of its table. */
+  void addInsertedColumns(List<ColumnReference> columns) {
+    insertedColumns.addAll(columns);
+    listedColumns.addAll(columns);
+    columns.forEach(tablesByColumn::remove);
   }
 
   /** Records the arguments of {@code call} that stars have expanded to. */
@@ -59,7 +68,7 @@ final class JsonHashCheck {
   void checkCall(Expression value, ColumnRegistry registry, SqlNode node) {
     if (value instanceof Call call
         && HASH_FUNCTIONS.contains(call.function())
-        && (expandsUnsortedKeys(call, registry) || dependsOnKeyOrder(call.arguments(), registry))) {
+        && dependsOnKeyOrder(call, registry)) {
       throw SqlErrors.createInvalid(
           node,
           "The result of %s depends on the order of a JSON table's keys; list the fields, or declare the option schema"
@@ -67,19 +76,19 @@ final class JsonHashCheck {
     }
   }
 
-  private boolean dependsOnKeyOrder(List<Expression> values, ColumnRegistry registry) {
-    Set<Expression> visited = new HashSet<>(values);
-    Deque<Expression> pending = new ArrayDeque<>(values);
+  private boolean dependsOnKeyOrder(Call hash, ColumnRegistry registry) {
+    Set<Expression> visited = new HashSet<>();
+    Deque<Expression> pending = new ArrayDeque<>(Lists.append(hash.arguments(), hash));
     while (!pending.isEmpty()) {
       Expression value = pending.remove();
-      if (expandsUnsortedKeys(value, registry) || readsUnsortedStruct(value)) {
+      if (!visited.add(value)) {
+        continue;
+      }
+      if (expandsUnsortedKeys(value, registry, pending) || readsUnsortedStruct(value)) {
         return true;
       }
-      for (Expression source : listSources(value, registry)) {
-        if (showsFieldOrder(value, source) && visited.add(source)) {
-          pending.add(source);
-        }
-      }
+      pending.addAll(
+          Lists.filter(listSources(value, registry), source -> showsFieldOrder(value, source)));
     }
     return false;
   }
@@ -104,9 +113,12 @@ final class JsonHashCheck {
         || type.children().stream().anyMatch(field -> containsType(field.type(), part));
   }
 
-  private static List<? extends Expression> listSources(Expression value, ColumnRegistry registry) {
+  private List<? extends Expression> listSources(Expression value, ColumnRegistry registry) {
     if (value instanceof ColumnReference column) {
-      return registry.getSources(column);
+      return insertedColumns.contains(column) ? List.of() : registry.getSources(column);
+    }
+    if (value instanceof Call call && PARSING_FUNCTIONS.contains(call.function())) {
+      return List.of();
     }
     List<Expression> arguments = Expressions.getArguments(value);
     return Expressions.isCall(value, "transform")
@@ -123,7 +135,9 @@ final class JsonHashCheck {
     return hasUnsortedStruct(value.type());
   }
 
-  private boolean expandsUnsortedKeys(Expression call, ColumnRegistry registry) {
+  /** Also adds to {@code pending} the structs whose unsorted fields {@code call} expands. */
+  private boolean expandsUnsortedKeys(
+      Expression call, ColumnRegistry registry, Deque<Expression> pending) {
     Map<Catalog.Table, List<String>> namesByTable = new HashMap<>();
     Map<Expression, List<String>> namesByStruct = new HashMap<>();
     for (NamedValue value : starValuesByCall.getOrDefault(call, List.of())) {
@@ -139,9 +153,9 @@ final class JsonHashCheck {
     }
     namesByTable.values().removeIf(JsonHashCheck::isSorted);
     namesByStruct.values().removeIf(JsonHashCheck::isSorted);
+    pending.addAll(namesByStruct.keySet());
     return namesByTable.entrySet().stream()
-            .anyMatch(entry -> areUnsortedKeys(entry.getKey(), entry.getValue()))
-        || dependsOnKeyOrder(List.copyOf(namesByStruct.keySet()), registry);
+        .anyMatch(entry -> areUnsortedKeys(entry.getKey(), entry.getValue()));
   }
 
   /** Follows a column through the stars of subqueries and views. */
@@ -178,6 +192,8 @@ final class JsonHashCheck {
   }
 
   private static boolean isText(DataType type) {
-    return type.kind() == TypeKind.STRING || type.kind() == TypeKind.BINARY;
+    return type.kind() == TypeKind.STRING
+        || type.kind() == TypeKind.BINARY
+        || (type.kind() == TypeKind.ARRAY && isText(type.getElementType()));
   }
 }

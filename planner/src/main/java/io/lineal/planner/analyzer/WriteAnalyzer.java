@@ -106,6 +106,9 @@ final class WriteAnalyzer {
     SharedRelation rows =
         new SharedRelation(
             target.name(), StoreAssignment.convertColumns(query, target, name, context));
+    if (!statement.mode().definesTable()) {
+      context.namespace().getJsonHashCheck().addInsertedColumns(rows.columns());
+    }
     rows.source()
         .setWrite(
             new SharedPlan.Write(

@@ -41,6 +41,19 @@ class LongScriptTest {
   }
 
   @Test
+  void plansAChainOfHashedStars() throws IOException {
+    String view =
+        "CREATE TEMP VIEW v%d AS SELECT md5(concat_ws('|', s.*)) b, md5(concat_ws(',', s.*)) a FROM (SELECT struct(*) s FROM v%d);";
+    String views =
+        IntStream.range(0, 24)
+            .mapToObj(index -> view.formatted(index + 1, index))
+            .collect(Collectors.joining());
+
+    assertThat(measureAllocatedMebibytes("CREATE TEMP VIEW v0 AS TABLE t;" + views + "TABLE v24"))
+        .isLessThan(500);
+  }
+
+  @Test
   void appendsDoNotCountTowardTheNestingLimit() throws IOException {
     String script =
         IntStream.range(0, 410)
