@@ -24,6 +24,16 @@ The query seeds from 131000 showed three faults of the references, and none of L
 | Spark's `percentile(DISTINCT x)` casts a row that its `FILTER` rejects | Spark's result with NULL in those rows |
 | The layered query sorted by the column of a `ROLLUP` key, which Spark and Lineal compute from the other keys | It computes that key too |
 
+The query seeds from 141000 showed that overflow in `try_sum`, which now has the same reference. These expressions have no rule, so their seeds still print them.
+Spark gives no value for any of them:
+
+| Seeds | Expression | Here |
+| --- | --- | --- |
+| 133000, 135000, 141000, 142000 | A string plus a date, or a date plus a string in a lambda | The documented cast of the string to days |
+| 145000, 148000 | An array `\|\|` an untyped NULL | NULL, by the documented cast |
+| 141000 | `regexp_replace` with a NULL replacement and an infinite position | NULL |
+| 148000 | `try_multiply` of a column and a constant that is not valid UTF-8 | NULL |
+
 **Undone.** Refusing every date plus a string broke `day + :count`, whose cast `ac5a70b3` documents and whose value is right.
 
 **Tests.** `query_refusals.txt` and `query_results.txt` of `QueryResultTest`, and `UnneededValueTest`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.testing.sql.SparkComparison.Verdict;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -247,11 +248,13 @@ class SparkQueryTest {
                     Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     comparisons.forEach(
         (label, list) -> System.out.println(name + ", " + label + ": " + list.size()));
+    // Unlike a writer, getBytes accepts an unpaired surrogate.
     Files.write(
         Path.of("target", "spark-" + name + ".txt"),
         comparisons.entrySet().stream()
             .flatMap(entry -> entry.getValue().stream().map(each -> entry.getKey() + "\t" + each))
-            .toList());
+            .collect(Collectors.joining("\n", "", "\n"))
+            .getBytes(StandardCharsets.UTF_8));
 
     assertThat(comparisons.get(UNEXPLAINED)).isNullOrEmpty();
     assertThat(comparisons.get("equal rows")).hasSizeGreaterThan(queryCount / 2);
