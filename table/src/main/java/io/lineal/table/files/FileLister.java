@@ -136,8 +136,11 @@ public final class FileLister {
         }
       }
     }
+    // As in a path, an empty segment of an S3 key stays in this directory.
     listing.directoryUris().stream()
-        // An empty segment of an S3 key would resolve to this directory again.
+        .filter(uri -> uri.endsWith("/"))
+        .forEach(uri -> objects.addAll(expandSegments(uri + "/", segments)));
+    listing.directoryUris().stream()
         .filter(uri -> !uri.endsWith("/"))
         .filter(uri -> matcher.test(Uris.getFileName(uri)) && !isHiddenName(Uris.getFileName(uri)))
         .gather(

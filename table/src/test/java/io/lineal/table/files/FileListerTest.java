@@ -74,11 +74,12 @@ class FileListerTest {
         .hasMessageContaining("Delta");
   }
 
-  @Test
-  void keyWithAnEmptySegmentIsADataFile() {
+  @ParameterizedTest
+  @CsvSource({"u", "u/*/*.csv", "u/**/*.csv"})
+  void keyWithAnEmptySegmentIsADataFile(String pattern) {
     store.putObject("s3://bucket/u/day=1//a.csv", List.of());
 
-    assertThat(new FileLister(store).listFiles("s3://bucket/u"))
+    assertThat(new FileLister(store).listFiles("s3://bucket/" + pattern))
         .extracting(FileLister.ListedFile::relativePath)
         .containsExactly("day=1//a.csv");
   }
