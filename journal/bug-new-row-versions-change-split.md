@@ -9,3 +9,7 @@ Scripts: `recheck-184-new-dimension-version-changes-split`, `recheck-186-insert-
 - **Cost.** The planner does not know the data, so it refuses some exact scripts. Three cases of `SeededSplitTest` that demanded success now accept a refusal, because each has the plan of a script that loses rows, or a `DELETE` and an `INSERT` on two joined tables. `writeKeepsTheDrawsOfAView` uses an inner self-join, since a `DELETE` changes the keys of a left one.
 - **Open.** `recheck-185` has the plan of a dimension refresh with the tables exchanged, so no rule on plans can accept it. `splitsAJoinAroundAnUnrelatedDeletionAndInsertion` is expected to fail.
 - **Tests.** `SeededSplitTest.splitAroundARewriteIsExactOrRefused` and `splitOfAJoinAroundWritesIsExactOrRefused`.
+
+## A join that is stored again
+
+Script: `recheck-204`, found by a model that checked the fix. Up to 120 of 600 rows were in neither part. Stored keys were recognized by their table's name, so the second write of a staging table passed for the first. They are now recognized by their write. Test: `SeededSplitTest.refusesASplitOfAJoinThatIsStoredAgain`.

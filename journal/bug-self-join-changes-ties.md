@@ -9,3 +9,12 @@ Scripts: `recheck-181-two-self-joins-break-ties-differently`, `recheck-182-self-
 - **Rejected.** A refusal at planning would also stop orderings without ties. Choosing the side whose column keeps its name is a guess.
 - **Cost.** The check is one more window, in such scripts only.
 - **Tests.** `RepeatedTiesTest.selfJoinKeepsTheOrderOfTies` and `failsOnlyOnTiesThatNoCommonColumnBreaks`.
+
+## Gaps and needless failures of that fix
+
+Scripts: `recheck-201`, `recheck-202` and `recheck-203`, found by a model that checked it.
+
+- **Symptoms.** An archive that grouped by the other table's join key lost 35 of 600 rows, and one over `ROLLUP` lost 42. The check failed two correct scripts.
+- **Causes.** Equated keys and the keys of grouping sets had their own value numbers. Any read of the other side's sort column counted as a condition, and all unordered limits counted as one selection.
+- **Fixes.** A kept column stands for the equated ones that an aggregation or union hides, and grouping sets copy their keys' numbers. Only filters and joins count as conditions. Unordered limits must share a bound.
+- **Tests.** `RepeatedTiesTest.commonColumnsBreakTies` and `selfJoinKeepsTheOrderOfTies`.

@@ -14,6 +14,10 @@ import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Expand;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
@@ -23,6 +27,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +44,9 @@ final class ColumnLineage {
   private final ListMultimap<ColumnReference, ColumnReference> sources = ArrayListMultimap.create();
   private final Map<Object, Integer> numbersByDefinition = new HashMap<>();
   private final Map<ColumnReference, SortedSet<Integer>> numbersByColumn = new HashMap<>();
+  private final ListMultimap<ColumnReference, ColumnReference> equatedColumns =
+      ArrayListMultimap.create();
+  private final Set<ColumnReference> conditionColumns = new HashSet<>();
   private final Set<ColumnReference> readColumns;
   private final ColumnRegistry registry;
 
@@ -62,13 +70,15 @@ final class ColumnLineage {
         case SharedRead read ->
             Lists.zipToMap(read.columns(), read.sourceColumns()).forEach(this::addAssignment);
         case Union union -> {
-          for (int i = 0; i < union.columns().size(); i++) {
-            int index = i;
-            addCopy(union.columns().get(i), Lists.map(union.inputColumns(), row -> row.get(index)));
-          }
+          union.inputColumns().forEach(this::addHiddenEquals);
+          addAlternatives(union.columns(), union.inputColumns());
         }
-        default -> roots.addAll(Expressions.getColumns(node.getExpressions()));
+        case Expand expand -> addAlternatives(expand.columns(), expand.projections());
+        case Aggregate aggregate -> addHiddenEquals(aggregate.keys());
+        case Filter _, Join _ -> node.getExpressions().forEach(this::addCondition);
+        default -> {}
       }
+      roots.addAll(findExaminedColumns(node));
     }
     readColumns = findTransitiveSources(roots);
   }
@@ -95,8 +105,9 @@ final class ColumnLineage {
     return numbersByColumn.computeIfAbsent(column, this::numberDefinition);
   }
 
-  boolean hasReadSource(ColumnReference column) {
-    return !Collections.disjoint(readColumns, findTransitiveSources(List.of(column)));
+  /** Returns whether a filter or join reads {@code column} or one of its sources. */
+  boolean isCompared(ColumnReference column) {
+    return !Collections.disjoint(conditionColumns, findTransitiveSources(List.of(column)));
   }
 
   /** Like {@link #findValues}, for those columns of {@code plan} that the script reads. */
@@ -118,9 +129,7 @@ final class ColumnLineage {
   List<ColumnReference> findColumnsReadAbove(LogicalNode plan) {
     Multiset<ColumnReference> outerRoots = LinkedHashMultiset.create(roots);
     for (LogicalNode node : Plans.listNodes(plan)) {
-      if (!(node instanceof Project || node instanceof SharedRead || node instanceof Union)) {
-        Expressions.getColumns(node.getExpressions()).forEach(outerRoots::remove);
-      }
+      findExaminedColumns(node).forEach(outerRoots::remove);
     }
     return Lists.filter(plan.getColumns(), findTransitiveSources(outerRoots)::contains);
   }
@@ -129,6 +138,50 @@ final class ColumnLineage {
   Set<ColumnReference> findTransitiveSources(Collection<ColumnReference> columns) {
     return Sets.newLinkedHashSet(
         Traverser.<ColumnReference>forGraph(sources::get).breadthFirst(columns));
+  }
+
+  private static Set<ColumnReference> findExaminedColumns(LogicalNode node) {
+    return node instanceof Project || node instanceof SharedRead || node instanceof Union
+        ? Set.of()
+        : Expressions.getColumns(node.getExpressions());
+  }
+
+  private void addCondition(Expression condition) {
+    conditionColumns.addAll(findTransitiveSources(Expressions.getColumns(condition)));
+    for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+      List<Expression> operands = Expressions.getArguments(conjunct);
+      if ((Expressions.isCall(conjunct, "=") || Expressions.isCall(conjunct, "<=>"))
+          && operands.getFirst() instanceof ColumnReference left
+          && operands.getLast() instanceof ColumnReference right) {
+        equatedColumns.put(left, right);
+        equatedColumns.put(right, left);
+      }
+    }
+  }
+
+  /** Lets each of {@code keptColumns} stand for the equated columns that its operator hides. */
+  private void addHiddenEquals(List<ColumnReference> keptColumns) {
+    Set<Integer> keptValues = Set.copyOf(Lists.flatMap(keptColumns, this::getValueNumbers));
+    for (ColumnReference column : keptColumns) {
+      SortedSet<Integer> numbers = getValueNumbers(column);
+      List<Integer> hiddenValues =
+          findTransitiveSources(List.of(column)).stream()
+              .filter(source -> getValueNumbers(source).equals(numbers))
+              .flatMap(source -> equatedColumns.get(source).stream())
+              .flatMap(other -> getValueNumbers(other).stream())
+              .filter(number -> !keptValues.contains(number))
+              .toList();
+      numbersByColumn.put(column, ImmutableSortedSet.copyOf(Lists.concat(numbers, hiddenValues)));
+    }
+  }
+
+  private void addAlternatives(
+      List<ColumnReference> columns, List<? extends List<? extends Expression>> rows) {
+    for (int i = 0; i < columns.size(); i++) {
+      int index = i;
+      List<Expression> values = Lists.map(rows, row -> row.get(index));
+      addCopy(columns.get(i), Expressions.getColumns(values));
+    }
   }
 
   private void addCopy(ColumnReference column, Collection<ColumnReference> inputs) {

@@ -7,6 +7,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Window;
 import java.util.Collections;
 import java.util.Comparator;
@@ -118,10 +119,19 @@ final class OrderingGroup {
   }
 
   private boolean selectsBySameOrder(LogicalNode first, LogicalNode second) {
+    // Unordered limits have no sort keys to compare, so they must divide the rows at one position.
+    if (first instanceof Limit left && second instanceof Limit right) {
+      return !Collections.disjoint(listBounds(left), listBounds(right));
+    }
     return selectsRows(first)
         && selectsRows(second)
         && hasSameValues(TieBreaker.getSortColumns(first), TieBreaker.getSortColumns(second))
         && hasSameValues(TieBreaker.getPartitionKeys(first), TieBreaker.getPartitionKeys(second));
+  }
+
+  private static List<Long> listBounds(Limit limit) {
+    return Lists.filter(
+        List.of(limit.offset(), limit.offset() + limit.limit()), bound -> bound > 0);
   }
 
   private static boolean selectsRows(LogicalNode ordering) {

@@ -21,7 +21,10 @@ import java.util.Set;
 final class ReplacedRows {
   /** A call over {@code rows}, which depend on {@code earlierWrites}. */
   private record Draw(
-      Call call, KeyedPlan rows, Set<SharedPlan> earlierWrites, Set<String> sourceTables) {}
+      Call call,
+      KeyedPlan rows,
+      Set<SharedPlan> earlierWrites,
+      Map<String, Set<SharedPlan>> writesBySource) {}
 
   private final List<Draw> draws = new ArrayList<>();
   private final Map<SharedPlan, KeyOrigins> originsByWrite = new HashMap<>();
@@ -36,8 +39,7 @@ final class ReplacedRows {
   void addCall(Call call, KeyedPlan rows) {
     List<SharedPlan> writes =
         Lists.filter(Plans.listSharedPlans(List.of(rows.plan())), originsByWrite::containsKey);
-    Draw draw =
-        new Draw(call, rows, Set.copyOf(writes), sourceTables.findSources(rows.plan()).keySet());
+    Draw draw = new Draw(call, rows, Set.copyOf(writes), sourceTables.findSources(rows.plan()));
     // Calls are not registered in the order of their statements.
     for (Draw other : draws) {
       checkWritesBetween(other, draw);
@@ -71,7 +73,11 @@ final class ReplacedRows {
     KeyOrigins origins = second.rows().origins();
     return origins.sharesSourceWith(first.rows().origins())
         && origins.hasDerivedKeysExcept(
-            Lists.map(findSourceWrites(second, first.earlierWrites()), this::getOrigins));
+            second.writesBySource().values().stream()
+                .flatMap(Set::stream)
+                .filter(first.earlierWrites()::contains)
+                .map(this::getOrigins)
+                .toList());
   }
 
   /**
@@ -83,16 +89,16 @@ final class ReplacedRows {
     for (SharedPlan write : writes) {
       if (getWrite(write).keepsRows()
           && getOrigins(write).sharesSourceWith(second.rows().origins())) {
-        Maps.filterKeys(sourceTables.findInsertedSources(write), first.sourceTables()::contains)
+        Maps.filterKeys(
+                sourceTables.findInsertedSources(write), first.writesBySource()::containsKey)
             .values()
             .forEach(earlierWrites -> laterWrites.addAll(Sets.difference(writes, earlierWrites)));
       }
     }
-    return findSourceWrites(first, laterWrites).isEmpty() ? Set.of() : laterWrites;
-  }
-
-  private static List<SharedPlan> findSourceWrites(Draw draw, Set<SharedPlan> writes) {
-    return Lists.filter(writes, write -> draw.sourceTables().contains(getWrite(write).tableName()));
+    return laterWrites.stream()
+            .anyMatch(write -> first.writesBySource().containsKey(getWrite(write).tableName()))
+        ? laterWrites
+        : Set.of();
   }
 
   private KeyOrigins getOrigins(SharedPlan write) {

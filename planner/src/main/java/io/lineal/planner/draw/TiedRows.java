@@ -81,15 +81,17 @@ final class TiedRows {
 
   /** Returns the selected inputs, without those that the sort keys are shown not to order. */
   private List<String> findOrderedPaths() {
-    Set<Integer> sortValues = Set.copyOf(lineage.findValues(TieBreaker.getSortColumns(ordering)));
-    // No condition equates a sort key with its counterpart in another input if that is never read.
+    List<ColumnReference> sortColumns = TieBreaker.getSortColumns(ordering);
+    Set<Integer> sortValues = Set.copyOf(lineage.findValues(sortColumns));
+    // Only a condition can equate a sort key with its counterpart in another input.
     List<String> unorderedPaths =
         getPaths(
             Lists.filter(
                 ordering.getColumns(),
                 column ->
                     !Collections.disjoint(sortValues, lineage.getValueNumbers(column))
-                        && !lineage.hasReadSource(column)));
+                        && !getPaths(sortColumns).contains(getPath(column))
+                        && !lineage.isCompared(column)));
     List<String> paths = getPaths(selectedColumns);
     return unorderedPaths.containsAll(paths)
         ? paths

@@ -167,6 +167,8 @@ class RepeatedTiesTest {
       strings = {
         "CREATE TABLE part AS SELECT DISTINCT * FROM t WHERE day = 1 OR customer > 0 LIMIT 50; DELETE FROM t WHERE id IN ((SELECT id FROM t WHERE day = 1 UNION SELECT id FROM t WHERE customer > 0) LIMIT 50)",
         "CREATE TABLE part AS SELECT *, rank() OVER (ORDER BY day) r FROM t QUALIFY row_number() OVER (ORDER BY day) <= 50 AND r = 1; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TABLE items AS SELECT id, 1 price FROM t; NEXT JOB CREATE TABLE part AS SELECT max(amount) m, id, day FROM items JOIN t USING (id) GROUP BY id, day ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TABLE part AS SELECT max(amount) m, id, day FROM t GROUP BY ROLLUP (id, day) ORDER BY day NULLS LAST LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE part AS SELECT * FROM t SORT BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT t.id FROM t JOIN range(5) r ON r.id = customer ORDER BY day LIMIT 50)",
         "INSERT OVERWRITE t TABLE t; CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE day > 5; UPDATE t SET amount = 0 WHERE customer = 1; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE part AS SELECT max(amount) m, lower(id) id FROM t GROUP BY lower(id) ORDER BY count(*) LIMIT 50; DELETE FROM t WHERE lower(id) IN (SELECT lower(id) FROM t GROUP BY lower(id) ORDER BY count(*) LIMIT 50)",
@@ -204,6 +206,8 @@ class RepeatedTiesTest {
         "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t JOIN (SELECT customer FROM t GROUP BY customer HAVING count(*) > 1) USING (customer) ORDER BY day LIMIT 50)",
         "CREATE TABLE part AS WITH x AS (TABLE t) SELECT a.*, p.id parent FROM t a LEFT JOIN x p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
         "CREATE TEMP VIEW v AS SELECT p.id parent, a.id FROM t p JOIN t a USING (customer, day) WHERE p.seq = pmod(a.seq + 15, 600) ORDER BY day LIMIT 50; CREATE TABLE part AS TABLE v; DELETE FROM t WHERE id IN (SELECT id FROM v)",
+        "CREATE TABLE part AS SELECT a.id, p.id parent, p.day parent_day FROM t a JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
+        "CREATE TABLE report AS SELECT a.id, p.id parent FROM t a JOIN t p ON p.seq = a.seq DIV 2 LIMIT 10; CREATE TABLE part AS SELECT * FROM t WHERE seq < 50; DELETE FROM t WHERE id IN (SELECT id FROM t WHERE seq < 50 LIMIT 1000)",
         "CREATE TABLE part AS SELECT a.* FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p RIGHT JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
         "UPDATE t SET customer = 0 WHERE customer = 1; CREATE TEMP VIEW v AS SELECT p.id parent, a.* FROM t p JOIN t a ON p.seq = a.seq DIV 2; CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM v QUALIFY row_number() OVER (ORDER BY day) <= 50)",

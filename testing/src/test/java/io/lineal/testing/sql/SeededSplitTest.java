@@ -354,6 +354,18 @@ class SeededSplitTest {
   }
 
   @Test
+  void refusesASplitOfAJoinThatIsStoredAgain() {
+    warehouse.runJob("CREATE OR REPLACE TABLE d AS TABLE names");
+    String script =
+        """
+        %1$s; CREATE OR REPLACE TABLE archive AS SELECT id FROM staging WHERE rand(7) < 0.6;
+        INSERT OVERWRITE d SELECT 4 - k, name FROM d; %1$s; SELECT id FROM staging WHERE rand(7) >= 0.6"""
+            .formatted("CREATE OR REPLACE TABLE staging AS SELECT id FROM stored JOIN d USING (k)");
+
+    assertThatThrownBy(() -> warehouse.runJob(script)).hasMessageContaining("would not be equal");
+  }
+
+  @Test
   void splitsAStoredJoinAroundAnUpdateOfItsFilterColumn() {
     assertThat(
             warehouse.readRows(
