@@ -21,6 +21,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.ExpectedMount;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.TableCommitter;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
 
 /** Makes one attempt at a commit or cleanup command, and returns the event that answers it. */
 final class StoreTasks {
+  private final Store store;
   private final TableCommitter committer;
   private final JobCleaner cleaner;
   private final OriginalState originalState;
@@ -60,6 +62,7 @@ final class StoreTasks {
       CoordinatorMetrics metrics,
       CommitTimeouts timeouts,
       boolean isAbandonedRun) {
+    this.store = store;
     this.committer = new TableCommitter(store);
     this.cleaner = new JobCleaner(store);
     this.originalState = new OriginalState(store, stateUri);
@@ -94,12 +97,12 @@ final class StoreTasks {
                           || target.catalogUrl() != null
                           || RecordCopies.hasExternalData(target));
       if (needsCheck) {
-        checkMounts(command.job().attachment());
+        checkMounts(command.job());
       }
       targets.forEach(
           target -> committer.writeMountProbe(jobId, target, observedJobs.isResumed(jobId)));
       if (needsCheck) {
-        checkMounts(command.job().attachment());
+        checkMounts(command.job());
         checkSameDirectories(jobId);
       }
       observedJobs.addJob(jobId, targets, true);
@@ -199,14 +202,30 @@ final class StoreTasks {
   boolean isUnmounted(JobSubmission job) {
     return observedJobs.isUnmounted(job.jobId())
         || (!isAbandonedRun
-            && (findMissingMount(job.attachment()).isPresent()
+            && (findMissingMount(job).isPresent()
                 || observedJobs.mayLackMount(job.jobId(), listTargets(job))));
   }
 
-  private static Optional<ExpectedMount> findMissingMount(String attachment) {
-    return JobAttachment.decodeText(attachment).mounts().stream()
-        .filter(ExpectedMount::isMissing)
+  /** A directory that has an earlier leader's probe was restored without its mount. */
+  private Optional<ExpectedMount> findMissingMount(JobSubmission job) {
+    return streamMissingMounts(job.attachment())
+        .filter(mount -> !observedJobs.isResumed(job.jobId()) || !hasProbe(job, mount))
         .findFirst();
+  }
+
+  private boolean hasProbe(JobSubmission job, ExpectedMount mount) {
+    return listTargets(job).stream()
+        .flatMap(
+            target ->
+                Stream.of(
+                    JobLayout.getMountProbeUri(target, job.jobId()),
+                    JobLayout.getMetadataProbeUri(target, job.jobId())))
+        .filter(uri -> uri.startsWith(Uris.FILE_PREFIX + mount.path() + "/"))
+        .anyMatch(uri -> store.findObject(uri) != null);
+  }
+
+  private static Stream<ExpectedMount> streamMissingMounts(String attachment) {
+    return JobAttachment.decodeText(attachment).mounts().stream().filter(ExpectedMount::isMissing);
   }
 
   /** A directory that is another one than at submit counts as replaced only after the timeout. */
@@ -219,8 +238,8 @@ final class StoreTasks {
     }
   }
 
-  private static void checkMounts(String attachment) {
-    Optional<ExpectedMount> missing = findMissingMount(attachment);
+  private void checkMounts(JobSubmission job) {
+    Optional<ExpectedMount> missing = findMissingMount(job);
     if (missing.isPresent()) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
@@ -324,7 +343,7 @@ final class StoreTasks {
   }
 
   private boolean hasMounts(String jobId, String attachment) {
-    return !observedJobs.isUnmounted(jobId) && findMissingMount(attachment).isEmpty();
+    return !observedJobs.isUnmounted(jobId) && streamMissingMounts(attachment).findAny().isEmpty();
   }
 
   void deleteJobFiles(EndedJob job, boolean deleteResult) {

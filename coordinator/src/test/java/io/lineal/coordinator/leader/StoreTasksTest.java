@@ -261,6 +261,17 @@ class StoreTasksTest {
   }
 
   @Test
+  void restoredJobDoesNotWaitForItsFormerMount() throws IOException {
+    TableTarget target = planAppend();
+    new TableCommitter(store).writeMountProbe("job", target);
+    Command.WriteMountProbes probes =
+        new Command.WriteMountProbes(createJob(target, encodeMount(1)), 1, false);
+
+    assertThat(createTasks(Duration.ZERO).writeMountProbes(probes))
+        .isInstanceOf(Event.MountProbesWritten.class);
+  }
+
+  @Test
   void newTableIsNotCreatedBelowAMountPoint() throws IOException {
     Files.createDirectory(warehouse);
     Command.WriteMountProbes probes =
