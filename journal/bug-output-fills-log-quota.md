@@ -29,5 +29,8 @@ The simulator does not model the record.
 
 **Tests.** `ReservedRecordTest`; in `StrayFileTest`, `deletesOutputThatFillsTheQuotaOfTheLog`, `successorStopsAJobThatWasCleanedBeforeItsEndWasLogged` and `fullStoreStopsNoJobBeforeItsTimeout`.
 
+**Follow-up.** A model that checked this fix found `recheck-241-stale-stop-record-fails-all-jobs`: a paused leader stored its record after a successor had deleted the guard, so the next takeover stopped all jobs.
+A record is now ignored if a later term has a guard, which that term writes only after it has logged the inherited stops (`lateRecordOfAReplacedLeaderIsNotInherited`).
+
 **Open.** A coordinator cannot take over a full store, and must not append the record of a leader that may be alive. A job that a leader took over earlier must log its stop before the search for its commits,
 so it is not cleaned either. `StrayFileTest.newLeaderCleansAJobInAFullStore` is an expected failure for the first case.

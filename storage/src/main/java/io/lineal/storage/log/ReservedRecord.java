@@ -39,7 +39,15 @@ public final class ReservedRecord {
   /** Returns whether an earlier leader has appended its record. It follows all entries. */
   public boolean isInherited() {
     List<String> uris = listUris();
+    // A renewal supersedes the records of earlier terms, which a paused leader can store late.
+    String latestTermPrefix =
+        uris.stream()
+            .filter(uri -> uri.endsWith(GUARD_SUFFIX) && uri.length() > termPrefix.length())
+            .map(uri -> uri.substring(0, termPrefix.length()))
+            .max(String::compareTo)
+            .orElse("");
     return uris.stream()
+        .filter(uri -> uri.compareTo(latestTermPrefix) > 0)
         .anyMatch(uri -> uri.endsWith(RECORD_SUFFIX) && !uris.contains(uri + GUARD_SUFFIX));
   }
 

@@ -68,6 +68,18 @@ class ReservedRecordTest {
     assertThat(takeOver(store).isInherited()).isTrue();
   }
 
+  @Test
+  void lateRecordOfAReplacedLeaderIsNotInherited() {
+    takeOver(store).renewRecord();
+    String recordUri = store.listObjects(LOG_URI + "/reserved-v1").getFirst().uri();
+    takeOver(store).renewRecord();
+
+    store.putObject(recordUri, List.of());
+
+    assertThat(recordUri).endsWith(".record");
+    assertThat(takeOver(store).isInherited()).isFalse();
+  }
+
   private static ReservedRecord takeOver(Store leaderStore) {
     FencedLog log = new FencedLog(leaderStore, LOG_URI, UUID.randomUUID().toString());
     log.readUpdate();
