@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.error.ErrorCode;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -249,6 +250,34 @@ class CsvTableRuleTest {
   @ValueSource(strings = {"id,n\n1,12\0\0\0", "id,name\n1,Le\0\0\0"})
   void failsOnTailOfZeroBytes(String text) {
     assertRefused("", "zero byte", text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&schema=t TIMESTAMP", "&schema=t TIMESTAMP_NTZ"})
+  void dateFormatOverridesTheIsoOrderOfTimestamps(String schema) {
+    String options = "header=true" + schema;
+
+    assertThat(readTexts(options + "&date_format=yyyy-dd-MM", "t\n2024-01-02 10:00:00\n"))
+        .isEqualTo(readTexts(options, "t\n2024-02-01 10:00:00\n"));
+  }
+
+  @Test
+  void doesNotReadIsoTimestampsIfDateFormatSwapsDayAndMonth() {
+    String options = "header=true&date_format=yyyy-d-M";
+    String text = "t\n2024-01-02\n2024-01-13\n";
+
+    assertThat(readTexts(options, text))
+        .containsExactly(createRow("2024-01-02"), createRow("2024-01-13"));
+    assertRefused(options + "&schema=t TIMESTAMP", "yyyy-d-M", text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d/M/yyyy", "yyyy-MM-dd"})
+  void readsIsoTimestampsThatDateFormatDoesNotContradict(String dateFormat) {
+    String text = "t\n2024-01-02T10:00:00.5Z\n";
+
+    assertThat(readTexts("date_format=" + dateFormat, text))
+        .containsExactly(createRow(Instant.parse("2024-01-02T10:00:00.5Z")));
   }
 
   private void assertRefused(String options, String reason, String... texts) {

@@ -9,6 +9,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.ValueFormats;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -39,6 +40,7 @@ final class TypeDetector {
   private static final List<String> TIME_PATTERNS =
       List.of("[[,] H:mm[:ss[.SSSSSS][.SSS]][ ][XXX]]", "[[,] h:mm[:ss] a]");
   private static final String ACCESS_LOG_PATTERN = "d/MMM/yyyy:HH:mm:ss Z";
+  private static final String YEAR_DAY_MONTH_EXAMPLE = "2024-31-12";
   private static final Pattern SPELLED_DATE = Pattern.compile("(?=.*\\d{4})[\\w ,./:+-]{8,48}");
   private static final Pattern DATE_WITH_MONTH_NAME =
       Pattern.compile("(?:\\d\\d?[ /-]\\p{L}{3,9}|\\p{L}{3,9} \\d\\d?,?)[ /-]\\d{4}");
@@ -62,8 +64,8 @@ final class TypeDetector {
 
   /** Returns the spelling of the values; {@code declaredType} is null to infer the type too. */
   Spelling detectSpelling(@Nullable DataType declaredType) {
-    Spelling fallback =
-        new Spelling(Objects.requireNonNullElse(declaredType, DataType.STRING), null);
+    DataType fallbackType = Objects.requireNonNullElse(declaredType, DataType.STRING);
+    Spelling fallback = new Spelling(fallbackType, findIsoOverride(fallbackType));
     String example = streamValues().findFirst().orElse(null);
     if (example == null) {
       return fallback;
@@ -144,9 +146,10 @@ final class TypeDetector {
   }
 
   private @Nullable String detectDatePattern(DataType type, String example) {
+    String defaultPattern = findIsoOverride(type);
     if (!SPELLED_DATE.matcher(example).matches()
-        || acceptsAllValues(new Spelling(type, null), false)) {
-      return null;
+        || acceptsAllValues(new Spelling(type, defaultPattern), false)) {
+      return defaultPattern;
     }
     String dateFormat = options.values().get("date_format");
     List<String> dates = dateFormat == null ? DATE_PATTERNS : List.of(dateFormat);
@@ -165,7 +168,25 @@ final class TypeDetector {
           "Column '%s' has values such as '%s', whose day and month can be in either order. Set the option date_format, such as date_format=d/M/yyyy"
               .formatted(name, example));
     }
-    return patterns.isEmpty() ? null : patterns.getFirst();
+    return patterns.isEmpty() ? defaultPattern : patterns.getFirst();
+  }
+
+  /**
+   * Returns the pattern that replaces ISO 8601 for a timestamp column without a declared format, if
+   * {@code date_format} reads ISO text with day and month swapped; otherwise null.
+   */
+  private @Nullable String findIsoOverride(DataType type) {
+    String dateFormat = options.values().get("date_format");
+    boolean isTimestamp =
+        type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMP_NTZ;
+    if (dateFormat == null || !isTimestamp || options.findFormat(name, type) != null) {
+      return null;
+    }
+    byte[] text = YEAR_DAY_MONTH_EXAMPLE.getBytes(StandardCharsets.UTF_8);
+    return ValueFormats.createParser(DataType.DATE, dateFormat, options.getTimeZone(), false)
+            .appendValue(text, 0, text.length, ColumnBuilder.create(DataType.DATE))
+        ? dateFormat + TIME_PATTERNS.getFirst()
+        : null;
   }
 
   private boolean mayGroupWithPoints() {
