@@ -24,7 +24,6 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,7 +57,7 @@ public final class ResultPrinter {
     this.jobId = jobId;
     this.schema = schema;
     this.formatters =
-        schema.stream().map(field -> ValueFormatter.create(field.type(), timeZone)).toList();
+        schema.stream().map(field -> ValueFormatter.createWithHexBinary(field.type(), timeZone)).toList();
   }
 
   /** Prints nothing unless the job succeeded and ended with a query. */
@@ -188,7 +187,6 @@ public final class ResultPrinter {
   private String formatValue(List<@Nullable Object> row, int column) {
     return switch (Objects.requireNonNull(row.get(column))) {
       case String text -> text;
-      case byte[] bytes -> HexFormat.of().formatHex(bytes);
       default ->
           formatters
               .get(column)

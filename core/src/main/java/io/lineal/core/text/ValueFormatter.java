@@ -17,6 +17,7 @@ import io.lineal.core.type.PowersOfTen;
 import io.lineal.core.type.TypeKind;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,14 +25,21 @@ import java.util.stream.IntStream;
 public final class ValueFormatter {
   private final DataType type;
   private final ZoneConverter zone;
+  private final boolean formatsBinaryAsHex;
 
-  private ValueFormatter(DataType type, ZoneId zone) {
+  private ValueFormatter(DataType type, ZoneId zone, boolean formatsBinaryAsHex) {
     this.type = type;
     this.zone = new ZoneConverter(zone);
+    this.formatsBinaryAsHex = formatsBinaryAsHex;
   }
 
   public static ValueFormatter create(DataType type, ZoneId zone) {
-    return new ValueFormatter(type, zone);
+    return new ValueFormatter(type, zone, false);
+  }
+
+  /** Unlike a cast, formats BINARY values at any depth as hexadecimal digits. */
+  public static ValueFormatter createWithHexBinary(DataType type, ZoneId zone) {
+    return new ValueFormatter(type, zone, true);
   }
 
   /** Returns "null" for a null row. */
@@ -55,6 +63,9 @@ public final class ValueFormatter {
       case DictionaryColumn encoded ->
           appendValue(valueType, encoded.dictionary(), encoded.ids()[row], output);
       case ConstantColumn constant -> appendValue(valueType, constant.value(), 0, output);
+      case BytesColumn bytes when formatsBinaryAsHex && valueType.kind() == TypeKind.BINARY ->
+          output.appendString(
+              HexFormat.of().formatHex(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1]));
       case BytesColumn bytes ->
           output.appendBytes(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1]);
       case Int128Column wide ->

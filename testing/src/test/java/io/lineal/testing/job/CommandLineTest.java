@@ -40,6 +40,16 @@ class CommandLineTest {
         .isEqualTo("[{\"n\":1,\"s\":\"a,\\\"b\",\"e\":\"\",\"z\":null,\"d\":1.50}\n]\n");
   }
 
+  @Test
+  void printsNestedBinaryAsHex() throws IOException {
+    String sql =
+        "SELECT X'ff00' b, X'' e, array(X'ff00', NULL, X'41') a, struct(X'ff', 'ff') s,"
+            + " map(X'ff', X'fe') m, CAST(array(X'41') AS STRING) c";
+
+    assertThat(LINEAL.runCommand("query", sql, "--format=csv").getCheckedOutput())
+        .isEqualTo("b,e,a,s,m,c\nff00,\"\",\"[ff00, null, 41]\",\"{ff, ff}\",{ff -> fe},[A]\n");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
