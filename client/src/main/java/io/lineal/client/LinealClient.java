@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -89,7 +90,7 @@ public final class LinealClient implements JobService {
   public JobStatus waitForJob(String jobId, Duration timeout) {
     long startNanos = System.nanoTime();
     while (true) {
-      long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
+      long remainingMillis = TimeUnit.MILLISECONDS.convert(timeout.minusNanos(System.nanoTime() - startNanos));
       long waitMillis = Math.clamp(remainingMillis, 0, MAX_POLL_MILLIS);
       String path = getJobPath(jobId) + "?wait_millis=" + waitMillis;
       JobStatus status = fetchStatus(jobId, new Request(path, null), waitMillis);

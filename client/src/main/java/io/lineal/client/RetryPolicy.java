@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -67,9 +68,9 @@ record RetryPolicy(Duration retryTimeout, Duration responseTimeout, Set<ErrorCod
         timeout =
             Duration.ofMillis(
                 Math.clamp(
-                    remainingTime.toMillis(),
+                    TimeUnit.MILLISECONDS.convert(remainingTime),
                     MIN_RESPONSE_TIMEOUT.toMillis(),
-                    preferredTimeout.toMillis()));
+                    TimeUnit.MILLISECONDS.convert(preferredTimeout)));
         Thread.sleep(RETRY_DELAY);
       }
     } catch (InterruptedException e) {

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -294,6 +295,28 @@ class LinealClientTest {
             ErrorCode.OUTCOME_UNKNOWN,
             ErrorCode.COORDINATOR_UNAVAILABLE,
             ErrorCode.COORDINATOR_UNAVAILABLE);
+  }
+
+  @Test
+  void acceptsTimeoutsThatOverflowMilliseconds() throws IOException {
+    Duration timeout = ChronoUnit.FOREVER.getDuration();
+    AtomicInteger requestCount = new AtomicInteger();
+    String url =
+        startLeader(
+            exchange -> {
+              if (requestCount.getAndIncrement() == 0) {
+                sendError(exchange, 503, ErrorCode.NOT_LEADER);
+              } else if (exchange.getRequestURI().getPath().endsWith("/explain")) {
+                sendError(exchange, 400, ErrorCode.SQL_INVALID);
+              } else {
+                sendJson(exchange, 200, createStatus(null));
+              }
+            });
+    LinealClient client = new LinealClient(List.of(url), null, null, timeout);
+
+    assertThat(client.waitForJob("job", timeout).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThatThrownBy(() -> client.explainJob(REQUEST, ExplainFormat.TEXT))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SQL_INVALID);
   }
 
   @Test

@@ -224,6 +224,22 @@ class HttpApiTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "4611686018427387904, 200, []",
+    "9223372036854775807, 200, []",
+    "9223372036854775808, 400, expected an integer"
+  })
+  void acceptsResultOffsetsUpToLongMaxValue(String offset, int expectedStatus, String expectedText)
+      throws Exception {
+    String path = "/api/v1/jobs/" + runJob(client, "SELECT 1").jobId();
+
+    HttpResponse<String> response = sendRequest(leader, "GET", path + "/result?offset=" + offset, "");
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.body()).contains(expectedText);
+  }
+
+  @ParameterizedTest
   @CsvSource({"SELECT 1, 200", "SELECT missing, 400"})
   void polledSubmitReturnsItsOutcome(String sql, int expectedStatus) throws Exception {
     String body = "{\"sql\":\"%s\",\"submission_key\":\"%s\"}".formatted(sql, sql);

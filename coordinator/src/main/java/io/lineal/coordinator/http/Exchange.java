@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import io.lineal.client.JobRequest;
@@ -77,12 +78,13 @@ final class Exchange {
     if (text == null) {
       return defaultValue;
     }
-    if (!text.matches("\\d{1,18}") || Long.parseLong(text) > maxValue) {
+    Long value = Longs.tryParse(text);
+    if (value == null || value < 0 || value > maxValue) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "Parameter %s is '%s'; expected an integer from 0 to %d".formatted(name, text, maxValue));
     }
-    return Long.parseLong(text);
+    return value;
   }
 
   /**
