@@ -90,7 +90,8 @@ public final class LinealClient implements JobService {
   public JobStatus waitForJob(String jobId, Duration timeout) {
     long startNanos = System.nanoTime();
     while (true) {
-      long remainingMillis = TimeUnit.MILLISECONDS.convert(timeout.minusNanos(System.nanoTime() - startNanos));
+      long remainingMillis =
+          TimeUnit.MILLISECONDS.convert(timeout.minusNanos(System.nanoTime() - startNanos));
       long waitMillis = Math.clamp(remainingMillis, 0, MAX_POLL_MILLIS);
       String path = getJobPath(jobId) + "?wait_millis=" + waitMillis;
       JobStatus status = fetchStatus(jobId, new Request(path, null), waitMillis);

@@ -233,7 +233,8 @@ class HttpApiTest {
       throws Exception {
     String path = "/api/v1/jobs/" + runJob(client, "SELECT 1").jobId();
 
-    HttpResponse<String> response = sendRequest(leader, "GET", path + "/result?offset=" + offset, "");
+    HttpResponse<String> response =
+        sendRequest(leader, "GET", path + "/result?offset=" + offset, "");
 
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(response.body()).contains(expectedText);

@@ -57,7 +57,9 @@ public final class ResultPrinter {
     this.jobId = jobId;
     this.schema = schema;
     this.formatters =
-        schema.stream().map(field -> ValueFormatter.createWithHexBinary(field.type(), timeZone)).toList();
+        schema.stream()
+            .map(field -> ValueFormatter.createWithHexBinary(field.type(), timeZone))
+            .toList();
   }
 
   /** Prints nothing unless the job succeeded and ended with a query. */

@@ -65,7 +65,8 @@ public final class ValueFormatter {
       case ConstantColumn constant -> appendValue(valueType, constant.value(), 0, output);
       case BytesColumn bytes when formatsBinaryAsHex && valueType.kind() == TypeKind.BINARY ->
           output.appendString(
-              HexFormat.of().formatHex(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1]));
+              HexFormat.of()
+                  .formatHex(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1]));
       case BytesColumn bytes ->
           output.appendBytes(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1]);
       case Int128Column wide ->

@@ -102,6 +102,16 @@ class FileInputTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The file has the bytes of a table with a title, and the script names no column",
+      withExceptions = AssertionError.class)
+  void singleColumnThatResemblesATitledTableKeepsItsRows() throws IOException {
+    writeFile("pairs/a.csv", "x\na;b\n1;2\n");
+
+    assertThat(warehouse.readRows("SELECT * FROM pairs")).contains("a;b", "1;2");
+  }
+
+  @Test
   void emptyFileFailsOnlyAScanOfItsPartition() throws IOException {
     writeFile("parts/day=1/a.csv", "id\n1\n");
     writeFile("parts/day=1/b.csv", "");

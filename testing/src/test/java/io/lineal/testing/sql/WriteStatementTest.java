@@ -10,6 +10,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
@@ -20,10 +21,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs INSERT and CREATE TABLE statements through the coordinator, a worker and Iceberg commits.
@@ -42,6 +46,21 @@ class WriteStatementTest {
   @AfterAll
   static void stopEngine() throws IOException {
     engine.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each overwrite nests the earlier ones, which exceeds the limit of a stage",
+      withExceptions = LinealException.class)
+  void overwritesHundredsOfPartitionsInOneScript() {
+    runJob(
+        "CREATE TABLE daily_overwrites (v INT, d INT) PARTITIONED BY (d);"
+            + IntStream.range(0, 365)
+                .mapToObj(
+                    "INSERT OVERWRITE daily_overwrites PARTITION (d = %d) SELECT 1;"::formatted)
+                .collect(Collectors.joining()));
+
+    assertThat(readRows("SELECT d FROM daily_overwrites")).hasSize(365);
   }
 
   private static JobStatus runJob(String sql) {
