@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.WRITE_SQL;
 import static io.lineal.coordinator.TestCluster.assertTableComplete;
@@ -131,6 +132,25 @@ class FailoverTest {
     String nextJobId = client.submitJob(createRequest(WRITE_SQL)).jobId();
     assertThat(client.waitForJob(nextJobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
     assertTableComplete(client);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job cannot end without its end record",
+      withExceptions = AssertionError.class)
+  void endsAJobWhoseEndRecordTheStoreRejects() throws InterruptedException {
+    JobRequest request = createRequest("SELECT 1 -- " + "c".repeat(30_000));
+    cluster.createClient(leader).submitJob(request);
+    leaderStore.setMaxEntryBytes(20_000);
+
+    cluster.startWorker(cluster.createStore(), leader);
+
+    waitUntil(
+        "the job ends, or a stop request has not helped",
+        () ->
+            leaderStore.getRejectedEntryCount() > 4
+                || cluster.listFiles("state/history-v1").stream().anyMatch(StoredJson::isJsonObject));
+    assertThat(leaderStore.getRejectedEntryCount()).isLessThanOrEqualTo(4);
   }
 
   @Test

@@ -20,6 +20,7 @@ final class FaultyStore {
   private final Store delegate;
   private final AtomicInteger writesUntilCrash = new AtomicInteger(Integer.MAX_VALUE);
   private final AtomicInteger blockedWriteCount = new AtomicInteger();
+  private final AtomicInteger rejectedEntryCount = new AtomicInteger();
   private final CountDownLatch blocked = new CountDownLatch(1);
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
   private volatile Predicate<String> blockedUris = _ -> false;
@@ -55,7 +56,8 @@ final class FaultyStore {
               if (method.getName().equals("putIfAbsent")
                   && arguments[0].toString().contains("/log/entries/")
                   && ((byte[]) arguments[1]).length > maxEntryBytes) {
-                throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Simulated size limit");
+rejectedEntryCount.incrementAndGet();
+ throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Simulated size limit");
               }
               try {
                 Object result = method.invoke(delegate, arguments);
@@ -102,6 +104,10 @@ final class FaultyStore {
   void setMaxEntryBytes(int byteCount) {
     maxEntryBytes = byteCount;
   }
+
+  int getRejectedEntryCount() {
+ return rejectedEntryCount.get();
+}
 
   void setUnavailable(boolean value) {
     unavailable = value;

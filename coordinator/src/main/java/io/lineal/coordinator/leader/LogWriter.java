@@ -147,6 +147,7 @@ final class LogWriter {
       }
       throw e;
     }
+    rejectedEntries.recordAcceptance(records);
     durableRecordCount += records.size();
     eventSink.accept(new Event.LogDurable(durableRecordCount));
     metrics.recordLogAppend(records, payload.length, System.nanoTime() - startNanos);

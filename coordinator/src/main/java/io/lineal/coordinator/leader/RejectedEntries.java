@@ -15,10 +15,12 @@ import java.util.List;
  * size. The job with an entry's largest record fails, because each term would append it again.
  */
 public final class RejectedEntries {
+  private record RecordKind(String jobId, Class<?> type) {}
+
   /** A single rejection can be a gateway's passing fault. */
   private static final int MAX_REJECTION_COUNT = 3;
 
-  private final Multiset<String> jobIds = ConcurrentHashMultiset.create();
+  private final Multiset<RecordKind> recordKinds = ConcurrentHashMultiset.create();
   private final Multiset<String> submissionKeys = ConcurrentHashMultiset.create();
   private volatile String message = "";
 
@@ -34,8 +36,17 @@ public final class RejectedEntries {
         && submitted.submission().submissionKey() != null) {
       submissionKeys.add(submitted.submission().submissionKey());
     } else {
-      jobIds.add(largest.jobId());
+      recordKinds.add(getKind(largest));
     }
+  }
+
+  /** An accepted record shows that the rejections of its kind were passing faults. */
+  void recordAcceptance(List<LogRecord> records) {
+    records.forEach(record -> recordKinds.setCount(getKind(record), 0));
+  }
+
+  private static RecordKind getKind(LogRecord record) {
+    return new RecordKind(record.jobId(), record.getClass());
   }
 
   /** Refuses {@code submission} once, so that its key stays usable. */
@@ -47,11 +58,13 @@ public final class RejectedEntries {
     }
   }
 
-  List<LogRecord> createStopRequests(List<JobSubmission> jobs) {
-    return jobs.stream()
-        .filter(job -> jobIds.count(job.jobId()) >= MAX_REJECTION_COUNT)
-        .<LogRecord>map(
-            job -> new LogRecord.StopRequested(job.jobId(), ErrorCode.STORE_UNSUPPORTED, message))
+  List<LogRecord> createStopRequests(List<String> runningJobIds) {
+    return recordKinds.stream()
+        .filter(kind -> recordKinds.count(kind) >= MAX_REJECTION_COUNT)
+        .map(RecordKind::jobId)
+        .filter(runningJobIds::contains)
+        .distinct()
+        .<LogRecord>map(id -> new LogRecord.StopRequested(id, ErrorCode.STORE_UNSUPPORTED, message))
         .toList();
   }
 }
