@@ -1,6 +1,5 @@
 package io.lineal.coordinator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.WRITE_SQL;
 import static io.lineal.coordinator.TestCluster.assertTableComplete;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class FailoverTest {
@@ -149,7 +149,8 @@ class FailoverTest {
         "the job ends, or a stop request has not helped",
         () ->
             leaderStore.getRejectedEntryCount() > 4
-                || cluster.listFiles("state/history-v1").stream().anyMatch(StoredJson::isJsonObject));
+                || cluster.listFiles("state/history-v1").stream()
+                    .anyMatch(StoredJson::isJsonObject));
     assertThat(leaderStore.getRejectedEntryCount()).isLessThanOrEqualTo(4);
   }
 

@@ -56,8 +56,8 @@ final class FaultyStore {
               if (method.getName().equals("putIfAbsent")
                   && arguments[0].toString().contains("/log/entries/")
                   && ((byte[]) arguments[1]).length > maxEntryBytes) {
-rejectedEntryCount.incrementAndGet();
- throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Simulated size limit");
+                rejectedEntryCount.incrementAndGet();
+                throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Simulated size limit");
               }
               try {
                 Object result = method.invoke(delegate, arguments);
@@ -106,8 +106,8 @@ rejectedEntryCount.incrementAndGet();
   }
 
   int getRejectedEntryCount() {
- return rejectedEntryCount.get();
-}
+    return rejectedEntryCount.get();
+  }
 
   void setUnavailable(boolean value) {
     unavailable = value;

@@ -56,7 +56,9 @@ public final class Standby {
     List<LogRecord> requests =
         !jobs.isEmpty() && stopRecord.isInherited()
             ? FullStoreRecovery.createStopRequests(jobs)
-            : context.rejectedEntries().createStopRequests(jobs.stream().map(JobSubmission::jobId).toList());
+            : context
+                .rejectedEntries()
+                .createStopRequests(jobs.stream().map(JobSubmission::jobId).toList());
     if (!requests.isEmpty()) {
       log.appendEntry(LogCodec.encodeRecords(requests));
       requests.forEach(scheduler::replayRecord);

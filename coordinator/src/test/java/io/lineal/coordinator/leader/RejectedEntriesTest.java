@@ -1,12 +1,12 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.coordinator.leader.RejectedEntries;
-import org.junit.jupiter.api.Test;
-import io.lineal.scheduler.api.LogRecord;
-import io.lineal.core.error.LinealException;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.scheduler.api.LogRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class RejectedEntriesTest {
   private final RejectedEntries entries = new RejectedEntries();

@@ -36,7 +36,7 @@ final class OrderingGroup {
       ColumnLineage lineage) {
     this.members = members;
     this.lineage = lineage;
-    members.forEach(member -> member.resolveColumns(removals));
+    members.forEach(member -> member.resolveColumns(members, removals));
     sortValues =
         Set.copyOf(
             Lists.flatMap(

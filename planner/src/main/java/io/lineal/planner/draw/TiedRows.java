@@ -53,10 +53,11 @@ final class TiedRows {
    * Finds the columns of each value. Of a self-join it uses the inputs that those of {@code
    * removals} with the same join select, or else those that this ordering selects.
    */
-  void resolveColumns(List<TiedRows> removals) {
+  void resolveColumns(List<TiedRows> members, List<TiedRows> removals) {
     List<TiedRows> equalJoins = Lists.filter(removals, other -> other.joinShapeId == joinShapeId);
     List<String> selectedPaths =
         equalJoins.isEmpty()
+                || members.stream().filter(other -> other.joinShapeId == joinShapeId).count() == 1
             ? findOrderedPaths()
             : Lists.flatMap(equalJoins, rows -> rows.getPaths(rows.selectedColumns));
     ListMultimap<Integer, ColumnReference> allColumns = ArrayListMultimap.create();

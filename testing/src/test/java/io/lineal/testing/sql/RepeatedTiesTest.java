@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.lineal.client.JobRequest;
+import io.lineal.core.error.LinealException;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements of one script that repeat an ordering with ties select the same rows. */
 class RepeatedTiesTest {
@@ -208,6 +210,7 @@ class RepeatedTiesTest {
         "CREATE TEMP VIEW v AS SELECT p.id parent, a.id FROM t p JOIN t a USING (customer, day) WHERE p.seq = pmod(a.seq + 15, 600) ORDER BY day LIMIT 50; CREATE TABLE part AS TABLE v; DELETE FROM t WHERE id IN (SELECT id FROM v)",
         "CREATE TABLE part AS SELECT a.id, p.id parent, p.day parent_day FROM t a JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE report AS SELECT a.id, p.id parent FROM t a JOIN t p ON p.seq = a.seq DIV 2 LIMIT 10; CREATE TABLE part AS SELECT * FROM t WHERE seq < 50; DELETE FROM t WHERE id IN (SELECT id FROM t WHERE seq < 50 LIMIT 1000)",
+        "CREATE TABLE report AS SELECT * FROM t ORDER BY day LIMIT 5; CREATE TABLE part AS SELECT a.*, p.day parent_day FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM part)",
         "CREATE TABLE part AS SELECT a.* FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p RIGHT JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
         "UPDATE t SET customer = 0 WHERE customer = 1; CREATE TEMP VIEW v AS SELECT p.id parent, a.* FROM t p JOIN t a ON p.seq = a.seq DIV 2; CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM v QUALIFY row_number() OVER (ORDER BY day) <= 50)",
@@ -246,6 +249,20 @@ class RepeatedTiesTest {
             () -> assertMove(columns, script.formatted("day"), directory.resolve("tied")))
         .hasMessageContaining("Add a unique column to both orderings");
     assertMove(columns, script.formatted("day, a.id"), directory.resolve("unique"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The planner cannot tell a report from an archive",
+      withExceptions = LinealException.class)
+  void ambiguousReportDoesNotFailARemoval(@TempDir Path directory) throws IOException {
+    assertMove(
+        "md5(string(id)) id",
+        """
+        CREATE TABLE report AS SELECT a.id, p.id other FROM t p JOIN t a USING (customer, day) ORDER BY day LIMIT 5;
+        CREATE TABLE part AS SELECT * FROM t ORDER BY day LIMIT 50;
+        DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)""",
+        directory);
   }
 
   @Test
