@@ -13,3 +13,10 @@ Scripts: `recheck-184-new-dimension-version-changes-split`, `recheck-186-insert-
 ## A join that is stored again
 
 Script: `recheck-204`, found by a model that checked the fix. Up to 120 of 600 rows were in neither part. Stored keys were recognized by their table's name, so the second write of a staging table passed for the first. They are now recognized by their write. Test: `SeededSplitTest.refusesASplitOfAJoinThatIsStoredAgain`.
+
+## Needless refusals
+
+The same model wrote two more scripts.
+
+- **`recheck-209`, fixed.** A join that was written twice was refused around any write, because the write changes its formula. Equal salts now suffice, and `ReplacedRows` judges the writes. `splitOfAJoinAroundWritesIsExactOrRefused` runs its cases in that form too.
+- **`recheck-208`, open.** Every overwrite of a joined table is refused, also one that only filters it. Accepting it needs a proof that no join column changes, which was not built. It is a case of the expected failure above.

@@ -22,7 +22,13 @@ record KeyOrigins(Set<Origin> origins) {
    * @param shapeIds the plans in the computation whose keys depend on more than {@code formula}
    * @param salt like {@code formula}, but 0 for the rows of a write, so that keys may depend on it
    */
-  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds, long salt) {}
+  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds, long salt) {
+    /** A write changes the formula of a join, but not its salt. {@link ReplacedRows} checks it. */
+    boolean computesSameKeys(Origin other) {
+      return equals(other)
+          || (salt != 0 && salt == other.salt && shapeIds.isEmpty() && other.shapeIds.isEmpty());
+    }
+  }
 
   /** Changing this hash changes all draws. */
   static long hashValues(String label, long... values) {
@@ -122,7 +128,7 @@ record KeyOrigins(Set<Origin> origins) {
         || Sets.cartesianProduct(List.of(origins, other.origins)).stream()
             .allMatch(
                 pair ->
-                    pair.getFirst().equals(pair.getLast())
+                    pair.getFirst().computesSameKeys(pair.getLast())
                         || Collections.disjoint(
                             pair.getFirst().sources(), pair.getLast().sources()));
   }

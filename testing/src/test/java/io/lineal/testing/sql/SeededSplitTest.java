@@ -321,6 +321,11 @@ class SeededSplitTest {
       boolean mayBeRefused, String source, String writes) {
     warehouse.runJob("CREATE OR REPLACE TABLE d PARTITIONED BY (k) AS TABLE names");
     checkSplit(source, "drawn", writes, mayBeRefused);
+    // Self-joins, self-unions and generators must be one view.
+    if (!source.matches(".*(previous|UNION|explode).*")) {
+      warehouse.runJob("CREATE OR REPLACE TABLE d PARTITIONED BY (k) AS TABLE names");
+      checkSplit(source, "(SELECT *, rand(7) r FROM %s)".formatted(source), writes, mayBeRefused);
+    }
   }
 
   @Test
@@ -343,14 +348,18 @@ class SeededSplitTest {
 
   @Test
   @ExpectedToFail(
-      value = "The planner cannot tell a new row from a new version of a deleted row",
+      value = "The planner cannot tell a written row from a new version of a removed row",
       withExceptions = AssertionError.class)
   void splitsAJoinAroundAnUnrelatedDeletionAndInsertion() {
-    checkSplit(
-        "t JOIN names USING (k)",
-        "drawn",
-        "DELETE FROM t WHERE id IS NULL; INSERT INTO t VALUES (-1, 0, 'v')",
-        false);
+    checkSplit("t JOIN names USING (k)", "drawn", "DELETE FROM t WHERE id IS NULL; INSERT INTO t VALUES (-1, 0, 'v')", false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An overwrite counts as a change of all columns",
+      withExceptions = AssertionError.class)
+  void splitsAJoinAroundAnOverwriteThatOnlyFilters() {
+    checkSplit("t JOIN names USING (k)", "drawn", "INSERT OVERWRITE t SELECT * FROM t WHERE id >= 0", false);
   }
 
   @Test
