@@ -17,5 +17,6 @@ Scripts: `recheck-201`, `recheck-202` and `recheck-203`, found by a model that c
 - **Symptoms.** An archive that grouped by the other table's join key lost 35 of 600 rows, and one over `ROLLUP` lost 42. The check failed three correct scripts.
 - **Causes.** Equated keys and the keys of grouping sets had their own value numbers. Any read of the other side's sort column counted as a condition, and all unordered limits counted as one selection.
 - **Fixes.** A kept column stands for the equated ones that an aggregation or union hides, and grouping sets copy their keys' numbers. Only filters and joins count as conditions. Unordered limits must share a bound.
+- **Lead, fixed.** If each ordering hid the key of the other, about 39 rows were lost. Their ties now fail the job (`failsOnTiesIfEachOrderingHidesTheKeyOfTheOther`).
 - **Open.** An ambiguous report fails the job like an ambiguous archive. `ambiguousReportDoesNotFailARemoval` is expected to fail.
 - **Tests.** `RepeatedTiesTest.commonColumnsBreakTies` and `selfJoinKeepsTheOrderOfTies`.

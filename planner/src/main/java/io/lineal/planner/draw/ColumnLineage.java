@@ -110,6 +110,16 @@ final class ColumnLineage {
     return !Collections.disjoint(conditionColumns, findTransitiveSources(List.of(column)));
   }
 
+  /** Returns the tables that have a column with one of {@code valueNumbers}. */
+  List<String> findTableNames(Set<Integer> valueNumbers) {
+    return numbersByDefinition.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey() instanceof TableColumn && valueNumbers.contains(entry.getValue()))
+        .map(entry -> ((TableColumn) entry.getKey()).tableName())
+        .toList();
+  }
+
   /** Like {@link #findValues}, for those columns of {@code plan} that the script reads. */
   List<Integer> findReadValues(LogicalNode plan) {
     return findValues(Lists.filter(plan.getColumns(), readColumns::contains));

@@ -104,18 +104,30 @@ final class OrderingGroup {
           && mustAgree.test(other.getOrdering())) {
         List<Integer> commonValues =
             tieValues.stream().takeWhile(number -> rows.agreesWith(other, number)).toList();
-        Set<Integer> selected =
-            Sets.intersection(rows.getSelectedValues(), other.getSelectedValues());
         result =
             TieBreaker.addTieCheck(
                 result,
                 Lists.flatMap(commonValues, rows::getColumns),
-                Lists.flatMap(
-                    new TreeSet<>(Sets.difference(selected, sortValues)), rows::getColumns),
+                Lists.flatMap(findCheckedValues(rows, other), rows::getColumns),
                 registry);
       }
     }
     return TieBreaker.appendSortKeys(result, Lists.flatMap(tieValues, rows::getColumns));
+  }
+
+  /** Returns the values that both select, or all if they have disjoint columns of one table. */
+  private Set<Integer> findCheckedValues(TiedRows rows, TiedRows other) {
+    Set<Integer> selected = new TreeSet<>(Sets.difference(rows.getSelectedValues(), sortValues));
+    Set<Integer> otherSelected = Sets.difference(other.getSelectedValues(), sortValues);
+    boolean hasDisjointColumns =
+        selected.stream().allMatch(number -> other.getColumns(number).isEmpty())
+            && otherSelected.stream()
+                .allMatch(
+                    number ->
+                        rows.getColumns(number).isEmpty() || other.getColumns(number).isEmpty())
+            && !Collections.disjoint(
+                lineage.findTableNames(selected), lineage.findTableNames(otherSelected));
+    return hasDisjointColumns ? selected : Sets.intersection(selected, otherSelected);
   }
 
   private boolean selectsBySameOrder(LogicalNode first, LogicalNode second) {

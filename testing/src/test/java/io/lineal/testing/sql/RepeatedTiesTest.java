@@ -265,6 +265,19 @@ class RepeatedTiesTest {
         directory);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "lower(id) id"})
+  void failsOnTiesIfEachOrderingHidesTheKeyOfTheOther(String key, @TempDir Path directory) {
+    String script =
+        """
+        CREATE TABLE part AS SELECT DISTINCT %s, day FROM t ORDER BY day LIMIT 50;
+        DELETE FROM t WHERE seq IN (SELECT seq FROM t GROUP BY seq, day ORDER BY day LIMIT 50)"""
+            .formatted(key);
+
+    assertThatThrownBy(() -> assertMove("id seq, md5(string(id)) id", script, directory))
+        .hasMessageContaining("Add a unique column to both orderings");
+  }
+
   @Test
   void ambiguousSelfJoinSucceedsWithoutTies(@TempDir Path directory) throws IOException {
     assertMove(

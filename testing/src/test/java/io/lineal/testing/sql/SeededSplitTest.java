@@ -351,7 +351,11 @@ class SeededSplitTest {
       value = "The planner cannot tell a written row from a new version of a removed row",
       withExceptions = AssertionError.class)
   void splitsAJoinAroundAnUnrelatedDeletionAndInsertion() {
-    checkSplit("t JOIN names USING (k)", "drawn", "DELETE FROM t WHERE id IS NULL; INSERT INTO t VALUES (-1, 0, 'v')", false);
+    checkSplit(
+        "t JOIN names USING (k)",
+        "drawn",
+        "DELETE FROM t WHERE id IS NULL; INSERT INTO t VALUES (-1, 0, 'v')",
+        false);
   }
 
   @Test
@@ -359,7 +363,11 @@ class SeededSplitTest {
       value = "An overwrite counts as a change of all columns",
       withExceptions = AssertionError.class)
   void splitsAJoinAroundAnOverwriteThatOnlyFilters() {
-    checkSplit("t JOIN names USING (k)", "drawn", "INSERT OVERWRITE t SELECT * FROM t WHERE id >= 0", false);
+    checkSplit(
+        "t JOIN names USING (k)",
+        "drawn",
+        "INSERT OVERWRITE t SELECT * FROM t WHERE id >= 0",
+        false);
   }
 
   @Test
