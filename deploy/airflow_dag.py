@@ -17,7 +17,8 @@ with DAG("attribution", schedule="0 2 * * *", start_date=pendulum.datetime(2027,
           status=$(lineal job status "$job_id" --format json "${cluster[@]}")
           if [[ $status == *'"'"$key_prefix"* ]]; then lineal job cancel "$job_id" "${cluster[@]}"; fi
         done
-        exec lineal run /opt/lineal/examples/attribution.sql "${cluster[@]}" --submission-key "$key_prefix$(date +%s%N)" \
+        exec lineal run /opt/lineal/examples/attribution.sql --submission-key "$key_prefix$(date +%s%N)" \
+          --coordinator https://lineal:7400 --tls-key-store /etc/lineal/client.p12 \
           --table clicks="$LOGS/clicks" --table orders="$LOGS/orders" \
           --table hot_visitors="$LOGS/hot_visitors" --table salts="$LOGS/salts" """,
         env={"LOGS": "s3://example-bucket/logs/{{ ds }}"},

@@ -7,3 +7,4 @@ Script: `connector-1-ordered-partitioned-write-exhausts-heap`. Found by a model 
 - **Fix.** Each task sorts its rows by partition and then by the query's keys. The writer checks the heap after every 256 files.
 - **Cost.** One more local sort in such writes, unless the ordering starts with the partition columns.
 - **Test.** `PlanShapeTest.clustersTheTasksOfAnArrangedQuery`.
+- **Wrong sentence.** With this fix, the docs claimed sorted files for `SORT BY` too, which only sorts tasks (`recheck-247`). No release promised that, and the sentence is corrected.

@@ -21,6 +21,7 @@ import io.lineal.storage.file.Directories;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the state directory holds, and what a coordinator makes of damage to it. */
 @Timeout(120)
@@ -324,6 +328,54 @@ class JobLogTest {
       assertThat(copyLeader.getJobService().waitForJob(jobId, Duration.ofSeconds(10)).state())
           .isEqualTo(JobState.SUCCEEDED);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A worker keeps the first root of a job",
+      withExceptions = AssertionError.class)
+  void movedStateResumesAWriteOnLiveWorkers() throws Exception {
+    FaultyStore workerStore = cluster.createStore();
+    workerStore.blockWritesTo("/warehouse/");
+    cluster.startWorker(workerStore, leader);
+    JobRequest request =
+        createRequest("INSERT INTO t SELECT id FROM range(0, 64, 1, 64)")
+            .withSettings(Map.of("progress.timeout_seconds", "5"));
+    String jobId = service.submitJob(request).jobId();
+    workerStore.awaitBlockedWrite();
+
+    JobService movedService = moveState();
+    workerStore.releaseWrites();
+
+    assertThat(movedService.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A plan has the absolute URIs of its jars",
+      withExceptions = AssertionError.class)
+  void movedStateResumesAWriteWithAJar() throws Exception {
+    Path jar = cluster.directory.resolve("library.jar");
+    new JarOutputStream(Files.newOutputStream(jar), new Manifest()).close();
+    JobRequest request =
+        new JobRequest(
+            KEYED_APPEND.sql(), Map.of(), null, Map.of(), Map.of(), List.of(jar.toString()), null);
+    String jobId = service.submitJob(request).jobId();
+
+    JobService movedService = moveState();
+    cluster.startWorker(cluster.createStore(), leader);
+    cluster.startWorker(cluster.createStore(), leader);
+
+    assertThat(movedService.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private JobService moveState() throws Exception {
+    InetSocketAddress address = leader.getControlAddress();
+    leader.close();
+    Files.move(cluster.directory.resolve("state"), cluster.directory.resolve("moved"));
+    leader = cluster.startWithState(cluster.createStore(), "moved", null, address);
+    waitUntil("the coordinator leads", leader::isLeader);
+    return leader.getJobService();
   }
 
   @Test

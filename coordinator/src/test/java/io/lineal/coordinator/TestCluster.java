@@ -105,12 +105,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   Coordinator startWithCheckpointUri(FaultyStore store, String checkpointUri) {
+    return startWithState(store, "state", checkpointUri, ANY_PORT);
+  }
+
+  Coordinator startWithState(
+      FaultyStore store, String stateName, String checkpointUri, InetSocketAddress controlAddress) {
     return startCoordinator(
         store,
         new CoordinatorConfig(
-            getUri("state"),
+            getUri(stateName),
             checkpointUri,
-            ANY_PORT,
+            controlAddress,
             workerSecurity,
             new CoordinatorConfig.Http(ANY_PORT, "127.0.0.1", clientSecurity, _ -> {}),
             getUri("warehouse"),

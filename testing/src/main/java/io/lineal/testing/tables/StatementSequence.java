@@ -419,7 +419,8 @@ final class StatementSequence implements Sequence {
     Map<String, String> properties = new TreeMap<>(table.properties());
     // Spark sets the owner in each CREATE and REPLACE.
     properties.remove("owner");
-    // The reference REST server sets this only for a staged creation, which Lineal does not use.
+    // The reference REST server sets this only for a staged creation, whose metadata Lineal
+    // discards.
     if (isCreatedBySpark) {
       properties.remove("created-at");
     }
