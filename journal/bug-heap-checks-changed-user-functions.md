@@ -34,12 +34,12 @@ A model that checked the fixes for 0.3.0 found these regressions of [the heap ch
 - **Fix.** The loader keeps one per jar. The script now measures 0.7 s.
 - **Test.** `UserFunctionTest.verifiesTheSignatureOfAJarOnce`.
 
-## Data that nearly fills the heap
+## Open: data that nearly fills the heap
 
-- **Cause.** The limit of 90%, of which `HeapSentinel` took up to a sixteenth of the heap, also applied where no other job needed protection.
-- **Partial fix.** Above that limit, a worker's only job may allocate whenever the sentinel can hold the new array plus a margin for the slots' unchecked allocations. The sentinel has one soft reference per block, so that this probe cannot exhaust the heap.
-- **Measured,** once each, with arrays of 64 KiB. A heap of 768 MiB now holds 680 MiB, which it refused. A worker's heap of 128 MiB holds 96 MiB instead of 92, against 104 in `ac5a70b3`.
-  Four functions that allocate without bound on three slots still end with `OUT_OF_MEMORY`.
-- **Cost.** Those took 12 to 16 s instead of 5 to 10 s. A job that starts beside such a function's data finds less free heap, as in the release.
-- **Test.** `HeapExhaustionTest.aPresizedListThatNearlyFillsTheHeapSucceeds`.
-- **Open.** The release's exact maximum needs a margin of zero, with which an unbounded function kills the worker. `aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds` remains an expected failure.
+- **Cause.** The limit is 90%, of which `HeapSentinel` takes up to a sixteenth of the heap.
+- **Reverted attempt** (commit `f97837b5`). Above that limit, a worker's only job could allocate whenever the sentinel could hold the new array plus a small margin.
+  Measured once each, with arrays of 64 KiB: a heap of 768 MiB held 680 MiB, which it otherwise refuses, and a worker's heap of 128 MiB held 96 MiB instead of 92, against 104 in `ac5a70b3`.
+- **Why.** A model that tested it found `recheck-244-user-function-fails-later-plain-job`: a job without user code that started later failed with `OUT_OF_MEMORY`, because nothing can reclaim a function's live data.
+  That is worse than refusing the function. The release's exact maximum would also need a margin of zero, with which an unbounded function kills the worker.
+- **Not tried.** Keeping other jobs' batches off a worker while its user code exceeds the limit, which needs a report to the scheduler.
+- **Expected failures.** `HeapExhaustionTest.aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds` and `aPresizedListThatNearlyFillsTheHeapSucceeds`.

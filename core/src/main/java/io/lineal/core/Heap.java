@@ -35,12 +35,6 @@ public final class Heap {
 
   private static final int COLUMNS_PER_CHECK = 32;
 
-  /** For the threads that run no batch. */
-  private static final long MIN_MARGIN_BYTES = 2 << 20;
-
-  /** Zero unless the process has exactly one job. */
-  private static volatile long soleJobMarginBytes;
-
   private Heap() {}
 
   /**
@@ -55,7 +49,7 @@ public final class Heap {
 
   /** Throws if {@code columnCount} is large and the heap is nearly full. */
   public static void checkColumns(int columnCount) {
-    if (columnCount >= MIN_CHECKED_COLUMN_COUNT && !hasBytesForSmallObjects(LARGE_BYTES)) {
+    if (columnCount >= MIN_CHECKED_COLUMN_COUNT && !hasBytesForUserCode(LARGE_BYTES)) {
       throw new LinealException(
           ErrorCode.OUT_OF_MEMORY,
           "The heap of %d MiB is full while processing rows with at least %d columns, aggregates or window functions. Use fewer per query"
@@ -68,25 +62,9 @@ public final class Heap {
     return Reservations.hasAvailableBytes(byteCount);
   }
 
-  /** Returns whether the engine may now allocate unreserved objects of {@code byteCount} bytes. */
-  public static boolean hasBytesForSmallObjects(long byteCount) {
-    return Reservations.hasUnreservedBytes(byteCount, 0);
-  }
-
-  /** Returns whether a user function may allocate {@code byteCount} bytes now. */
+  /** Returns whether code without reservations may allocate {@code byteCount} bytes now. */
   public static boolean hasBytesForUserCode(long byteCount) {
-    return Reservations.hasUnreservedBytes(byteCount, soleJobMarginBytes);
-  }
-
-  /**
-   * The limit of user code protects other jobs. A process's only job may exceed it, and leaves free
-   * only what its slots can allocate between two checks.
-   */
-  public static void setJobCount(int jobCount, int slotCount) {
-    soleJobMarginBytes =
-        jobCount == 1
-            ? Math.min(MAX_BYTES / 16, MIN_MARGIN_BYTES + 2 * LARGE_BYTES * slotCount)
-            : 0;
+    return Reservations.hasBytesForUserCode(byteCount);
   }
 
   /** Returns a reference whose value yields to reservations. */
@@ -192,16 +170,12 @@ public final class Heap {
       pendingBytes += byteCount;
     }
 
-    /** A positive {@code marginBytes} replaces the limit by the proof that so much stays free. */
-    static synchronized boolean hasUnreservedBytes(long byteCount, long marginBytes) {
+    static synchronized boolean hasBytesForUserCode(long byteCount) {
       // The collector has cleared the caches too, which alone may have made enough room.
       if (SENTINEL.takeExhaustion() && getUsedBytes() > MAX_BYTES / 2) {
         exhaustedBytes = getUsedBytes();
       }
       long limitBytes = Math.min(USER_CODE_LIMIT_BYTES, exhaustedBytes - SENTINEL.getByteCount());
-      if (marginBytes > 0 && byteCount > limitBytes - getUsedBytes()) {
-        return byteCount < MAX_BYTES && tryHoldMargin(pendingBytes + byteCount, marginBytes);
-      }
       if (!makeRoom(byteCount, limitBytes)) {
         return false;
       }
@@ -210,17 +184,6 @@ public final class Heap {
         SENTINEL.allocateIfNeeded();
       }
       return true;
-    }
-
-    /** The first failure has made the collector clear all caches, so a second try may succeed. */
-    private static boolean tryHoldMargin(long byteCount, long marginBytes) {
-      for (int tryIndex = 0; tryIndex < 2; tryIndex++) {
-        if (SENTINEL.tryResize(byteCount + marginBytes) && SENTINEL.tryResize(marginBytes)) {
-          return true;
-        }
-        var _ = SENTINEL.takeExhaustion();
-      }
-      return false;
     }
 
     static synchronized boolean hasAvailableBytes(long byteCount) {

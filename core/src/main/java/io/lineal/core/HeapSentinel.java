@@ -2,8 +2,7 @@ package io.lineal.core;
 
 import java.lang.ref.SoftReference;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Softly referenced memory, which the collector frees instead of failing. That shows a full heap
@@ -15,10 +14,7 @@ final class HeapSentinel {
 
   private final long heapBytes;
   private final int blockCount;
-
-  /** One reference per block, so that their own allocation cannot exhaust the heap. */
-  private final List<SoftReference<byte[]>> blocks = new ArrayList<>();
-
+  private @Nullable SoftReference<byte[][]> blocks;
   private long lastAccessNanos;
 
   HeapSentinel(long heapBytes) {
@@ -33,48 +29,29 @@ final class HeapSentinel {
   /** Allocates the memory once the heap is full enough for its unusable part to matter. */
   void allocateIfNeeded() {
     Runtime runtime = Runtime.getRuntime();
-    if (runtime.totalMemory() - runtime.freeMemory() > heapBytes / 5 * 2) {
-      // A failure leaves cleared blocks, which takeExhaustion reports.
-      var _ = tryResize(getByteCount());
+    if (blocks == null && runtime.totalMemory() - runtime.freeMemory() > heapBytes / 5 * 2) {
+      blocks = new SoftReference<>(new byte[blockCount][BufferPool.BLOCK_BYTES]);
+      lastAccessNanos = System.nanoTime();
     }
-  }
-
-  /** Returns whether the heap can hold {@code byteCount} bytes beside its live data. */
-  boolean tryResize(long byteCount) {
-    long count = Math.ceilDiv(byteCount, BufferPool.BLOCK_BYTES);
-    lastAccessNanos = System.nanoTime();
-    while (blocks.size() > count) {
-      blocks.removeLast().clear();
-    }
-    while (blocks.size() < count && (blocks.isEmpty() || blocks.getFirst().get() != null)) {
-      blocks.add(new SoftReference<>(new byte[BufferPool.BLOCK_BYTES]));
-    }
-    return isIntact();
-  }
-
-  /** The access also keeps the collector from clearing a block merely because of its age. */
-  private boolean isIntact() {
-    return blocks.stream().allMatch(block -> block.get() != null);
   }
 
   /** Returns whether the collector has needed the memory since the last call. */
   boolean takeExhaustion() {
     long idleNanos = System.nanoTime() - lastAccessNanos;
     lastAccessNanos += idleNanos;
-    if (isIntact()) {
+    if (blocks == null || blocks.get() != null) {
       return false;
     }
-    blocks.clear();
+    blocks = null;
     // The collector also clears a reference that was not accessed for one second per free MiB.
     return idleNanos < Duration.ofSeconds(blockCount).toNanos();
   }
 
-  /** Returns whether it held any memory. */
+  /** Returns whether it held the memory. */
   boolean releaseMemory() {
-    boolean held = blocks.stream().anyMatch(block -> !block.refersTo(null));
+    boolean held = blocks != null && !blocks.refersTo(null);
     if (held) {
-      blocks.forEach(SoftReference::clear);
-      blocks.clear();
+      blocks = null;
     }
     return held;
   }

@@ -1,6 +1,5 @@
 package io.lineal.worker;
 
-import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
@@ -179,7 +178,6 @@ final class WorkerState {
                 resources
                     .exchange()
                     .openJob(start, Objects.requireNonNull(ownAddress), this::sendMessage)));
-    Heap.setJobCount(jobs.size(), config.getSlotCount());
   }
 
   private void addBatch(RunBatch run) {
@@ -238,7 +236,6 @@ final class WorkerState {
 
     slots.cancelBatches(id -> id.stage().jobId().equals(jobId));
     JobState job = jobs.remove(jobId);
-    Heap.setJobCount(jobs.size(), config.getSlotCount());
     if (job != null) {
       job.endJob();
       endedJobIds.add(jobId);

@@ -108,8 +108,7 @@ final class DeleteLoader {
 
   /** Each slot may load another partition's keys, and together they can exhaust the heap. */
   private void checkFreeHeap(DeleteGroup group, int keyCount, int addedCount) {
-    if (!Heap.hasBytesForSmallObjects(
-        addedCount * estimateKeyBytes(group) + TABLE_BYTES * keyCount)) {
+    if (!Heap.hasBytesForUserCode(addedCount * estimateKeyBytes(group) + TABLE_BYTES * keyCount)) {
       throw new LinealException(
           ErrorCode.OUT_OF_MEMORY,
           "The heap of %d MiB is full while loading the equality deletes of table %s. Compact the table with the engine that wrote them, or give the process more memory per core"
