@@ -25,3 +25,5 @@ Of 1,000,000 schedules from seed 106,000,000, at commit `f3613f2d`, the one abov
 | 106958120 | The last new rows were those of a batch that the new leader had cancelled |
 
 The expected failures are `ScenarioTest.progressJustBeforeAFailoverEndsAStall` and `theProgressTimeoutIsNotAFractionOfASecondEarly`.
+
+Of 1,000,000 schedules from seed 107,000,000, at commit `5d54c152`, only 107685773 failed: after a slot wait, the checker counts 29.9 s.
