@@ -30,3 +30,8 @@ Checking the remaining tables before each commit is quadratic. Locking only the 
 
 Undoing the published tables fails for the same reasons, and withdraws rows that others may have read or appended to.
 A REST catalog's optional transaction endpoint would cover the tables of one catalog, but no directory; it was not tried.
+
+## Open: a waiting script blocks its other tables
+
+A model that checked this fix found `recheck-222-waiting-script-blocks-healthy-table`: a job keeps its locks while it waits for the next one.
+Taking all or none was not tried, because constant commits to two tables would starve the script. Releasing them after a short wait was not tried either.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that has published one table of a commit group also publishes the others. */
 class CommitGroupTest {
@@ -151,6 +152,18 @@ class CommitGroupTest {
     }
 
     assertThat(cluster.getScheduler().getRunningSubmissions()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job keeps its locks while it waits for the next one",
+      withExceptions = AssertionError.class)
+  void waitingJobDoesNotBlockItsOtherTables() {
+    runStages(JOB_ID, createWrites("b"));
+    runStages("waiting", createWrites("b", "a"));
+    runStages("other", createWrites("a"));
+
+    assertThat(getLastPreparation().job().jobId()).isEqualTo("other");
   }
 
   private static PlanBuilder createWrites(String... tableNames) {
