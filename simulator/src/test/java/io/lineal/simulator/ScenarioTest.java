@@ -68,9 +68,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Slot waits are measured only at reviews, and cancelled batches not at all",
-      withExceptions = AssertionError.class)
   void theProgressTimeoutIsNotAFractionOfASecondEarly() {
     LongStream seeds = LongStream.of(106_407_410, 106_587_053, 106_709_501, 106_958_120);
 
