@@ -35,3 +35,5 @@ A REST catalog's optional transaction endpoint would cover the tables of one cat
 
 A model that checked this fix found `recheck-222-waiting-script-blocks-healthy-table`: a job keeps its locks while it waits for the next one.
 Taking all or none was not tried, because constant commits to two tables would starve the script. Releasing them after a short wait was not tried either.
+
+**Fix, in part.** That wait no longer counts towards the progress timeout of a job that does not need the stalled table (`CommitGroupTest.waiterTimesOutOnlyIfItNeedsTheStalledTable`). The delay remains, so the script still exits with 1. The locks stay, because the loss that they prevent is worse.

@@ -166,6 +166,22 @@ class CommitGroupTest {
     assertThat(getLastPreparation().job().jobId()).isEqualTo("other");
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, false, false", "a, true, false", "b, false, true", "b, true, true"})
+  void waiterTimesOutOnlyIfItNeedsTheStalledTable(
+      String tableName, boolean isGroupWaiting, boolean expectsTimeout) {
+    if (isGroupWaiting) {
+      runStages("first", createWrites("b"));
+    }
+    runStages("group", createWrites("b", "a"));
+    runStages(JOB_ID, createWrites(tableName).setSetting(Settings.PROGRESS_TIMEOUT.name(), "5"));
+
+    cluster.advanceTime(60_000);
+
+    assertThat(cluster.getStatus().errorCode())
+        .isEqualTo(expectsTimeout ? ErrorCode.NO_PROGRESS : null);
+  }
+
   private static PlanBuilder createWrites(String... tableNames) {
     PlanBuilder plan = new PlanBuilder(1);
     for (String tableName : tableNames) {

@@ -241,7 +241,7 @@ public final class Leader {
       retention.forgetExpiredJobs();
       for (JobRun job : List.copyOf(jobs.getJobs())) {
         job.exclusions.removeExpiredEntries();
-        lifecycle.checkProgress(job);
+        lifecycle.checkProgress(job, intervalMillis);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.lineal.scheduler.lineage;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.state.StageState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,9 +30,7 @@ final class CommitQueue {
    * Returns false if another job has one. {@code job} is then reconciled on its release.
    */
   boolean tryLockTables(JobRun job) {
-    List<String> tableKeys =
-        job.state.listPendingTableStages().stream().map(CommitQueue::getTableKey).sorted().toList();
-    for (String tableKey : tableKeys) {
+    for (String tableKey : listTableKeys(job).stream().sorted().toList()) {
       TableLock lock = locksByTable.get(tableKey);
       if (lock == null) {
         lock = new TableLock(tableKey, job.getId(), new LinkedHashSet<>());
@@ -44,6 +43,28 @@ final class CommitQueue {
       }
     }
     return true;
+  }
+
+  /** Returns the waiters of {@code job} that do not need the table that it awaits or commits. */
+  List<JobRun> listUnrelatedWaiters(JobRun job) {
+    List<TableLock> locks = locksByJobId.getOrDefault(job.getId(), List.of());
+    List<String> tableKeys = locks.isEmpty() ? List.of() : listTableKeys(job);
+    if (tableKeys.isEmpty()) {
+      return List.of();
+    }
+    String blockingKey =
+        tableKeys.stream()
+            .filter(key -> locks.stream().noneMatch(lock -> lock.tableKey().equals(key)))
+            .min(Comparator.naturalOrder())
+            .orElse(tableKeys.getFirst());
+    return locks.stream()
+        .flatMap(lock -> lock.waiters().stream())
+        .filter(waiter -> !listTableKeys(waiter).contains(blockingKey))
+        .toList();
+  }
+
+  private static List<String> listTableKeys(JobRun job) {
+    return job.state.listPendingTableStages().stream().map(CommitQueue::getTableKey).toList();
   }
 
   /** Two spellings of a new table's name must not be published at once. */

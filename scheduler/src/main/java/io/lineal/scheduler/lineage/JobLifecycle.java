@@ -155,10 +155,14 @@ public final class JobLifecycle {
   }
 
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
-  public void checkProgress(JobRun job) {
+  public void checkProgress(JobRun job, long intervalMillis) {
+    commitQueue
+        .listUnrelatedWaiters(job)
+        .forEach(waiter -> waiter.excludeFromTimeout(intervalMillis));
     int timeoutSeconds = job.state.getProgressTimeoutSeconds();
     long timeoutMillis = timeoutSeconds * 1000L;
-    if (stalls.updateStall(job, timers.getNowMillis(), timeoutMillis) >= timeoutMillis + STALL_RESOLUTION_MILLIS
+    if (stalls.updateStall(job, timers.getNowMillis(), timeoutMillis)
+            >= timeoutMillis + STALL_RESOLUTION_MILLIS
         && job.state.findUnresolvedIntent() == null) {
       stopJob(
           job,
