@@ -174,7 +174,7 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
             || call.arguments().stream().anyMatch(FunctionRegistry::hasUnrepeatableCall));
   }
 
-  public static boolean isUserCall(Expression.Call call) {
+  static boolean isUserCall(Expression.Call call) {
     return !isSpecialForm(call) && BuiltInFunctions.findFunction(call.function()) == null;
   }
 

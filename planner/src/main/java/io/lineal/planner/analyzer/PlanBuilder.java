@@ -2,7 +2,6 @@ package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
@@ -219,16 +218,11 @@ final class PlanBuilder {
     List<Expression> early = new ArrayList<>();
     List<Expression> late = new ArrayList<>();
     boolean keepsOrder = false;
-    for (int i = 0; i < conjuncts.size(); i++) {
-      Expression conjunct = conjuncts.get(i);
+    for (Expression conjunct : conjuncts) {
       if (Fallibility.hasAssertion(conjunct) && (!late.isEmpty() || dependent.contains(conjunct))) {
         keepsOrder = !isAboveJoin(predicate);
         late.add(keepsOrder ? Fallibility.createRecheck(conjunct) : conjunct);
-      } else if (keepsOrder
-          || dependent.contains(conjunct)
-          || (!late.isEmpty()
-              && callsUserFunction(conjunct)
-              && conjuncts.stream().skip(i).noneMatch(PlanBuilder::canFailEarly))) {
+      } else if (keepsOrder || dependent.contains(conjunct)) {
         late.add(conjunct);
       } else if (!late.isEmpty()
           && Fallibility.canFail(conjunct)
@@ -246,20 +240,6 @@ final class PlanBuilder {
     }
     addConjuncts(early, node);
     late.forEach(conjunct -> addConjuncts(List.of(conjunct), node));
-  }
-
-  /** Such a conjunct runs before the subqueries, and so must the user functions that guard it. */
-  private static boolean canFailEarly(Expression conjunct) {
-    return Fallibility.canFail(conjunct)
-        && (EquiCondition.isKeyEquality(conjunct)
-            || (Expressions.isVolatile(conjunct) && !callsUserFunction(conjunct)));
-  }
-
-  /** A prefilter and its recheck would call the function twice. */
-  private static boolean callsUserFunction(Expression conjunct) {
-    return conjunct instanceof Expression.Call call
-        && (FunctionRegistry.isUserCall(call)
-            || call.arguments().stream().anyMatch(PlanBuilder::callsUserFunction));
   }
 
   /** Returns whether a conjunct of {@code predicate} may become the condition of a join. */
