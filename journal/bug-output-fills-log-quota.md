@@ -34,3 +34,5 @@ A record is now ignored if a later term has a guard, which that term writes only
 
 **Open.** A coordinator cannot take over a full store, and must not append the record of a leader that may be alive. A job that a leader took over earlier must log its stop before the search for its commits,
 so it is not cleaned either. `StrayFileTest.newLeaderCleansAJobInAFullStore` is an expected failure for the first case.
+
+`JobLogTest.unmountedStateIsAnOutage` failed once after this fix, because the log's directory existed again after its move. The inferred cause is the reservation at the start of the term, so the test now awaits that write.

@@ -102,6 +102,10 @@ class JobLogTest {
   void unmountedStateIsAnOutage() throws Exception {
     Path state = cluster.directory.resolve("state");
     Path disk = cluster.directory.resolve("disk");
+    // A write that is in flight would recreate the log's directory.
+    waitUntil(
+        "the term has reserved its stop record",
+        () -> cluster.listFiles("state/log").stream().anyMatch(uri -> uri.endsWith(".record")));
     Files.move(state, disk);
 
     assertThatThrownBy(() -> service.submitJob(KEYED_APPEND))
