@@ -20,3 +20,9 @@ Scripts: `recheck-201`, `recheck-202` and `recheck-203`, found by a model that c
 - **Lead, fixed.** If each ordering hid the key of the other, about 39 rows were lost. Their ties now fail the job (`failsOnTiesIfEachOrderingHidesTheKeyOfTheOther`).
 - **Open.** An ambiguous report fails the job like an ambiguous archive. `ambiguousReportDoesNotFailARemoval` is expected to fail.
 - **Tests.** `RepeatedTiesTest.commonColumnsBreakTies` and `selfJoinKeepsTheOrderOfTies`.
+
+Another model checked those fixes:
+
+- **`recheck-263`, fixed.** The padded key of an outer join stood for the other key, and group keys that were not selected got no check. Both lost rows.
+- **`recheck-264`, fixed.** The rule on shared bounds let unequal limits lose rows, so it is undone. The second script of `recheck-203` therefore fails again. Test of both: `failsOnTiesOfUnequalLimitsOrUnselectedKeys`.
+- **`recheck-265`, open.** The check fails an archive with a left self-join and no sort key that rules out its padded side. No fix was tried. `paddedInputDoesNotMakeAnArchiveAmbiguous` is expected to fail.

@@ -10,3 +10,4 @@ No script; a lead from a model that tested user functions, reproduced in a unit 
   a type with over 20 integer digits counted as narrowing. A decimal now always prefers a decimal. A fraction also selected `long` beside `BigDecimal` or `float`, and no longer does.
 - **Cost.** Such calls change their method. A decimal value beyond `DECIMAL(38,18)` then fails, or is rounded to 18 digits, as without the second overload.
 - **Tests.** `UserFunctionTest.widensAnIntegerToTheNarrowestOverload`, `selectsAnOverloadThatKeepsTheDigits`.
+- **Open.** A model that checked the fix reported that failure as a regression (`recheck-262`). The fix stays, because lost digits are worse. `passesADecimalWithOver20IntegerDigits` is expected to fail.

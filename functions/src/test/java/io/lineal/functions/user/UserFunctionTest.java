@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compiles real jars, whose classes are not on the test's class path. */
 class UserFunctionTest {
@@ -109,6 +110,22 @@ class UserFunctionTest {
     }
     assertThat(evaluateCall(functions, "f(CAST(1.5 AS DOUBLE))")).isEqualTo("double");
     assertThat(evaluateCall(functions, "g(1)")).isEqualTo("long");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A BigDecimal parameter is a DECIMAL(38,18)",
+      withExceptions = LinealException.class)
+  void passesADecimalWithOver20IntegerDigits() throws IOException {
+    Functions functions =
+        loadMethods(
+            """
+        @UserFunction public static String f(BigDecimal x) { return "decimal"; }
+        @UserFunction public static String f(double x) { return "double"; }
+        """);
+
+    assertThat(evaluateCall(functions, "f(CAST('1e21' AS DECIMAL(38,0)))"))
+        .isIn("decimal", "double");
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
@@ -75,7 +76,7 @@ final class ColumnLineage {
         }
         case Expand expand -> addAlternatives(expand.columns(), expand.projections());
         case Aggregate aggregate -> addHiddenEquals(aggregate.keys());
-        case Filter _, Join _ -> node.getExpressions().forEach(this::addCondition);
+        case Filter _, Join _ -> addConditions(node);
         default -> {}
       }
       roots.addAll(findExaminedColumns(node));
@@ -156,16 +157,25 @@ final class ColumnLineage {
         : Expressions.getColumns(node.getExpressions());
   }
 
-  private void addCondition(Expression condition) {
-    conditionColumns.addAll(findTransitiveSources(Expressions.getColumns(condition)));
-    for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+  private void addConditions(LogicalNode node) {
+    conditionColumns.addAll(findTransitiveSources(findExaminedColumns(node)));
+    for (Expression conjunct : Lists.flatMap(node.getExpressions(), Expressions::splitConjuncts)) {
       List<Expression> operands = Expressions.getArguments(conjunct);
       if ((Expressions.isCall(conjunct, "=") || Expressions.isCall(conjunct, "<=>"))
           && operands.getFirst() instanceof ColumnReference left
           && operands.getLast() instanceof ColumnReference right) {
-        equatedColumns.put(left, right);
-        equatedColumns.put(right, left);
+        addEquality(node, left, right);
+        addEquality(node, right, left);
       }
+    }
+  }
+
+  /** A column that an outer join pads with NULL cannot stand for {@code other}. */
+  private void addEquality(LogicalNode node, ColumnReference column, ColumnReference other) {
+    if (!(node instanceof Join join)
+        || join.kind() == JoinKind.INNER
+        || (join.kind() != JoinKind.FULL && join.left().getColumns().contains(column))) {
+      equatedColumns.put(column, other);
     }
   }
 

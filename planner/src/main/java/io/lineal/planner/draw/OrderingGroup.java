@@ -7,7 +7,6 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Window;
 import java.util.Collections;
 import java.util.Comparator;
@@ -118,32 +117,24 @@ final class OrderingGroup {
   /** Returns the values that both select, or all if they have disjoint columns of one table. */
   private Set<Integer> findCheckedValues(TiedRows rows, TiedRows other) {
     Set<Integer> selected = new TreeSet<>(Sets.difference(rows.getSelectedValues(), sortValues));
-    Set<Integer> otherSelected = Sets.difference(other.getSelectedValues(), sortValues);
+    Set<Integer> otherRead =
+        Sets.difference(Set.copyOf(lineage.findReadValues(other.getOrdering())), sortValues);
     boolean hasDisjointColumns =
         selected.stream().allMatch(number -> other.getColumns(number).isEmpty())
-            && otherSelected.stream()
+            && otherRead.stream()
                 .allMatch(
                     number ->
                         rows.getColumns(number).isEmpty() || other.getColumns(number).isEmpty())
             && !Collections.disjoint(
-                lineage.findTableNames(selected), lineage.findTableNames(otherSelected));
-    return hasDisjointColumns ? selected : Sets.intersection(selected, otherSelected);
+                lineage.findTableNames(selected), lineage.findTableNames(otherRead));
+    return hasDisjointColumns ? selected : Sets.intersection(selected, other.getSelectedValues());
   }
 
   private boolean selectsBySameOrder(LogicalNode first, LogicalNode second) {
-    // Unordered limits have no sort keys to compare, so they must divide the rows at one position.
-    if (first instanceof Limit left && second instanceof Limit right) {
-      return !Collections.disjoint(listBounds(left), listBounds(right));
-    }
     return selectsRows(first)
         && selectsRows(second)
         && hasSameValues(TieBreaker.getSortColumns(first), TieBreaker.getSortColumns(second))
         && hasSameValues(TieBreaker.getPartitionKeys(first), TieBreaker.getPartitionKeys(second));
-  }
-
-  private static List<Long> listBounds(Limit limit) {
-    return Lists.filter(
-        List.of(limit.offset(), limit.offset() + limit.limit()), bound -> bound > 0);
   }
 
   private static boolean selectsRows(LogicalNode ordering) {

@@ -1,6 +1,5 @@
 package io.lineal.testing.sql;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rewrite copies, caches or drops a volatile call, a user function's call or a raised error. */
 class CallCountTest {
@@ -95,9 +95,13 @@ class CallCountTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Conjuncts without a subquery run first", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Conjuncts without a subquery run first",
+      withExceptions = AssertionError.class)
   void callsAUserFunctionAfterTheSubqueryThatGuardsIt() {
-    returnsTheExpectedValue(1, "SELECT count(*) FROM VALUES (1, '5'), (9, 'x') t(k, s) WHERE k IN (SELECT id FROM range(3)) AND parse_number(s) > 1");
+    returnsTheExpectedValue(
+        1,
+        "SELECT count(*) FROM VALUES (1, '5'), (9, 'x') t(k, s) WHERE k IN (SELECT id FROM range(3)) AND parse_number(s) > 1");
   }
 
   @ParameterizedTest

@@ -209,7 +209,7 @@ class RepeatedTiesTest {
         "CREATE TABLE part AS WITH x AS (TABLE t) SELECT a.*, p.id parent FROM t a LEFT JOIN x p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
         "CREATE TEMP VIEW v AS SELECT p.id parent, a.id FROM t p JOIN t a USING (customer, day) WHERE p.seq = pmod(a.seq + 15, 600) ORDER BY day LIMIT 50; CREATE TABLE part AS TABLE v; DELETE FROM t WHERE id IN (SELECT id FROM v)",
         "CREATE TABLE part AS SELECT a.id, p.id parent, p.day parent_day FROM t a JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
-        "CREATE TABLE report AS SELECT a.id, p.id parent FROM t a JOIN t p ON p.seq = a.seq DIV 2 LIMIT 10; CREATE TABLE part AS SELECT * FROM t WHERE seq < 50; DELETE FROM t WHERE id IN (SELECT id FROM t WHERE seq < 50 LIMIT 1000)",
+        "CREATE TABLE refunds AS SELECT id order_id FROM t WHERE seq % 7 > 0; NEXT JOB CREATE TABLE part AS SELECT md5(string(seq)) id FROM t LEFT JOIN refunds ON t.id = order_id GROUP BY order_id, seq, day ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE report AS SELECT * FROM t ORDER BY day LIMIT 5; CREATE TABLE part AS SELECT a.*, p.day parent_day FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM part)",
         "CREATE TABLE part AS SELECT a.* FROM t a LEFT JOIN t p ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE (customer, id) IN (SELECT customer, id FROM t ORDER BY day LIMIT 50)",
         "CREATE TABLE part AS SELECT a.id, p.id parent FROM t p RIGHT JOIN t a ON p.seq = a.seq DIV 2 ORDER BY a.day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)",
@@ -276,6 +276,30 @@ class RepeatedTiesTest {
 
     assertThatThrownBy(() -> assertMove("id seq, md5(string(id)) id", script, directory))
         .hasMessageContaining("Add a unique column to both orderings");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE part AS SELECT p.id parent, t.id FROM t p JOIN t ON p.seq = t.seq DIV 2 LIMIT 100; DELETE FROM t WHERE id IN (SELECT id FROM t LIMIT 50)",
+        "CREATE TABLE part AS SELECT md5(string(max(seq))) id FROM t GROUP BY day, upper(t.id) ORDER BY day LIMIT 50; DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY day LIMIT 50)"
+      })
+  void failsOnTiesOfUnequalLimitsOrUnselectedKeys(String script, @TempDir Path directory) {
+    assertThatThrownBy(() -> assertMove("id seq, md5(string(id)) id", script, directory))
+        .hasMessageContaining("Add a unique column to both orderings");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only sort keys rule out an input of a self-join",
+      withExceptions = LinealException.class)
+  void paddedInputDoesNotMakeAnArchiveAmbiguous(@TempDir Path directory) throws IOException {
+    assertMove(
+        "id seq, md5(string(id)) id",
+        """
+        CREATE TABLE part AS SELECT t.*, p.id parent FROM t LEFT JOIN t p ON p.seq = t.seq DIV 2 LIMIT 50;
+        DELETE FROM t WHERE id IN (SELECT id FROM t LIMIT 50)""",
+        directory);
   }
 
   @Test
