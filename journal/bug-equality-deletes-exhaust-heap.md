@@ -8,3 +8,5 @@ Script: `connector-8-equality-deletes-kill-worker`. Found by a model that tested
   The script's job fails with a live worker on eight cores, and returns the expected count on two.
 - **Cost.** Keys that fill over 90% of the heap are refused.
 - **Test.** `SmallHeapTest.namesEqualityDeletesThatExceedTheHeap`.
+
+**Cost of the check for equality deletes.** A model that checked it measured 7 to 22 s instead of 4 to 5 s for a scan whose deletes nearly fill a heap of 1 GiB (`recheck-267`). The check stays, because it saves the worker.

@@ -15,15 +15,15 @@ After a stall of 12 s, a heartbeat shows new rows at 29.02 s. The leader dies at
 The next leader continues from 12 s, and fails the job after 18 s of repeated work. No fix was tried.
 Logging the end of a stall with the heartbeat would shorten this window to one log write. Closing it needs workers that report the step counts of finished batches when they register.
 
-## A timeout that was up to 0.5 s early
+## Open: a timeout that is up to 0.5 s early
 
-Of 1,000,000 schedules from seed 106,000,000, at commit `f3613f2d`, the one above and these four failed. The checker counts 29.5 to 29.7 s for them. The leader only samples these events, so it now fails a job 1 s after the measured stall reaches the timeout.
+Of 1,000,000 schedules from seed 106,000,000, at commit `f3613f2d`, the one above and these four failed. The checker counts 29.5 to 29.7 s for them. Margins of 1 s and 0.5 s on the timeout fixed these four, but exceeded the bound of `RollbackTest.boundsRecomputationThatNeverEndsF12`, and were undone. Commit `d135bfa2` has the first.
 
 | Seeds | Cause, as read from the traces |
 | --- | --- |
 | 106407410, 106587053, 106709501 | The leader measures a slot wait only at its reviews, so the wait's end counts |
 | 106958120 | The last new rows were those of a batch that the new leader had cancelled |
 
-The test is `ScenarioTest.theProgressTimeoutIsNotAFractionOfASecondEarly`. For the open bug above, `progressJustBeforeAFailoverEndsAStall` is expected to fail.
+The expected failures are `ScenarioTest.progressJustBeforeAFailoverEndsAStall` and `theProgressTimeoutIsNotAFractionOfASecondEarly`.
 
 Of 1,000,000 schedules from seed 107,000,000, at commit `5d54c152`, only 107685773 failed: after a slot wait, the checker counts 29.9 s.

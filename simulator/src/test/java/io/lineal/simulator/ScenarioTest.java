@@ -68,6 +68,18 @@ class ScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(value = "A job has no slot for 26 s", withExceptions = AssertionError.class)
+  void everyCompetingJobGetsASlot() {
+    assertThat(
+            ScheduleSummary.runSchedules(108_364_373, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Slot waits are measured only at reviews, and cancelled batches not at all",
+      withExceptions = AssertionError.class)
   void theProgressTimeoutIsNotAFractionOfASecondEarly() {
     LongStream seeds = LongStream.of(106_407_410, 106_587_053, 106_709_501, 106_958_120);
 

@@ -272,6 +272,17 @@ class StoreTasksTest {
   }
 
   @Test
+  @ExpectedToFail(value = "Cleanup expects the former mount", withExceptions = AssertionError.class)
+  void cleanupOfARestoredJobSucceeds() throws IOException {
+    EndedJob job = createCancelledJob(encodeMount(1));
+    Files.move(warehouse.resolveSibling("disk/t"), Files.createDirectory(warehouse).resolve("t"));
+    new TableCommitter(store).writeMountProbe("job", preparation.target());
+    Command.CleanJob cleanup = new Command.CleanJob(job, true, true);
+
+    assertThat(tasks.finishJob(cleanup)).isEqualTo(new Event.CleanupFinished("job", true));
+  }
+
+  @Test
   void newTableIsNotCreatedBelowAMountPoint() throws IOException {
     Files.createDirectory(warehouse);
     Command.WriteMountProbes probes =

@@ -41,9 +41,6 @@ public final class JobLifecycle {
   /** The time for workers to register their running batches, before tasks are assigned again. */
   private static final long ADOPTION_DELAY_MILLIS = 300;
 
-  /** Reviews and heartbeats only sample progress and slot waits, so they can overstate a stall. */
-  private static final long STALL_RESOLUTION_MILLIS = 1000;
-
   private final SchedulerConfig config;
   private final JobTable jobTable;
   private final Outbox outbox;
@@ -161,8 +158,7 @@ public final class JobLifecycle {
         .forEach(waiter -> waiter.excludeFromTimeout(intervalMillis));
     int timeoutSeconds = job.state.getProgressTimeoutSeconds();
     long timeoutMillis = timeoutSeconds * 1000L;
-    if (stalls.updateStall(job, timers.getNowMillis(), timeoutMillis)
-            >= timeoutMillis + STALL_RESOLUTION_MILLIS
+    if (stalls.updateStall(job, timers.getNowMillis(), timeoutMillis) >= timeoutMillis
         && job.state.findUnresolvedIntent() == null) {
       stopJob(
           job,
