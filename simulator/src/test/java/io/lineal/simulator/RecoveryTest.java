@@ -95,7 +95,7 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"auto", "store", "peer"})
+  @CsvSource({"auto", "store"})
   void checkpointAlwaysSurvivesTheLossOfAllWorkers(String target) {
     submitRandomStage(
         new PlanBuilder(320)

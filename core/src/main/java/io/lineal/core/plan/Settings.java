@@ -141,7 +141,7 @@ public record Settings(Map<String, String> values) {
           "checkpoint.target",
           "auto",
           value -> CheckpointTarget.valueOf(value.toUpperCase(Locale.ROOT)),
-          "Where checkpoints go: store; peer, for other workers' disks until the job's first rollback; or auto, which uses peers when checkpoint=auto measures a slow store. With checkpoint=always, nondeterministic stages go to the store.");
+          "Where checkpoints go: store; peer, for other workers' disks until the job's first rollback; or auto, which uses peers when checkpoint=auto measures a slow store.");
   public static final Key<Integer> ROLLBACK_LIMIT =
       defineKey(
           "rollback.limit",

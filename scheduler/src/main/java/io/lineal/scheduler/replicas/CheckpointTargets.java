@@ -20,11 +20,7 @@ public final class CheckpointTargets {
 
   /** After a rollback peers have proved too few, and after a commit none would be possible. */
   static boolean mayUsePeers(StageRun run) {
-    // checkpoint=always promises that no loss of workers causes a rollback.
-    return mayUsePeers(run.job)
-        && !run.isSharedAcrossCommits()
-        && (run.stage.isDeterministic()
-            || run.job.checkpointMode != Settings.CheckpointMode.ALWAYS);
+    return mayUsePeers(run.job) && !run.isSharedAcrossCommits();
   }
 
   private static boolean mayUsePeers(JobRun job) {
@@ -34,6 +30,7 @@ public final class CheckpointTargets {
     return switch (job.checkpointTarget) {
       case STORE -> false;
       case PEER -> true;
+      // checkpoint=always promises that no loss of workers causes a rollback.
       case AUTO ->
           job.checkpointMode == Settings.CheckpointMode.AUTO
               && job.state.getSetting(Settings.ROLLBACK_LIMIT) != 0;

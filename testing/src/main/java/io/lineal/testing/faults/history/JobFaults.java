@@ -88,7 +88,9 @@ final class JobFaults {
   }
 
   boolean explainsRollback() {
-    boolean hasCopyInStore = "always".equals(job.settings().get("checkpoint"));
+    boolean hasCopyInStore =
+        "always".equals(job.settings().get("checkpoint"))
+            && !"peer".equals(job.settings().get("checkpoint.target"));
     return isMislabelled()
         || (hasCopyInStore ? hasDamage(FaultKind.DAMAGE_CHECKPOINTS) : hasAnyFault());
   }
