@@ -158,7 +158,7 @@ public final class JobCleaner {
             .toList();
     Set<String> lockUris = new HashSet<>();
     directoryUris.stream()
-        .flatMap(uri -> Stream.of(CleanupLock.getLockUri(uri), PendingCreations.getMarkerUri(uri)))
+        .map(CleanupLock::getLockUri)
         .filter(candidateUris::remove)
         .forEach(lockUris::add);
     targets.forEach(target -> removeNamedUris(candidateUris, job, target));

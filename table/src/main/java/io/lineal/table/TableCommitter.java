@@ -410,15 +410,6 @@ public final class TableCommitter {
   private @Nullable String findClashingTable(
       CommitIntent intent, ConsistencyRecord record, boolean includesPending) {
     String warehouse = record.publication() == null ? null : record.publication().warehouse();
-    if (warehouse != null && includesPending && TableDefinition.isCatalogUrl(intent.key())) {
-      // Before the catalog is asked, because a marker is deleted only after its table exists.
-      String jobDirectory = getParentUri(intent.commit().recordUri());
-      PendingCreations.writeMarker(store, jobDirectory, intent.key());
-      String pendingUrl = PendingCreations.findOtherSpelling(store, jobDirectory, intent.key());
-      if (pendingUrl != null) {
-        return pendingUrl;
-      }
-    }
     return warehouse == null
         ? null
         : new TableResolver(store, Map.of(), warehouse)

@@ -215,17 +215,6 @@ abstract class CommitContract {
   }
 
   @Test
-  void newTableConflictsWithOneThatIsCreatedInAnotherLetterCase() {
-    TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, SCHEMA, null, false);
-    TableTarget other = warehouse.planWrite(APPEND);
-    DataFile file = warehouse.stageFile(target, "a", 1);
-    warehouse.commitFiles(other, "b", warehouse.stageFile(other, "b", 2));
-
-    assertFailure(
-        ErrorCode.COMMIT_CONFLICT, "has its name", () -> warehouse.commitFiles(target, "a", file));
-  }
-
-  @Test
   void onlyOneOfTwoPreparedTablesInTwoLetterCasesIsPublished() {
     TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, SCHEMA, null, false);
     TableTarget other = warehouse.planWrite(APPEND);

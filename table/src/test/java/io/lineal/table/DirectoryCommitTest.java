@@ -732,6 +732,17 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  void newTableConflictsWithOneThatIsCreatedInAnotherLetterCase() {
+    TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
+    TableTarget other = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    warehouse.commitFiles(other, "b", warehouse.stageFile(other, "b", 2));
+
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT, "has its name", () -> warehouse.commitFiles(target, "a", file));
+  }
+
+  @Test
   void namesIgnoreLetterCase() {
     warehouse.commitRow(CREATE, "a", 1);
 

@@ -600,54 +600,21 @@ class RestCommitTest extends RestoredStateContract {
     assertThat(warehouse.store.listObjects(target.location())).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void creationOfALostJobBlocksAnotherLetterCaseOnlyTemporarily(boolean isApplied)
-      throws Exception {
-    Path marker = sendCreationOfLostJob(isApplied);
-    CommitIntent second = prepareAppend("b", 2);
-    assertBlocked(second, Evidence.UNSENT);
+  @Test
+  void creationOfALostJobDoesNotBlockAnotherLetterCase() {
+    TableTarget target =
+        warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
+    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    proxy.addFaults("POST", Fault.REPLY_503);
+    assertFailure(
+        ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(intent));
 
-    Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minusSeconds(601)));
-
-    assertThat(warehouse.committer.publishCommit(second)).isTrue();
+    assertThat(warehouse.committer.publishCommit(prepareAppend("b", 2))).isTrue();
     assertThat(warehouse.readIds()).containsExactly(2L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The request of a killed run cannot be told from one that a gateway delays",
-      withExceptions = CommitBlockedException.class)
-  void creationOfALostJobBlocksAnotherLetterCaseForLessThanTwoRuns() throws Exception {
-    Path marker = sendCreationOfLostJob(false);
-    Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minusSeconds(40)));
-
-    assertThat(warehouse.committer.publishCommit(prepareAppend("b", 2))).isTrue();
-  }
-
-  /** Returns the job's marker. The catalog has no table T afterwards. */
-  private Path sendCreationOfLostJob(boolean isApplied) throws Exception {
-    TableTarget target =
-        warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    if (isApplied) {
-      assertThat(warehouse.committer.publishCommit(intent)).isTrue();
-      postRequest(
-          "tables/rename",
-          """
-          {"source": {"namespace": ["analytics"], "name": "T"},
-           "destination": {"namespace": ["analytics"], "name": "old"}}""");
-    } else {
-      proxy.addFaults("POST", Fault.REPLY_503);
-      assertFailure(
-          ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(intent));
-    }
-    return Uris.convertToPath(
-        PendingCreations.getMarkerUri(JobLayout.getMetadataDirectory(target, "a")));
-  }
-
-  @Test
-  void creationWaitsForAnOpenOneInAnotherLetterCase() throws Exception {
+  void onlyOneOfTwoCreationsInDifferentLetterCasesApplies() throws Exception {
     TableTarget target =
         warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
     CommitIntent first = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
@@ -656,21 +623,15 @@ class RestCommitTest extends RestoredStateContract {
     assertFailure(
         ErrorCode.STORE_UNAVAILABLE, "504", () -> warehouse.committer.publishCommit(first));
 
-    assertBlocked(second, Evidence.UNSENT);
     proxy.forwardDelayedRequests();
 
+    assertThat(target.catalogUrl()).endsWith("/tables/t");
     assertThat(warehouse.committer.publishCommit(second)).isFalse();
     assertThat(warehouse.committer.publishCommit(first)).isTrue();
     assertThat(warehouse.readIds()).containsExactly(1L);
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(first.commit()));
-    assertThat(warehouse.store.listObjects(target.location()))
-        .noneMatch(object -> object.uri().endsWith("_pending-creation"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A REST catalog has no request that excludes a table of another name",
-      withExceptions = AssertionError.class)
   void delayedCreationDoesNotApplyAfterOneInAnotherLetterCase() {
     TableTarget target =
         warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);

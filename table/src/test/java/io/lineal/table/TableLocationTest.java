@@ -63,7 +63,7 @@ class TableLocationTest {
       TableTarget created = planAppend(rest.createCatalog(), "Analytics.Daily");
       rest.commitFiles(created, "job");
 
-      assertThat(created.catalogUrl()).endsWith("/namespaces/analytics/tables/Daily");
+      assertThat(created.catalogUrl()).endsWith("/namespaces/analytics/tables/daily");
       assertThat(planAppend(rest.createCatalog(), "ANALYTICS.daily").catalogUrl())
           .isEqualTo(created.catalogUrl());
     }

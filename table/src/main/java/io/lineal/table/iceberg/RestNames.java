@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import java.util.Locale;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
@@ -24,7 +26,10 @@ public final class RestNames {
     this.connect = connect;
   }
 
-  /** A table that does not exist keeps its spelling, in the namespace that exists. */
+  /**
+   * A table that does not exist gets its name in lower case, in the namespace that exists. Two jobs
+   * that create it in different spellings thus send one name, and the catalog accepts only one.
+   */
   public RestCatalog findTable(String identifier) {
     RestCatalog exact = connect.apply(identifier);
     if (exact.loadMetadata() != null) {
@@ -54,10 +59,11 @@ public final class RestNames {
           .filter(tableName::equalsIgnoreCase)
           .forEach(name -> identifiers.add(namespace + "." + name));
     }
-    if (identifiers.isEmpty() && !namespaces.contains(givenNamespace)) {
-      namespaces.forEach(namespace -> identifiers.add(namespace + "." + tableName));
+    if (identifiers.isEmpty()) {
+      (namespaces.isEmpty() || namespaces.contains(givenNamespace) ? List.of(givenNamespace) : namespaces)
+          .forEach(namespace -> identifiers.add(namespace + "." + tableName.toLowerCase(Locale.ROOT)));
     }
-    if (identifiers.isEmpty() || identifiers.contains(identifier)) {
+    if (identifiers.contains(identifier)) {
       return exact;
     }
     if (identifiers.size() > 1) {
