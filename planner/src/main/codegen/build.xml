@@ -20,6 +20,8 @@
     <replaceregexp file="${work.directory}/templates/Parser.jj" flags="gm" encoding="UTF-8"
         match="^(\w+) (AddHint|AddSelectItem|BinaryRowOperator|Expression3|GroupBy|JoinOrCommaTable|OrderByLimitOpt|ParenthesizedExpression|SqlSelectKeywords|TableRef3)\("
         replace="\1 Calcite\2("/>
+    <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
+        token="extends SqlAbstractParserImpl" value="extends GrammarBase"/>
     <!-- Spark allows WHERE without FROM. -->
     <replaceregexp file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         match="E\(\) \{(\s+fromClause = null;)\s+where = null;"

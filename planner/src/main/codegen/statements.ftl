@@ -9,6 +9,12 @@ void Word(String word) : {}
     }
 }
 
+boolean IfExists() : {}
+{
+    [ LOOKAHEAD({ isNext("IF EXISTS") }) <IDENTIFIER> <EXISTS> { return true; } ]
+    { return false; }
+}
+
 List<Statement> Script() :
 {
     final List<Statement> statements = new ArrayList<Statement>();
@@ -28,8 +34,9 @@ void AddStatement(List<Statement> statements) :
     (
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "COMMIT") }) <IDENTIFIER> { statement = new Statement.Commit(); }
     |
-        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "CACHE") || ScriptParser.isWord(getToken(1), "UNCACHE") })
-        <IDENTIFIER> Cache(statements, ScriptParser.isWord(token, "CACHE")) { return; }
+        LOOKAHEAD({ isNext("CACHE") }) <IDENTIFIER> Cache(statements) { return; }
+    |
+        LOOKAHEAD({ isNext("UNCACHE") }) <IDENTIFIER> statement = Uncache()
     |
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "DROP") }) <IDENTIFIER> statement = Drop(token, statements)
     |

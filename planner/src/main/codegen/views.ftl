@@ -1,25 +1,27 @@
 <#-- Views and CACHE TABLE. -->
 
-/** A view that several statements read is evaluated once anyway, so caching it has no effect. */
-void Cache(List<Statement> statements, boolean caches) :
+void Cache(List<Statement> statements) :
 {
     final SqlIdentifier name;
-    boolean ifExists = false;
+    boolean isLazy = false;
     final SqlNode query;
 }
 {
-    [ Word("LAZY") ] <TABLE>
-    [ LOOKAHEAD(<IDENTIFIER> <EXISTS>, { !caches }) Word("IF") <EXISTS> { ifExists = true; } ]
-    name = CompoundIdentifier()
+    [ Word("LAZY") { isLazy = true; } ] <TABLE> name = CompoundIdentifier()
     [
-        LOOKAHEAD(<AS>, { caches }) <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
+        LOOKAHEAD(<AS>, { name.isSimple() }) <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
         { statements.add(new Statement.CreateView(name, List.of(), false, query)); }
     ]
-    {
-        if (!ifExists) {
-            statements.add(new Statement.CheckExists(name));
-        }
-    }
+    { statements.add(new Statement.Cache(name, isLazy)); }
+}
+
+Statement Uncache() :
+{
+    final boolean ifExists;
+    final SqlIdentifier name;
+}
+{
+    <TABLE> ifExists = IfExists() name = CompoundIdentifier() { return new Statement.Uncache(name, ifExists); }
 }
 
 Statement CreateView(boolean replace) :

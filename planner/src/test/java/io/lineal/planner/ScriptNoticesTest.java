@@ -20,7 +20,6 @@ class ScriptNoticesTest {
 
     assertThat(ScriptNotices.findNotices(script, Map.of()))
         .containsExactly(
-            "line 3: CACHE TABLE has no effect",
             "line 4: SET has no effect",
             "line 5: the hint SHUFFLE_HASH has no effect",
             "line 5: the hint typo has no effect",

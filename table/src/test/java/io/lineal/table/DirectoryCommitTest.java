@@ -733,7 +733,8 @@ class DirectoryCommitTest extends RestoredStateContract {
 
   @Test
   void newTableConflictsWithOneThatIsCreatedInAnotherLetterCase() {
-    TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
+    TableTarget target =
+        warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
     TableTarget other = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "a", 1);
     warehouse.commitFiles(other, "b", warehouse.stageFile(other, "b", 2));

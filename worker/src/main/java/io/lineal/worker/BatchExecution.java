@@ -220,6 +220,7 @@ final class BatchExecution {
                   executionId,
                   new MemoryBudget(outputBytes)),
               slotRelease);
+      case StageOutput.Discard _ -> discardRows();
       case StageOutput.Result result ->
           writeFiles(
               DataFileWriter.createForResult(
@@ -230,6 +231,14 @@ final class BatchExecution {
                   new MemoryBudget(outputBytes)),
               slotRelease);
     };
+  }
+
+  private BatchOutcome discardRows() {
+    TaskResults results = executeTasks((_, _) -> {});
+    return new BatchOutcome(
+        new WorkerMessage.BatchSucceeded(
+            getId(), results, List.of(), PartitionSizes.NONE, collectMetrics(0)),
+        null);
   }
 
   private BatchOutcome writeSegment(Partitioning partitioning, long memoryBytes) {

@@ -55,7 +55,7 @@ record JobOutline(
     }
 
     boolean mayWriteUnknownTable() {
-      return !type.equals("Shuffle") && !type.equals("Result") && decodeTarget() == null;
+      return !List.of("Shuffle", "Result", "Discard").contains(type) && decodeTarget() == null;
     }
 
     StageOutput createEmptyOutput() {

@@ -18,4 +18,7 @@ public sealed interface StageOutput {
 
   /** Rows for the client, as Parquet files in the job's directory, ordered by task index. */
   record Result(List<Field> fields) implements StageOutput {}
+
+  /** Rows that are computed only for their errors, which fail the job before the group's commit. */
+  record Discard() implements StageOutput {}
 }

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -125,8 +126,12 @@ final class Namespace {
 
   private final JsonHashCheck jsonHashCheck = new JsonHashCheck();
 
-  Namespace(Catalog catalog) {
+  private final Consumer<String> readListener;
+
+  /** {@code readListener} gets the key of each table and view that a statement reads. */
+  Namespace(Catalog catalog, Consumer<String> readListener) {
     this.catalog = catalog;
+    this.readListener = readListener;
   }
 
   List<Catalog.Table> getPinnedTables() {
@@ -237,6 +242,13 @@ final class Namespace {
     added.stream()
         .filter(item -> !item.isView())
         .forEach(item -> readKeys.add(item.getLowerCaseKey()));
+    if (dependenciesOfOpenViews.isEmpty()) {
+      added.stream()
+          .filter(item -> item.version() == null)
+          .map(Dependency::getLowerCaseKey)
+          .sorted()
+          .forEach(readListener);
+    }
   }
 
   /** A table that was pinned earlier may since have been written under another name. */

@@ -35,6 +35,7 @@ final class OperatorFormatter {
 
   static String formatOutput(StageOutput output) {
     return switch (output) {
+      case StageOutput.Discard _ -> "discarded";
       case StageOutput.Result result -> "result " + formatList(result.fields(), Field::name);
       case StageOutput.TableWrite(TableTarget target) -> target.mode() + " table " + target.name();
       case StageOutput.Shuffle(Partitioning partitioning)

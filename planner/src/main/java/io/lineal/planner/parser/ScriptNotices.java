@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** Reports the statements and hints that are accepted because they only tune Spark. */
 public final class ScriptNotices {
   /** Saves a client the loading of the lexer for a script without these keywords. */
-  private static final Pattern CANDIDATE = Pattern.compile("(?i)/\\*\\+|\\b(set|(un)?cache)\\b");
+  private static final Pattern CANDIDATE = Pattern.compile("(?i)/\\*\\+|\\b(set|uncache)\\b");
 
   private record Notice(int line, String subject) {}
 
@@ -33,8 +33,8 @@ public final class ScriptNotices {
     source.getSkippedStatements().forEach(set -> notices.add(new Notice(set.beginLine, "SET")));
     boolean startsStatement = true;
     for (Token token = source.getNextToken(); token.next != null; token = token.next) {
-      if (startsStatement && isCacheWithoutQuery(token)) {
-        notices.add(new Notice(token.beginLine, token.image.toUpperCase(Locale.ROOT) + " TABLE"));
+      if (startsStatement && ScriptParser.isWord(token, "UNCACHE")) {
+        notices.add(new Notice(token.beginLine, "UNCACHE TABLE"));
       } else if (token.kind == SparkGrammarConstants.HINT_BEG) {
         addUnknownHints(token.next, notices);
       }
@@ -44,19 +44,6 @@ public final class ScriptNotices {
         .sorted(Comparator.comparingInt(Notice::line))
         .map(notice -> "line %d: %s has no effect".formatted(notice.line(), notice.subject()))
         .toList();
-  }
-
-  private static boolean isCacheWithoutQuery(Token first) {
-    if (!ScriptParser.isWord(first, "CACHE") && !ScriptParser.isWord(first, "UNCACHE")) {
-      return false;
-    }
-    Token token = first;
-    while (token.next != null
-        && token.kind != SparkGrammarConstants.SEMICOLON
-        && token.kind != SparkGrammarConstants.AS) {
-      token = token.next;
-    }
-    return token.kind != SparkGrammarConstants.AS;
   }
 
   private static void addUnknownHints(Token first, List<Notice> notices) {

@@ -57,7 +57,11 @@ public sealed interface Statement {
 
   record DropView(SqlIdentifier name, boolean ifExists) implements Statement {}
 
-  /** The check of DROP TABLE, CACHE TABLE and UNCACHE TABLE that a table or view has the name. */
+  record Cache(SqlIdentifier name, boolean isLazy) implements Statement {}
+
+  record Uncache(SqlIdentifier name, boolean ifExists) implements Statement {}
+
+  /** The check of DROP TABLE that a table or view has the name. */
   record CheckExists(SqlIdentifier name) implements Statement {}
 
   record SetOverwriteMode(Settings.PartitionOverwriteMode mode) implements Statement {}

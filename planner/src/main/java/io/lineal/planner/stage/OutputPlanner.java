@@ -54,7 +54,9 @@ record OutputPlanner(StageContext context) {
             needsClustering && isArranged ? sortByPartition(plan, keys) : plan, List.of());
     rows.taskCount().raiseEstimate(context.sizing().countForInput(size.getByteCount()));
     if (target == null) {
-      return rows.selectColumns(output.columns()).addStep("return rows");
+      return rows.selectColumns(output.columns())
+          .addStep(
+              output.destination() instanceof StageOutput.Discard ? "discard rows" : "return rows");
     }
     if (needsClustering && !isArranged) {
       rows = clusterRows(rows, keys, size);

@@ -376,7 +376,7 @@ public final class Dispatcher {
   private static @Nullable String findOutputDirectory(StageRun run) {
     String jobId = run.job.getId();
     return switch (run.stage.getPlan().output()) {
-      case StageOutput.Shuffle _ -> null;
+      case StageOutput.Shuffle _, StageOutput.Discard _ -> null;
       case StageOutput.TableWrite write -> JobLayout.getDataDirectory(write.target(), jobId);
       case StageOutput.Result _ ->
           JobLayout.getResultDirectory(run.job.state.getSubmission().rootUri(), jobId);

@@ -1,7 +1,5 @@
 package io.lineal.table.iceberg;
 
-import java.util.Locale;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
@@ -12,6 +10,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 
 /** Finds a table in any letter case in a REST catalog, which may compare names exactly. */
@@ -60,8 +59,11 @@ public final class RestNames {
           .forEach(name -> identifiers.add(namespace + "." + name));
     }
     if (identifiers.isEmpty()) {
-      (namespaces.isEmpty() || namespaces.contains(givenNamespace) ? List.of(givenNamespace) : namespaces)
-          .forEach(namespace -> identifiers.add(namespace + "." + tableName.toLowerCase(Locale.ROOT)));
+      (namespaces.isEmpty() || namespaces.contains(givenNamespace)
+              ? List.of(givenNamespace)
+              : namespaces)
+          .forEach(
+              namespace -> identifiers.add(namespace + "." + tableName.toLowerCase(Locale.ROOT)));
     }
     if (identifiers.contains(identifier)) {
       return exact;
