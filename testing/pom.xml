@@ -50,16 +50,4 @@
       </exclusions>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- One JVM per eight cores, because most of these tests start a cluster. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

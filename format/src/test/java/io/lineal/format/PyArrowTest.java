@@ -8,6 +8,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.storage.Uris;
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Checks that pyarrow reads our files, and that we read every form in which it writes them back.
  */
+@Slow
 class PyArrowTest {
   private static final Path HOME = Path.of(System.getProperty("lineal.home"));
   private static final List<Field> SCHEMA = RandomColumns.SCHEMA;

@@ -9,6 +9,7 @@ import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.storage.s3.S3Store;
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Slow
 class S3StoreTest extends StoreContract {
   /** Longer than any test, so that only the detection of a lag can end a stall. */
   private static final S3Store.Timeouts NO_TIMEOUT =

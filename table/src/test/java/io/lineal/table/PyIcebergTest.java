@@ -21,6 +21,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.maintenance.Verification;
+import io.lineal.testsupport.Slow;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Exchanges tables with PyIceberg, an independent implementation of the format. */
+@Slow
 class PyIcebergTest {
   private static final List<Field> ALL_TYPES =
       List.of(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A list of servers is written as the digits of their indexes. Each bucket is written with 012. */
 @Timeout(120)
+@Slow
 class ShardMarkersTest {
   private static final List<MinioServer> SERVERS = new ArrayList<>();
 

@@ -9,6 +9,8 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.explain.Explainer;
+import io.lineal.testsupport.SingleJvm;
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -32,6 +34,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * runs in two row orders. {@code -Dlineal.query_count} and {@code -Dlineal.first_seed} widen the
  * test.
  */
+@Slow
+@SingleJvm
 class DifferentialTest {
   private static final AtomicInteger UNREFERENCED_COUNT = new AtomicInteger();
   private static final AtomicInteger REFUSED_COUNT = new AtomicInteger();

@@ -2,6 +2,7 @@ package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The quick part of {@code bin/spark-differential}: a few argument types for every template. */
+@Slow
 class SparkExpressionTest {
   private static final long SEED = 1;
   private static final int SAMPLE_COUNT = 2;

@@ -3,6 +3,7 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.testing.sql.SparkComparison.Verdict;
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares generated queries with Spark, and writes all comparisons to files in target/. */
+@Slow
 class SparkQueryTest {
   private static final long FIRST_SEED = Long.getLong("lineal.first_seed", 0);
 

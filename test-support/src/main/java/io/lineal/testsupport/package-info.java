@@ -1,0 +1,2 @@
+/** Annotations for the tests of all modules. */
+package io.lineal.testsupport;
