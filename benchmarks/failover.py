@@ -6,6 +6,7 @@ import random
 import re
 import signal
 import statistics
+import sys
 import tempfile
 import time
 import urllib.request
@@ -30,7 +31,7 @@ def wait_for_metric(url: str, name: str, is_reached) -> float:
     return time.monotonic()
 
 
-def measure_failover(data_directory: Path, signal_number: signal.Signals, core_count: int) -> float:
+def measure_failover(data_directory: Path, signal_number: signal.Signals, core_count: int, kills_worker: bool) -> float:
     """Return the seconds from the signal until the new leader has logged a completed task."""
     with (tempfile.TemporaryDirectory(dir=data_directory.parent) as directory, ThreadPoolExecutor() as executor,
           common.LocalCluster(Path(directory), WORKER_COUNT, max(1, core_count // WORKER_COUNT), core_count,
@@ -48,6 +49,11 @@ def measure_failover(data_directory: Path, signal_number: signal.Signals, core_c
         resume_seconds = wait_for_metric(standby["url"], "tasks_accepted_total", bool) - signal_time
         if signal_number == signal.SIGSTOP:
             os.kill(leader["pid"], signal.SIGCONT)
+        if kills_worker:
+            wait_for_metric(standby["url"], "tasks_accepted_total", lambda task_count: task_count > 100)
+            if job.done():
+                sys.exit("The job ended before a worker was killed; raise --clicks")
+            os.kill(random.choice(cluster.list_worker_pids()), signal.SIGKILL)
         report = job.result()
         common.check_and_delete_output(data_directory, Path(directory) / "warehouse" / "attributed_clicks")
     recomputed_count = sum(stage["recomputed_task_count"] for stage in report["stages"])
@@ -59,10 +65,16 @@ def measure_failover(data_directory: Path, signal_number: signal.Signals, core_c
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, parents=[common.create_common_parser()])
     parser.set_defaults(clicks=20_000_000, runs=5)
+    parser.add_argument("--data", choices=["simple", "realistic"], default="simple")
+    parser.add_argument("--kill-worker", action="store_true", help="also kill a worker once the new leader has accepted tasks")
     arguments = parser.parse_args()
-    data_directory = common.prepare_data(arguments.directory, arguments.clicks, arguments.seed)
+    if arguments.data == "simple":
+        data_directory = common.prepare_data(arguments.directory, arguments.clicks, arguments.seed)
+    else:
+        data_directory = common.prepare_realistic_data(arguments.directory, arguments.clicks, arguments.seed, arguments.seed, "string")
     for signal_number in (signal.SIGKILL, signal.SIGSTOP):
-        seconds = [measure_failover(data_directory, signal_number, arguments.cores) for _ in range(arguments.runs)]
+        seconds = [measure_failover(data_directory, signal_number, arguments.cores, arguments.kill_worker)
+                   for _ in range(arguments.runs)]
         print(f"{signal_number.name}: median {statistics.median(seconds):.2f} s, maximum {max(seconds):.2f} s")
 
 
