@@ -167,19 +167,22 @@ class CommitGroupTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a, false, false", "a, true, false", "b, false, true", "b, true, true"})
-  void waiterTimesOutOnlyIfItNeedsTheStalledTable(
-      String tableName, boolean isGroupWaiting, boolean expectsTimeout) {
+  @CsvSource({"a, false", "a, true", "b, false", "b, true"})
+  void timeoutOfAWaiterStartsWhenItGetsItsTables(String tableName, boolean isGroupWaiting) {
     if (isGroupWaiting) {
       runStages("first", createWrites("b"));
     }
     runStages("group", createWrites("b", "a"));
     runStages(JOB_ID, createWrites(tableName).setSetting(Settings.PROGRESS_TIMEOUT.name(), "5"));
-
     cluster.advanceTime(60_000);
 
-    assertThat(cluster.getStatus().errorCode())
-        .isEqualTo(expectsTimeout ? ErrorCode.NO_PROGRESS : null);
+    cluster.handleEvent(new Event.CancelJob(1, "group"));
+    cluster.handleEvent(new Event.CancelJob(2, "first"));
+
+    cluster.advanceTime(5000);
+    assertThat(cluster.getStatus().errorCode()).isNull();
+    cluster.advanceTime(500);
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
   }
 
   private static PlanBuilder createWrites(String... tableNames) {

@@ -4,7 +4,6 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.Serialization;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.Scheduler;
@@ -122,35 +121,6 @@ class JobRetentionTest {
 
     assertThat(cluster.getCommands(Command.PrepareCommit.class)).hasSize(4);
     assertThat(cluster.getScheduler().getRunningSubmissions()).isEmpty();
-  }
-
-  @Test
-  void theProgressTimeoutCountsTheTermsOfAllLeaders() {
-    cluster.submitJob(createWrite().setSetting("progress.timeout_seconds", "20"));
-
-    for (int term = 0; term < 2; term++) {
-      cluster.advanceTime(8000);
-      cluster.replaceLeader();
-    }
-    cluster.advanceTime(3000);
-    assertThat(cluster.getStatus().errorCode()).isNull();
-    cluster.advanceTime(1000);
-
-    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
-  }
-
-  @Test
-  void anAcceptedTaskClearsTheStallOfEarlierTerms() {
-    cluster.submitJob(createWrite().setSetting("progress.timeout_seconds", "20"));
-    cluster.advanceTime(16_000);
-    ManualCluster.Assignment assignment = cluster.assignments.getFirst();
-    cluster.replaceLeader();
-    cluster.registerWorker(assignment.workerId());
-
-    cluster.reportSuccess(assignment);
-    cluster.advanceTime(16_000);
-
-    assertThat(cluster.getStatus().errorCode()).isNull();
   }
 
   @Test

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed quick subset of the schedules with commit faults or with competing jobs. */
 class ScenarioTest {
@@ -53,37 +52,6 @@ class ScenarioTest {
   @ValueSource(longs = {104_000_840, 104_004_938, 104_015_786, 104_030_039})
   void aSlotWaitDuringALeaseDoesNotCountTowardTheProgressTimeout(long seed) {
     assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
-        .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The leader dies before it logs the end of a stall",
-      withExceptions = AssertionError.class)
-  void progressJustBeforeAFailoverEndsAStall() {
-    assertThat(
-            ScheduleSummary.runSchedules(106_112_987, 1, 1, RemovedProtection.NONE, true)
-                .getFailures())
-        .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = "A job has no slot for 26 s", withExceptions = AssertionError.class)
-  void everyCompetingJobGetsASlot() {
-    assertThat(
-            ScheduleSummary.runSchedules(108_364_373, 1, 1, RemovedProtection.NONE, true)
-                .getFailures())
-        .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Slot waits are measured only at reviews, and cancelled batches not at all",
-      withExceptions = AssertionError.class)
-  void theProgressTimeoutIsNotAFractionOfASecondEarly() {
-    LongStream seeds = LongStream.of(106_407_410, 106_587_053, 106_709_501, 106_958_120);
-
-    assertThat(ScheduleSummary.runSchedules(seeds, 1, RemovedProtection.NONE, true).getFailures())
         .isEmpty();
   }
 

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every runnable job advances, whatever other jobs run and whichever workers are replaced. */
 class SlotSharingTest {
@@ -97,6 +98,41 @@ class SlotSharingTest {
     cluster.addWorker();
 
     assertSucceeds("job", 20_000);
+  }
+
+  @Test
+  void aLongRepairDoesNotKeepTheOnlyWorkerFromAnIsolatedJob() {
+    batchMillis = 5000;
+    submitShuffleJob("job");
+    while (cluster.getStage(2).runningTaskCount() == 0) {
+      runStep();
+    }
+    submitScanJob(ENDLESS, 1, TASK_BYTES);
+    long workerId = listAssignments(ENDLESS).getFirst().workerId();
+    cluster.disconnectWorker(workerId % 3 + 1);
+    runFor(3000);
+
+    cluster.disconnectWorker(workerId);
+    runFor(15_000);
+
+    assertThat(listStartedBatches()).anyMatch(this::isEndless);
+  }
+
+  /** The wait ends at each possible offset from the leader's reviews. */
+  @ParameterizedTest
+  @ValueSource(longs = {5000, 5250})
+  void theWholeTimeoutRemainsAfterASlotWait(long waitMillis) {
+    batchMillis = Long.MAX_VALUE;
+    submitScanJob(ENDLESS, 3 * SLOT_COUNT, 64 * TASK_BYTES);
+    submitScanJob("job", 1, 1024 * TASK_BYTES);
+    runFor(waitMillis);
+
+    cluster.addWorker();
+
+    runFor(29_750);
+    assertThat(getStatus("job").errorCode()).isNull();
+    runFor(1250);
+    assertThat(getStatus("job").errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
   }
 
   private List<Assignment> listAssignments(String jobId) {

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
@@ -74,19 +75,9 @@ public sealed interface LogRecord {
   /** The job ends with this error, unless its unresolved intent completes it. */
   record StopRequested(String jobId, ErrorCode code, String message) implements LogRecord {}
 
-  /**
-   * The job's time without progress, which the next leader continues to count until some work
-   * exceeds its watermark.
-   *
-   * @param newTasks the watermarks of tasks that were never accepted
-   * @param repairs the watermarks of repairs; empty if this leader has seen new rows
-   */
-  record StallMeasured(
-      String jobId,
-      long stallMillis,
-      List<ProgressWatermark> newTasks,
-      List<ProgressWatermark> repairs)
-      implements LogRecord {}
+  /** The duration and number of the latest consecutive terms that left no lasting progress. */
+  @JsonIgnoreProperties({"new_tasks", "repairs"}) // Fields of version 3.
+  record StallMeasured(String jobId, long stallMillis, int termCount) implements LogRecord {}
 
   record TimelineExtended(String jobId, TimelineEvent event) implements LogRecord {}
 

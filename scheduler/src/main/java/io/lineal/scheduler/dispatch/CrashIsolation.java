@@ -68,13 +68,17 @@ public final class CrashIsolation {
 
   /**
    * A reservation waits for the worker's batches of other jobs, and those may wait for a repair. If
-   * every worker is reserved, that repair can run nowhere else.
+   * every worker is reserved, that repair can run nowhere else. Only a batch of a later stage can
+   * wait for it: if the repair's own batches counted, it would keep the worker until its end.
    */
   private boolean isAwaitedRepair(StageRun run, Worker worker) {
     return run.attempt.isSealed()
         && !run.job.equals(reservations.getOrDefault(worker, run.job))
         && worker.getExecutions().values().stream()
-            .anyMatch(execution -> execution.getBatch().stage().jobId().equals(run.job.getId()))
+            .map(execution -> execution.getBatch().stage())
+            .anyMatch(
+                stage ->
+                    stage.jobId().equals(run.job.getId()) && stage.stageId() > run.stage.getId())
         && workers.findLeastLoadedWorker(other -> !reservations.containsKey(other)) == null;
   }
 

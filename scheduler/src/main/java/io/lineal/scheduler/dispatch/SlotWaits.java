@@ -8,7 +8,7 @@ import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,44 +34,38 @@ public final class SlotWaits {
     this.isolation = isolation;
   }
 
-  /** Takes back the queued batches that hold up their jobs, and records each job's wait. */
-  public void reviewJobs(long intervalMillis) {
+  /**
+   * Takes back the queued batches that hold up their jobs, and records each job's wait.
+   *
+   * @return the jobs that may be waiting for a slot of another job
+   */
+  public Set<JobRun> reviewJobs(long intervalMillis) {
+    Set<JobRun> waitingJobs = new HashSet<>();
     Set<JobRun> activeJobs =
         jobs.getJobs().stream()
             .filter(job -> job.getRuns().stream().anyMatch(SlotWaits::hasStartedExecution))
             .collect(Collectors.toSet());
     for (JobRun job : jobs.getJobs()) {
-      if (activeJobs.size() > (activeJobs.contains(job) ? 1 : 0)) {
+      boolean otherJobRuns = activeJobs.size() > (activeJobs.contains(job) ? 1 : 0);
+      if (otherJobRuns) {
         job.runnableStages.forEach(this::revokeDelayedBatches);
         // A queued reader counts toward the job's share, which the repair of its input needs.
         job.blockedStages.forEach(this::revokeDelayedBatches);
       }
       if (activeJobs.contains(job)) {
         job.endSlotWait();
-      } else if (!activeJobs.isEmpty() && job.runnableStages.stream().anyMatch(this::lacksSlot)) {
+        // A silent worker may be lost, and its batches then need other slots.
+        if (otherJobRuns
+            && streamRunningWorkers(job)
+                .allMatch(worker -> detector.getSilenceMillis(worker) > intervalMillis)) {
+          waitingJobs.add(job);
+        }
+      } else if (otherJobRuns && job.runnableStages.stream().anyMatch(this::lacksSlot)) {
         job.addSlotWait(intervalMillis);
+        waitingJobs.add(job);
       }
     }
-    excludeWaitsAfterSuspicion(activeJobs);
-  }
-
-  /**
-   * A job whose batches all run on suspected workers needs other slots, and has needed them since
-   * those workers' last messages.
-   */
-  private void excludeWaitsAfterSuspicion(Set<JobRun> activeJobs) {
-    List<JobRun> waitingJobs =
-        activeJobs.stream()
-            .filter(job -> streamRunningWorkers(job).noneMatch(Worker::isServing))
-            .toList();
-    if (waitingJobs.size() < activeJobs.size()) {
-      for (JobRun job : waitingJobs) {
-        streamRunningWorkers(job)
-            .mapToLong(detector::getSilenceMillis)
-            .max()
-            .ifPresent(job::excludeFromTimeout);
-      }
-    }
+    return waitingJobs;
   }
 
   private static Stream<Worker> streamRunningWorkers(JobRun job) {

@@ -8,7 +8,6 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
-import io.lineal.scheduler.api.ProgressWatermark;
 import io.lineal.scheduler.effects.Channel;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +34,7 @@ public final class JobRun {
   public final DurableJob state;
   public final Channel channel;
   public final WorkerExclusions exclusions;
+  public final ProgressTimeout progressTimeout;
   public final Settings.CheckpointMode checkpointMode;
   public final Settings.CheckpointTarget checkpointTarget;
 
@@ -65,12 +64,6 @@ public final class JobRun {
 
   /** Whether the job's log was replayed, and so may be a backup that lacks later commits. */
   private boolean unloggedCommitsPossible;
-
-  private long lastProgressMillis;
-  private long excludedUntilMillis;
-
-  /** Whether this leader has seen progress other than a repair. */
-  private boolean newRowsInTerm;
 
   private @Nullable String lastError;
 
@@ -119,8 +112,7 @@ public final class JobRun {
     this.exclusions = new WorkerExclusions(timers, pool, this);
     this.checkpointMode = state.getSetting(Settings.CHECKPOINT);
     this.checkpointTarget = state.getSetting(Settings.CHECKPOINT_TARGET);
-    this.lastProgressMillis = timers.getNowMillis();
-    this.excludedUntilMillis = timers.getNowMillis();
+    this.progressTimeout = new ProgressTimeout(outbox, timers, state);
     JobSubmission submission = state.getSubmission();
     this.startMessage =
         new CoordinatorMessage.StartJob(
@@ -175,50 +167,16 @@ public final class JobRun {
     changeListener.accept(this);
   }
 
+  /** Called when a new task or a commit has succeeded. */
   public void markProgress() {
-    lastProgressMillis = timers.getNowMillis();
-    newRowsInTerm = true;
+    progressTimeout.recordLastingProgress();
+    markNewRows();
+  }
+
+  void markNewRows() {
+    progressTimeout.restartTimeout();
     lastError = null;
     repairs.clear();
-  }
-
-  /** Continues the progress timeout of the earlier leaders. The job's runs must have been added. */
-  public void restoreProgress() {
-    LogRecord.StallMeasured stall = state.getStall();
-    lastProgressMillis = timers.getNowMillis() - stall.stallMillis();
-    restoreWatermarks(stall.newTasks(), run -> run.newTaskProgress);
-    restoreWatermarks(stall.repairs(), this::getRepairProgress);
-  }
-
-  private void restoreWatermarks(
-      List<ProgressWatermark> watermarks, Function<StageRun, StageProgress> getProgress) {
-    for (StageRun run : getRuns()) {
-      watermarks.stream()
-          .filter(watermark -> watermark.stage().equals(run.getId()))
-          .forEach(watermark -> getProgress.apply(run).restoreWatermark(watermark));
-    }
-  }
-
-  public List<ProgressWatermark> createNewTaskWatermarks() {
-    return getRuns().stream()
-        .map(StageRun::createNewTaskWatermark)
-        .filter(watermark -> !watermark.maxStepCounts().isEmpty())
-        .toList();
-  }
-
-  public List<ProgressWatermark> createRepairWatermarks() {
-    return getRuns().stream()
-        .filter(repairs::containsKey)
-        .map(run -> getRepairProgress(run).createWatermark(run.getId(), _ -> true))
-        .toList();
-  }
-
-  private StageProgress getRepairProgress(StageRun run) {
-    return repairs.computeIfAbsent(run, _ -> new StageProgress());
-  }
-
-  public boolean hasNewRowsInTerm() {
-    return newRowsInTerm;
   }
 
   /**
@@ -227,8 +185,8 @@ public final class JobRun {
    * alive.
    */
   public void recordRepair(StageRun run, Predicate<StageProgress> advance) {
-    if (advance.test(getRepairProgress(run))) {
-      lastProgressMillis = timers.getNowMillis();
+    if (advance.test(repairs.computeIfAbsent(run, _ -> new StageProgress()))) {
+      progressTimeout.restartTimeout();
     }
   }
 
@@ -299,6 +257,7 @@ public final class JobRun {
     awaitingRegistrations = true;
     unloggedCommitsPossible = true;
     exclusions.expectEarlierWorkers();
+    progressTimeout.startTerm();
   }
 
   /** Returns whether the job's next table must be searched for its commit before it can stop. */
@@ -372,10 +331,6 @@ public final class JobRun {
     return lastAdoptionMillis;
   }
 
-  public long getLastProgressMillis() {
-    return lastProgressMillis;
-  }
-
   public void markLateWritesPossible() {
     lateWritesPossible = true;
   }
@@ -410,18 +365,8 @@ public final class JobRun {
     turnIndex = previousTurnIndex;
   }
 
-  /** Waiting for other jobs does not count toward the progress timeout. */
   public void addSlotWait(long millis) {
     slotWaitMillis += millis;
-    excludeFromTimeout(millis);
-  }
-
-  /** Takes the last {@code millis} off the time without progress, and none of them twice. */
-  public void excludeFromTimeout(long millis) {
-    long nowMillis = timers.getNowMillis();
-    long newMillis = Math.min(millis, nowMillis - excludedUntilMillis);
-    lastProgressMillis = Math.min(nowMillis, lastProgressMillis + newMillis);
-    excludedUntilMillis = nowMillis;
   }
 
   public void endSlotWait() {

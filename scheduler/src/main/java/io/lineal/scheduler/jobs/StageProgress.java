@@ -1,12 +1,8 @@
 package io.lineal.scheduler.jobs;
 
-import io.lineal.core.message.StageAttempt;
 import io.lineal.core.task.TaskRange;
-import io.lineal.scheduler.api.ProgressWatermark;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 
 /** The furthest that some work of a stage has advanced. Repeating it is not progress (F12). */
 public final class StageProgress {
@@ -32,20 +28,5 @@ public final class StageProgress {
     }
     maxStepCounts.put(tasks.start(), stepCount);
     return true;
-  }
-
-  /** Returns a copy with the batches whose first task matches {@code taskFilter}. */
-  ProgressWatermark createWatermark(StageAttempt stage, IntPredicate taskFilter) {
-    return new ProgressWatermark(
-        stage,
-        maxStepCounts.entrySet().stream()
-            .filter(entry -> taskFilter.test(entry.getKey()))
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        minMissingTaskCount);
-  }
-
-  void restoreWatermark(ProgressWatermark watermark) {
-    maxStepCounts.putAll(watermark.maxStepCounts());
-    minMissingTaskCount = watermark.minMissingTaskCount();
   }
 }

@@ -6,7 +6,6 @@ import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.task.TaskRange;
-import io.lineal.scheduler.api.ProgressWatermark;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.policy.BatchSizer;
@@ -65,7 +64,7 @@ public final class StageRun {
   private final SchedulerConfig config;
   private final WorkerPool workers;
 
-  final StageProgress newTaskProgress = new StageProgress();
+  private final StageProgress newTaskProgress = new StageProgress();
   private final StepCost stepCost = new StepCost();
 
   /** The tasks that were taken from a slow worker, which happens to each at most once. */
@@ -136,12 +135,8 @@ public final class StageRun {
     if (attempt.findSegment(tasks.start()) != null) {
       job.recordRepair(this, repair -> repair.recordSteps(tasks, stepCount, getMissingTaskCount()));
     } else if (newTaskProgress.recordSteps(tasks, stepCount, 0)) {
-      job.markProgress();
+      job.markNewRows();
     }
-  }
-
-  ProgressWatermark createNewTaskWatermark() {
-    return newTaskProgress.createWatermark(getId(), task -> attempt.findSegment(task) == null);
   }
 
   /** Returns the workers that the job's failures leave for a batch that starts at a task. */

@@ -159,6 +159,7 @@ final class BatchAcceptance {
       job.markProgress();
     } else {
       replicas.getStage(run).splitSegment(replaced, tasks);
+      job.progressTimeout.recordLastingProgress();
       job.recordRepair(run, repair -> repair.recordMissingTasks(run.getMissingTaskCount()));
     }
     if (run.stage.isShuffle()) {

@@ -40,6 +40,7 @@ import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class Leader {
   private final UserCodeTrials trials;
   private final CrashIsolation isolation;
   private final SlotWaits slotWaits;
+  private final long epoch;
   private final Dispatcher dispatcher;
   private final Speculator speculator;
   private final Membership membership;
@@ -89,6 +91,7 @@ public final class Leader {
     outbox = new Outbox(jobTable, config.isEnabled(Protection.WRITE_AHEAD));
     timers = new Timers(nowMillis);
     heartbeatIntervalMillis = config.heartbeatIntervalMillis();
+    this.epoch = epoch;
     IdAllocator ids = new IdAllocator(epoch);
     workers = new WorkerPool(timers::getNowMillis);
     detector = new FailureDetector(config, timers::getNowMillis);
@@ -233,7 +236,7 @@ public final class Leader {
       workers.decaySlowdowns(intervalMillis);
       slowSources.reviewSources();
       reconcileState();
-      slotWaits.reviewJobs(intervalMillis);
+      Set<JobRun> waitingJobs = slotWaits.reviewJobs(intervalMillis);
       jobs.getJobs().forEach(speculator::reviewBatches);
       peerCopies.takeStalledCopies().forEach(reports::recordPeerCopyFailure);
       replicaReconciler.reviewCopies();
@@ -241,7 +244,7 @@ public final class Leader {
       retention.forgetExpiredJobs();
       for (JobRun job : List.copyOf(jobs.getJobs())) {
         job.exclusions.removeExpiredEntries();
-        lifecycle.checkProgress(job, intervalMillis);
+        lifecycle.checkProgress(job, waitingJobs.contains(job));
       }
     }
   }
@@ -305,6 +308,12 @@ public final class Leader {
         && run != null
         && !execution.isCancelled()
         && execution.findReport() == null) {
+      // The first report of an adopted batch shows only what it did in earlier terms.
+      if (progress.executionId().epoch() < epoch
+          && execution.getStepCount() > 0
+          && progress.stepCount() > execution.getStepCount()) {
+        run.job.progressTimeout.recordLastingProgress();
+      }
       run.recordProgress(execution, progress);
       slowSources.recordWaits(run, execution);
     }

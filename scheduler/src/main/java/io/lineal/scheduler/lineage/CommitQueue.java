@@ -3,9 +3,7 @@ package io.lineal.scheduler.lineage;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.state.StageState;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -45,22 +43,8 @@ final class CommitQueue {
     return true;
   }
 
-  /** Returns the waiters of {@code job} that do not need the table that it awaits or commits. */
-  List<JobRun> listUnrelatedWaiters(JobRun job) {
-    List<TableLock> locks = locksByJobId.getOrDefault(job.getId(), List.of());
-    List<String> tableKeys = locks.isEmpty() ? List.of() : listTableKeys(job);
-    if (tableKeys.isEmpty()) {
-      return List.of();
-    }
-    String blockingKey =
-        tableKeys.stream()
-            .filter(key -> locks.stream().noneMatch(lock -> lock.tableKey().equals(key)))
-            .min(Comparator.naturalOrder())
-            .orElse(tableKeys.getFirst());
-    return locks.stream()
-        .flatMap(lock -> lock.waiters().stream())
-        .filter(waiter -> !listTableKeys(waiter).contains(blockingKey))
-        .toList();
+  boolean isWaiting(JobRun job) {
+    return locksByTable.values().stream().anyMatch(lock -> lock.waiters().contains(job));
   }
 
   private static List<String> listTableKeys(JobRun job) {
@@ -79,21 +63,5 @@ final class CommitQueue {
       lock.waiters().forEach(JobRun::markChanged);
     }
     locksByJobId.remove(jobId);
-  }
-
-  /** A job does not time out while the commits before its own succeed. */
-  void markWaitersProgress(String jobId) {
-    markWaitersProgress(jobId, new HashSet<>());
-  }
-
-  private void markWaitersProgress(String jobId, Set<String> markedJobIds) {
-    for (TableLock lock : locksByJobId.getOrDefault(jobId, List.of())) {
-      for (JobRun waiter : lock.waiters()) {
-        if (markedJobIds.add(waiter.getId())) {
-          waiter.markProgress();
-          markWaitersProgress(waiter.getId(), markedJobIds);
-        }
-      }
-    }
   }
 }

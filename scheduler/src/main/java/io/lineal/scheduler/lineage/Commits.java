@@ -294,9 +294,6 @@ public final class Commits {
   }
 
   public void handleResolution(Event.CommitResolved event) {
-    if (event.committed()) {
-      queue.markWaitersProgress(event.jobId());
-    }
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job == null) {
       return;

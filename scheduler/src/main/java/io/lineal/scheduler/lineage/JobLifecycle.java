@@ -52,7 +52,6 @@ public final class JobLifecycle {
   private final CheckpointScopes scopes;
   private final Cleanup cleanup;
   private final JobRetention retention;
-  private final StallTimes stalls = new StallTimes();
   final CommitQueue commitQueue = new CommitQueue();
 
   /** The last running status of each job whose end is not durable yet. */
@@ -105,7 +104,6 @@ public final class JobLifecycle {
         replicas.addStage(jobs.addRun(job, stage));
       }
     }
-    stalls.resumeJob(job, timers.getNowMillis());
     if (state.isPublishingSeveralTables()) {
       commitQueue.tryLockTables(job);
     }
@@ -152,21 +150,18 @@ public final class JobLifecycle {
   }
 
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
-  public void checkProgress(JobRun job, long intervalMillis) {
-    commitQueue
-        .listUnrelatedWaiters(job)
-        .forEach(waiter -> waiter.excludeFromTimeout(intervalMillis));
-    int timeoutSeconds = job.state.getProgressTimeoutSeconds();
-    long timeoutMillis = timeoutSeconds * 1000L;
-    if (stalls.updateStall(job, timers.getNowMillis(), timeoutMillis) >= timeoutMillis
-        && job.state.findUnresolvedIntent() == null) {
+  public void checkProgress(JobRun job, boolean waitsForSlot) {
+    job.progressTimeout.recordReview(waitsForSlot || commitQueue.isWaiting(job));
+    if (job.progressTimeout.hasExpired() && job.state.findUnresolvedIntent() == null) {
+      int termCount = job.progressTimeout.getCountedTermCount();
       stopJob(
           job,
           ErrorCode.NO_PROGRESS,
-          "No new task advanced within %s=%d in stages %s: %s"
+          "No new task advanced within %s=%d%s in stages %s: %s"
               .formatted(
                   Settings.PROGRESS_TIMEOUT.name(),
-                  timeoutSeconds,
+                  job.state.getProgressTimeoutSeconds(),
+                  termCount > 1 ? ", counted over " + termCount + " leaders," : "",
                   job.getRuns().stream()
                       .filter(run -> run.isActive())
                       .map(run -> run.stage.getId())
@@ -278,7 +273,6 @@ public final class JobLifecycle {
         new LogRecord.JobEnded(job.getId(), ended, job.areLateWritesPossible());
     endingStatuses.put(job.getId(), statusFactory.createRunningStatus(nowMillis));
     jobs.removeJob(job);
-    stalls.removeJob(job.getId());
     commitQueue.unlockTables(job.getId());
     job.emitDecision(record);
     job.channel.runWhenDurable(() -> endingStatuses.remove(job.getId()));

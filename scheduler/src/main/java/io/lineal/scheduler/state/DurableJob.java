@@ -231,7 +231,7 @@ public final class DurableJob {
   }
 
   public LogRecord.StallMeasured getStall() {
-    return stall == null ? new LogRecord.StallMeasured(getId(), 0, List.of(), List.of()) : stall;
+    return stall == null ? new LogRecord.StallMeasured(getId(), 0, 0) : stall;
   }
 
   public int getRollbackCount() {

@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.LogRecord;
@@ -14,36 +15,91 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What ends the time without progress that a leader inherits. The timeout is 20 s. */
-class InheritedStallTest {
+/** How the progress timeout counts across failovers and pauses. The timeout is 20 s. */
+class ProgressTimeoutTest {
   private final ManualCluster cluster = new ManualCluster(1);
   private long workerId = 1;
 
-  @ParameterizedTest
-  @CsvSource({"6,", "5,NO_PROGRESS"})
-  void onlyAHigherStepCountEndsTheStall(long stepCount, ErrorCode expectedError) {
+  @Test
+  void eachLeaderCountsFromZero() {
     submitJob();
-    reportSteps(1, 5);
     cluster.advanceTime(16_000);
     replaceLeader();
 
-    reportSteps(1, stepCount);
+    cluster.advanceTime(20_000);
+    assertThat(cluster.getStatus().errorCode()).isNull();
+    cluster.advanceTime(1000);
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+  }
+
+  @Test
+  void progressJustBeforeAFailoverEndsAStall() {
+    submitJob();
     cluster.advanceTime(16_000);
+    reportSteps(1, 5);
+    replaceLeader();
+
+    cluster.advanceTime(19_750);
+
+    assertThat(cluster.getStatus().errorCode()).isNull();
+  }
+
+  @Test
+  void aPauseOfTheLeaderIsNoStall() {
+    submitJob();
+
+    cluster.pauseLeader(60_000);
+    cluster.advanceTime(10_000);
+
+    assertThat(cluster.getStatus().errorCode()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,", "true,NO_PROGRESS"})
+  void stepsThatEveryTermRepeatsAreNoProgress(boolean restartsBatch, ErrorCode expectedError) {
+    submitJob();
+
+    for (long term = 0; term < 12; term++) {
+      cluster.advanceTime(500);
+      advanceSteps(restartsBatch ? 0 : term * 5, 5);
+      if (restartsBatch) {
+        cluster.assignments.clear();
+      }
+      replaceLeader();
+    }
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(expectedError);
   }
 
   @ParameterizedTest
-  @CsvSource({"5,", "0,NO_PROGRESS"})
-  void stepsThatEveryTermRepeatsAreNoProgress(int incrementPerTerm, ErrorCode expectedError) {
+  @CsvSource({"true,", "false,NO_PROGRESS"})
+  void onlyConsecutiveStalledTermsAddUp(boolean completesTask, ErrorCode expectedError) {
     submitJob();
 
-    for (long term = 0; term < 12; term++) {
-      advanceSteps(term * incrementPerTerm, 5);
+    for (int term = 0; term < 8; term++) {
       replaceLeader();
+      cluster.advanceTime(8000);
+      if (term == 3 && completesTask) {
+        cluster.completeStagesBelow(2);
+      }
     }
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(expectedError);
+  }
+
+  @Test
+  void manyShortTermsEndAJobOnlyAfterTheWholeTimeout() {
+    submitJob();
+    int elapsedMillis = 0;
+
+    while (cluster.getStatus().errorCode() == null && elapsedMillis < 60_000) {
+      replaceLeader();
+      cluster.advanceTime(2500);
+      elapsedMillis += 2500;
+    }
+
+    assertThat(elapsedMillis).isBetween(22_500, 30_000);
+    assertThat(cluster.getStatus().errorMessage()).containsPattern("counted over \\d+ leaders");
   }
 
   @Test
@@ -60,13 +116,14 @@ class InheritedStallTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,", "2,NO_PROGRESS"})
-  void aLongRepairMayRestartAtOneFailover(int failoverCount, ErrorCode expectedError) {
+  @CsvSource({"4,", "6,NO_PROGRESS"})
+  void aLongRepairMayRestartAtAFewFailovers(int failoverCount, ErrorCode expectedError) {
     submitJob();
     loseFirstStage();
     advanceSteps(0, 30);
 
     for (int term = 0; term < failoverCount; term++) {
+      cluster.assignments.clear();
       replaceLeaderDuringRepair();
       advanceSteps(0, 30);
     }
@@ -75,32 +132,16 @@ class InheritedStallTest {
   }
 
   @Test
-  void newRowsResetTheLoggedWatermarksOfRepairs() {
-    submitJob();
-    loseFirstStage();
-    replaceLeaderDuringRepair();
-    advanceSteps(0, 30);
-    cluster.completeStagesBelow(2);
-    reportSteps(2, 1);
-    loseFirstStage();
-    replaceLeaderDuringRepair();
+  void aRecordWithTheWatermarksOfVersion3IsDecoded() throws IOException {
+    LogRecord expected = new LogRecord.StallMeasured("job", 2000, 0);
+    ObjectNode stored = Serialization.BINARY.valueToTree(expected);
+    assertThat(stored.remove("term_count")).isNotNull();
+    stored.putArray("new_tasks").addObject().putObject("max_step_counts").put("0", 5);
+    stored.putArray("repairs");
 
-    advanceSteps(0, 30);
+    byte[] bytes = Serialization.BINARY.writeValueAsBytes(stored);
 
-    assertThat(cluster.getStatus().errorCode()).isNull();
-  }
-
-  @Test
-  void watermarksSurviveSerialization() throws IOException {
-    submitJob();
-    reportSteps(1, 5);
-    cluster.advanceTime(3000);
-    LogRecord.StallMeasured stall = cluster.getRecords(LogRecord.StallMeasured.class).getLast();
-
-    byte[] bytes = Serialization.BINARY.writeValueAsBytes(stall);
-
-    assertThat(stall.newTasks()).hasSize(1);
-    assertThat(Serialization.BINARY.readValue(bytes, LogRecord.class)).isEqualTo(stall);
+    assertThat(Serialization.BINARY.readValue(bytes, LogRecord.class)).isEqualTo(expected);
   }
 
   private void submitJob() {

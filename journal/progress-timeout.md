@@ -1,0 +1,38 @@
+# The progress timeout is a lower bound that each leader counts
+
+## Problem
+
+Release 0.3.0 tried to measure a stall exactly. It logged the time and every batch's step count, subtracted three kinds of waits, and passed
+progress along the chain of table locks. The simulator still found [two ways to fail a job early](bug-slot-wait-during-lease-counts-as-stall.md):
+progress that a dying leader had not logged, and the part of a slot wait after the last review. Both need knowledge that a leader cannot have.
+A timeout that is late costs minutes; one that is early costs the job.
+
+## Decision
+
+`ProgressTimeout` adds time instead of subtracting it, and adds only intervals with no wait for another job at either end. A new leader starts at zero.
+
+That alone would bring back [the job that outlives frequent failovers](bug-failover-restarts-progress-timeout.md). The options for a second limit:
+
+| Limit | Verdict |
+| --- | --- |
+| Five terms without progress | Five failovers in a minute would end a job with a timeout of 30 minutes |
+| Also the whole timeout, with each leader's own notion of progress | A batch that restarts at each failover is new to every leader, so the job never ends |
+| Also the whole timeout, and only accepted batches and commits are progress | Ends a long task that survives the failovers |
+| **The same, and an adopted batch that advances is progress** | Chosen. It needs one record of two numbers, and none before the first failover |
+
+## Cost
+
+- A stalled job can live for the first term, five further ones and a tenth of the timeout, where 0.3.0 ended it after one timeout.
+- While failovers continue, repairs that succeed in every term, or retries that every new leader adopts, keep a job alive.
+- Jobs that queue for one unavailable table time out one after the other.
+
+## A job without a slot for 26 s
+
+Seed 108364373 had one worker, which was reserved for an isolated job. A reservation waits until other jobs' batches there have ended, and admits
+the repairs that those batches may need. That exception asked only whether the worker had a batch of the repair's job, which the repair's own batches
+satisfied. Two repairs therefore ran to their end, and both isolated jobs waited. The exception now needs a batch of a later stage.
+
+## Tests
+
+`ProgressTimeoutTest`, `SlotSharingTest` and `CommitGroupTest` drive each case event by event, since a seed stops reaching its case when the scheduler changes.
+The seven seeds that had failed pass, as do 60,000 schedules from seed 120,000,000.
