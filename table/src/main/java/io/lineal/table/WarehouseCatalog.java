@@ -41,6 +41,7 @@ import java.util.TreeSet;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
@@ -274,7 +275,9 @@ public final class WarehouseCatalog implements Catalog {
     String uri = TableLocations.resolveLinks(location);
     // A new table refuses any other entry in its directory.
     String otherUri =
-        (isNew && resolver.isIcebergTable(uri + "/metadata")) ? uri + "/metadata" : null;
+        (isNew && DirectoryWarehouse.isIcebergTable(store, uri + "/metadata"))
+            ? uri + "/metadata"
+            : null;
     for (String candidate : createdUris) {
       if (uri.startsWith(candidate + "/") || (isNew && candidate.startsWith(uri + "/"))) {
         otherUri = candidate;

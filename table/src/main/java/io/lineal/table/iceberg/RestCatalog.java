@@ -9,13 +9,9 @@ import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.RestClient.Response;
-import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -28,7 +24,6 @@ import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
-import org.apache.iceberg.rest.responses.ConfigResponseParser;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * version, so it can take effect at most once, however often and however late it arrives.
  */
 public final class RestCatalog implements MetadataCatalog {
-  private static final Pattern CATALOG_URL =
-      Pattern.compile("(?i)https?://[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?");
-
   private static final int LAST_ADDED = -1;
 
   private final Store store;
@@ -50,33 +42,6 @@ public final class RestCatalog implements MetadataCatalog {
   public RestCatalog(Store store, String tableUrl) {
     this.store = store;
     this.tableUrl = tableUrl;
-  }
-
-  /** Asks the catalog for its URL prefix. {@code identifier} is NAMESPACE.TABLE. */
-  public static RestCatalog connectToTable(
-      Store store, String catalogUrl, String identifier, @Nullable String warehouse) {
-    List<String> names = List.of(identifier.split("\\.", -1));
-    if (!CATALOG_URL.matcher(catalogUrl).matches() || names.size() < 2 || names.contains("")) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Table %s needs a definition like https://HOST/PATH?table=NAMESPACE.TABLE, without credentials in the URL"
-              .formatted(identifier));
-    }
-    String apiUrl = Uris.resolveUri(catalogUrl, "v1/");
-    String configUrl =
-        apiUrl + "config" + (warehouse == null ? "" : "?warehouse=" + encodeText(warehouse));
-    String body = RestClient.fetchResource(configUrl).getSuccessBody();
-    Map<String, String> config =
-        IcebergErrors.translateErrors(configUrl, () -> ConfigResponseParser.fromJson(body))
-            .merge(Map.of());
-    String prefixUrl =
-        config.containsKey("prefix") ? Uris.resolveUri(apiUrl + config.get("prefix"), "") : apiUrl;
-    String namespace =
-        names.subList(0, names.size() - 1).stream()
-            .map(RestCatalog::encodeText)
-            .collect(Collectors.joining(config.getOrDefault("namespace-separator", "%1F")));
-    return new RestCatalog(
-        store, prefixUrl + "namespaces/" + namespace + "/tables/" + encodeText(names.getLast()));
   }
 
   @Override
@@ -424,9 +389,5 @@ public final class RestCatalog implements MetadataCatalog {
       List<UpdateRequirement> requirements, List<MetadataUpdate> updates) {
     return UpdateTableRequestParser.toJson(new UpdateTableRequest(requirements, updates))
         .getBytes(StandardCharsets.UTF_8);
-  }
-
-  private static String encodeText(String text) {
-    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

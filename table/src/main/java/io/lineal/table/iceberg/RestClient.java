@@ -27,8 +27,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to a REST catalog. It never repeats a POST, so callers see each outcome (F31). */
-final class RestClient {
-  record Response(String url, int status, String body, String date) {
+public final class RestClient {
+  public record Response(String url, int status, String body, String date) {
     /**
      * Returns an upper bound of the server's time at its reply; the Date header has whole seconds.
      */
@@ -61,13 +61,13 @@ final class RestClient {
       return status == 409 && "AlreadyExistsException".equals(findErrorField("type"));
     }
 
-    String describeReply() {
+    public String describeReply() {
       return "Catalog request %s returned HTTP %d: %s"
           .formatted(
               url, status, Objects.requireNonNullElse(findErrorField("message"), "no message"));
     }
 
-    String getSuccessBody() {
+    public String getSuccessBody() {
       if (!isSuccess()) {
         throw createException();
       }
@@ -95,7 +95,7 @@ final class RestClient {
     }
 
     /** Returns whether the catalog itself, and not a proxy before it, replied with the status. */
-    boolean isCatalogError(int expectedStatus) {
+    public boolean isCatalogError(int expectedStatus) {
       return status == expectedStatus && findErrorField("message") != null;
     }
 
@@ -128,9 +128,9 @@ final class RestClient {
   private RestClient() {}
 
   /** Sends a GET, and repeats it with backoff while the catalog is throttled or unavailable. */
-  static Response fetchResource(String url) {
+  public static Response fetchResource(String url) {
     for (long delayMillis = FIRST_DELAY_MILLIS; ; delayMillis *= 2) {
-      Response response = sendRequest(url, null, TIMEOUT);
+      Response response = sendRequest("GET", url, null, TIMEOUT);
       if (!RETRIED_STATUSES.contains(response.status()) || delayMillis > MAX_DELAY_MILLIS) {
         return response;
       }
@@ -143,19 +143,23 @@ final class RestClient {
     }
   }
 
-  static Response postRequest(String url, byte[] body) {
-    return sendRequest(url, body, TIMEOUT);
+  public static Response postRequest(String url, byte[] body) {
+    return sendRequest("POST", url, body, TIMEOUT);
   }
 
-  /** Sends a GET, or a POST if {@code body} is not null. */
-  static Response sendRequest(String url, byte @Nullable [] body, Duration timeout) {
+  public static Response deleteResource(String url) {
+    return sendRequest("DELETE", url, null, TIMEOUT);
+  }
+
+  static Response sendRequest(String method, String url, byte @Nullable [] body, Duration timeout) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url)).header("Accept", "application/json");
-
-    if (body != null) {
+    if (body == null) {
+      request.method(method, HttpRequest.BodyPublishers.noBody());
+    } else {
       request
           .header("Content-Type", "application/json")
-          .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+          .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     }
     String token = findToken(url, System.getenv());
     if (token != null) {

@@ -40,7 +40,7 @@ class RestClientTest {
     server.start();
     try {
       String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/v1/config";
-      assertThatThrownBy(() -> RestClient.sendRequest(url, null, Duration.ofSeconds(1)))
+      assertThatThrownBy(() -> RestClient.sendRequest("GET", url, null, Duration.ofSeconds(1)))
           .isInstanceOf(LinealException.class)
           .hasMessageContaining("TimeoutException");
     } finally {

@@ -3,9 +3,9 @@ package io.lineal.testing.faults;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.RestCatalogClient;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
-import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.StoreFileIO;
 import java.util.Comparator;
 import java.util.regex.Matcher;
@@ -14,6 +14,7 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,8 @@ record Warehouse(String directoryUri, @Nullable String catalogUrl) {
   MetadataCatalog openCatalog(Store store, String name) {
     return catalogUrl == null
         ? new DirectoryCatalog(store, Uris.resolveUri(directoryUri, name))
-        : RestCatalog.connectToTable(
-            store, catalogUrl, RestCatalogServer.NAMESPACE + "." + name, null);
+        : new RestCatalogClient(store, catalogUrl, null)
+            .openTable(TableIdentifier.parse(RestCatalogServer.NAMESPACE + "." + name));
   }
 
   /** Returns the latest version, or null if the table does not exist. */

@@ -1,0 +1,74 @@
+package io.lineal.core.table;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of a warehouse's names, namespaces or views. Applying it again has no effect. An
+ * identifier consists of the levels of a namespace and a name, in the catalog's letter case.
+ */
+public sealed interface CatalogChange {
+  /** One version of a view. */
+  record ViewVersion(String uuid, int versionId) {}
+
+  /** Returns the change as the start of its statement, such as "DROP VIEW n.v". */
+  String describeChange();
+
+  record CreateNamespace(List<String> levels, Map<String, String> properties)
+      implements CatalogChange {
+    @Override
+    public String describeChange() {
+      return "CREATE NAMESPACE " + String.join(".", levels);
+    }
+  }
+
+  record UpdateNamespace(List<String> levels, PropertyChange properties) implements CatalogChange {
+    @Override
+    public String describeChange() {
+      return "ALTER NAMESPACE " + String.join(".", levels);
+    }
+  }
+
+  record DropNamespace(List<String> levels) implements CatalogChange {
+    @Override
+    public String describeChange() {
+      return "DROP NAMESPACE " + String.join(".", levels);
+    }
+  }
+
+  /** Removes the table at {@code address} if a commit has marked it as dropped. */
+  record RemoveTable(String name, String address, boolean purges) implements CatalogChange {
+    @Override
+    public String describeChange() {
+      return "DROP TABLE " + name;
+    }
+  }
+
+  /** {@code uuid} is null if the job creates the table, as {@code name}. */
+  record RenameTable(
+      String name, @Nullable String uuid, List<String> source, List<String> destination)
+      implements CatalogChange {
+    @Override
+    public String describeChange() {
+      return "ALTER TABLE %s RENAME TO %s"
+          .formatted(String.join(".", source), String.join(".", destination));
+    }
+  }
+
+  /** Replaces the version {@code base} of a view, or creates the view if that is null. */
+  record SetView(List<String> identifier, @Nullable ViewVersion base, ViewDefinition definition)
+      implements CatalogChange {
+    @Override
+    public String describeChange() {
+      return (base == null ? "CREATE VIEW " : "REPLACE VIEW ") + String.join(".", identifier);
+    }
+  }
+
+  record DropView(List<String> identifier, ViewVersion base) implements CatalogChange {
+    @Override
+    public String describeChange() {
+      return "DROP VIEW " + String.join(".", identifier);
+    }
+  }
+}

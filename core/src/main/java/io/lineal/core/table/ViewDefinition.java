@@ -1,0 +1,26 @@
+package io.lineal.core.table;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view before the names in its query are resolved.
+ *
+ * @param queryColumnNames the name that the query gave each column when the view was defined
+ * @param defaultCatalog the name that the view's author had for the catalog
+ * @param defaultNamespace of the unqualified names in {@code sql}
+ * @param properties including {@code comment}
+ */
+public record ViewDefinition(
+    String sql,
+    List<ColumnDescription> columns,
+    List<String> queryColumnNames,
+    @Nullable String defaultCatalog,
+    List<String> defaultNamespace,
+    Map<String, String> properties) {
+  public ViewDefinition withProperties(Map<String, String> newProperties) {
+    return new ViewDefinition(
+        sql, columns, queryColumnNames, defaultCatalog, defaultNamespace, newProperties);
+  }
+}

@@ -1,0 +1,61 @@
+package io.lineal.table.catalog;
+
+import io.lineal.core.table.PropertyChange;
+import io.lineal.table.iceberg.MetadataCatalog;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The namespaces, table names and views of a warehouse directory or a REST catalog. Names are
+ * exact; {@link CatalogNames} finds them in any letter case. Every call blocks. A change that the
+ * catalog's state forbids throws COMMIT_CONFLICT, and after STORE_UNAVAILABLE its outcome is
+ * unknown.
+ */
+public interface CatalogClient {
+  enum Capability {
+    /** A table's name is independent of its location. */
+    RENAME_TABLES,
+    /** Creating a table also creates its namespace. */
+    IMPLICIT_NAMESPACES,
+    /** The catalog refuses a table with the name of a view. */
+    UNIQUE_NAMES
+  }
+
+  boolean hasCapability(Capability capability);
+
+  /** Returns the properties of a namespace, or null if it does not exist. */
+  @Nullable Map<String, String> loadNamespace(Namespace namespace);
+
+  /** Returns the last level of each child. Like all listings, it is empty for a missing parent. */
+  List<String> listNamespaces(Namespace parent);
+
+  /** Succeeds if the namespace exists with these properties. */
+  void createNamespace(Namespace namespace, Map<String, String> properties);
+
+  void updateNamespace(Namespace namespace, PropertyChange properties);
+
+  /** Removes an empty namespace; a missing one is no error. */
+  void dropNamespace(Namespace namespace);
+
+  List<String> listTables(Namespace namespace);
+
+  MetadataCatalog openTable(TableIdentifier identifier);
+
+  /** Removes the table at {@code address} if it is {@linkplain DroppedTables marked as dropped}. */
+  void removeTable(String address, boolean purges);
+
+  void renameTable(TableIdentifier source, TableIdentifier destination);
+
+  List<String> listViews(Namespace namespace);
+
+  @Nullable ViewMetadata loadView(TableIdentifier identifier);
+
+  /** Replaces {@code base}, or creates the view if that is null. */
+  void commitView(TableIdentifier identifier, @Nullable ViewMetadata base, ViewMetadata updated);
+
+  void dropView(TableIdentifier identifier, ViewMetadata base);
+}

@@ -1,0 +1,270 @@
+package io.lineal.table.catalog;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.PropertyChange;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.IcebergErrors;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A warehouse directory with the layout of Iceberg's hadoop catalog, in which a namespace is a
+ * directory. That catalog has no views or namespace properties, so they are files in that
+ * directory, which it ignores: {@code _view-NAME.vN.json} and {@code _namespace.vN.json}.
+ */
+public final class DirectoryCatalogClient implements CatalogClient {
+  private static final TypeReference<TreeMap<String, String>> PROPERTIES = new TypeReference<>() {};
+  private static final Pattern HIDDEN_NAME =
+      Pattern.compile("[._].*|" + JobLayout.JOB_DIRECTORY_PREFIX + JobLayout.GENERATED_JOB_ID);
+  private static final String VIEW_PREFIX = "_view-";
+  private static final Pattern FIRST_VIEW_VERSION =
+      Pattern.compile(VIEW_PREFIX + "(.+)\\.v1\\.json");
+
+  private final Store store;
+  private final String rootUri;
+
+  public DirectoryCatalogClient(Store store, String rootUri) {
+    this.store = store;
+    this.rootUri = rootUri;
+  }
+
+  @Override
+  public boolean hasCapability(Capability capability) {
+    return capability == Capability.IMPLICIT_NAMESPACES;
+  }
+
+  @Override
+  public @Nullable Map<String, String> loadNamespace(Namespace namespace) {
+    String text = openProperties(formatUri(namespace)).readVersion().text();
+    return text != null
+            || namespace.isEmpty()
+            || classifyDirectory(namespace) == EntryKind.NAMESPACE
+        ? parseProperties(namespace, text)
+        : null;
+  }
+
+  @Override
+  public List<String> listNamespaces(Namespace parent) {
+    return listEntries(parent, EntryKind.NAMESPACE);
+  }
+
+  @Override
+  public void createNamespace(Namespace namespace, Map<String, String> properties) {
+    openProperties(formatUri(namespace))
+        .updateText(
+            text -> {
+              if (text != null
+                  && !parseProperties(namespace, text)
+                      .entrySet()
+                      .containsAll(properties.entrySet())) {
+                throw createConflict("Another job has created the namespace " + namespace);
+              }
+              return text != null ? text : formatProperties(properties);
+            });
+  }
+
+  @Override
+  public void updateNamespace(Namespace namespace, PropertyChange properties) {
+    openProperties(formatUri(namespace))
+        .updateText(text -> formatProperties(properties.applyTo(parseProperties(namespace, text))));
+  }
+
+  @Override
+  public void dropNamespace(Namespace namespace) {
+    if (hasEntries(namespace)) {
+      throw createConflict("The namespace %s is not empty".formatted(namespace));
+    }
+    openProperties(formatUri(namespace)).updateText(_ -> null);
+    store.deleteEmptyDirectories(formatUri(namespace));
+  }
+
+  @Override
+  public List<String> listTables(Namespace namespace) {
+    return listEntries(namespace, EntryKind.TABLE);
+  }
+
+  @Override
+  public DirectoryCatalog openTable(TableIdentifier identifier) {
+    return new DirectoryCatalog(
+        store, formatUri(CatalogNames.appendLevel(identifier.namespace(), identifier.name())));
+  }
+
+  /** Like the hadoop catalog, deletes the table's files also without {@code purges}. */
+  @Override
+  public void removeTable(String address, boolean purges) {
+    String parentUri = address.substring(0, address.lastIndexOf('/'));
+    if (!parentUri.equals(rootUri)) {
+      // A namespace that its first table has created outlasts its last table.
+      openProperties(parentUri).updateText(text -> Objects.requireNonNullElse(text, "{}"));
+    }
+    DroppedTables.deleteDirectory(store, address);
+  }
+
+  @Override
+  public void renameTable(TableIdentifier source, TableIdentifier destination) {
+    throw new UnsupportedOperationException("A directory lacks " + Capability.RENAME_TABLES);
+  }
+
+  @Override
+  public List<String> listViews(Namespace namespace) {
+    return store.listDirectory(formatUri(namespace)).objects().stream()
+        .map(object -> FIRST_VIEW_VERSION.matcher(Uris.getFileName(object.uri())))
+        .filter(Matcher::matches)
+        .map(matcher -> matcher.group(1))
+        .filter(name -> openView(TableIdentifier.of(namespace, name)).readVersion().text() != null)
+        .toList();
+  }
+
+  @Override
+  public @Nullable ViewMetadata loadView(TableIdentifier identifier) {
+    return parseView(identifier, openView(identifier).readVersion().text());
+  }
+
+  @Override
+  public void commitView(
+      TableIdentifier identifier, @Nullable ViewMetadata base, ViewMetadata updated) {
+    ViewMetadata located =
+        ViewMetadata.buildFrom(updated).setLocation(openView(identifier).prefixUri()).build();
+    replaceView(identifier, base, ViewMetadataParser.toJson(located));
+  }
+
+  @Override
+  public void dropView(TableIdentifier identifier, ViewMetadata base) {
+    replaceView(identifier, base, null);
+  }
+
+  private void replaceView(
+      TableIdentifier identifier, @Nullable ViewMetadata base, @Nullable String json) {
+    openView(identifier)
+        .updateText(
+            text -> {
+              if (!Objects.equals(
+                  IcebergViews.findVersion(parseView(identifier, text)),
+                  IcebergViews.findVersion(base))) {
+                throw createConflict("Another job has changed the view " + identifier);
+              }
+              return json;
+            });
+  }
+
+  /**
+   * EMPTY is what remains of a dropped table or namespace, or of a table that was never committed.
+   */
+  private enum EntryKind {
+    TABLE,
+    NAMESPACE,
+    EMPTY
+  }
+
+  private EntryKind classifyDirectory(Namespace path) {
+    String uri = formatUri(path);
+    Store.DirectoryListing listing = store.listDirectory(uri);
+    List<String> childNames = listVisibleNames(listing.directoryUris().stream());
+    if (!listVisibleNames(listing.objects().stream().map(Store.ObjectInfo::uri)).isEmpty()
+        || childNames.stream().anyMatch(name -> name.contains("="))) {
+      return EntryKind.TABLE;
+    }
+    if (childNames.contains("metadata")) {
+      Store.DirectoryListing metadata = store.listDirectory(uri + "/metadata");
+      if (metadata.objects().stream().anyMatch(object -> object.uri().contains(".metadata.json"))) {
+        return EntryKind.TABLE;
+      }
+      if (DroppedTables.findLastVersion(metadata) > 0) {
+        return EntryKind.EMPTY;
+      }
+    }
+    if (listing.directoryUris().isEmpty() && listing.objects().isEmpty()) {
+      // Spark's CREATE NAMESPACE makes an empty directory.
+      String parentUri = uri.substring(0, uri.lastIndexOf('/'));
+      return store.listDirectory(parentUri).directoryUris().contains(uri)
+          ? EntryKind.NAMESPACE
+          : EntryKind.EMPTY;
+    }
+    return openProperties(uri).readVersion().text() != null || hasEntries(path)
+        ? EntryKind.NAMESPACE
+        : EntryKind.EMPTY;
+  }
+
+  private boolean hasEntries(Namespace namespace) {
+    return listChildNames(namespace).stream()
+            .anyMatch(
+                name ->
+                    classifyDirectory(CatalogNames.appendLevel(namespace, name)) != EntryKind.EMPTY)
+        || !listViews(namespace).isEmpty();
+  }
+
+  private List<String> listEntries(Namespace parent, EntryKind kind) {
+    return listChildNames(parent).stream()
+        .filter(name -> classifyDirectory(CatalogNames.appendLevel(parent, name)) == kind)
+        .toList();
+  }
+
+  private List<String> listChildNames(Namespace parent) {
+    return listVisibleNames(store.listDirectory(formatUri(parent)).directoryUris().stream());
+  }
+
+  private static List<String> listVisibleNames(Stream<String> uris) {
+    return uris.filter(uri -> !Uris.isDirectoryMarker(uri))
+        .map(Uris::getFileName)
+        .filter(name -> !HIDDEN_NAME.matcher(name).matches())
+        .toList();
+  }
+
+  private VersionedObject openProperties(String namespaceUri) {
+    return new VersionedObject(store, Uris.resolveUri(namespaceUri, "_namespace"));
+  }
+
+  private VersionedObject openView(TableIdentifier identifier) {
+    return new VersionedObject(
+        store,
+        Uris.resolveUri(
+            formatUri(identifier.namespace()),
+            VIEW_PREFIX + CatalogNames.checkName(identifier.name())));
+  }
+
+  private static @Nullable ViewMetadata parseView(
+      TableIdentifier identifier, @Nullable String json) {
+    return json == null
+        ? null
+        : IcebergErrors.translateErrors(
+            identifier.toString(), () -> ViewMetadataParser.fromJson(json));
+  }
+
+  private static Map<String, String> parseProperties(Namespace namespace, @Nullable String json) {
+    return json == null
+        ? Map.of()
+        : IcebergErrors.translateErrors(
+            namespace.toString(), () -> Serialization.JSON.readValue(json, PROPERTIES));
+  }
+
+  private static String formatProperties(Map<String, String> properties) {
+    return Serialization.JSON.valueToTree(properties).toString();
+  }
+
+  private static LinealException createConflict(String message) {
+    return new LinealException(ErrorCode.COMMIT_CONFLICT, message);
+  }
+
+  private String formatUri(Namespace namespace) {
+    return Stream.of(namespace.levels())
+        .map(CatalogNames::checkName)
+        .reduce(rootUri, Uris::resolveUri);
+  }
+}

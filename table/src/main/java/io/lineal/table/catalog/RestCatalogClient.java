@@ -1,0 +1,272 @@
+package io.lineal.table.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.PropertyChange;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.table.iceberg.RestClient;
+import io.lineal.table.iceberg.RestClient.Response;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.CreateViewRequestParser;
+import org.apache.iceberg.rest.requests.ImmutableCreateViewRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.rest.responses.ConfigResponseParser;
+import org.apache.iceberg.rest.responses.LoadViewResponseParser;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** An Iceberg REST catalog. */
+public final class RestCatalogClient implements CatalogClient {
+  private static final Pattern CATALOG_URL =
+      Pattern.compile("(?i)https?://[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?");
+
+  /** The statuses of a missing object, and of an endpoint that the catalog lacks. */
+  private static final Set<Integer> ABSENT_STATUSES = Set.of(400, 404, 405, 406, 501);
+
+  private final Store store;
+  private final String prefixUrl;
+  private final String levelSeparator;
+
+  /** Asks the catalog for its configuration. */
+  public RestCatalogClient(Store store, String catalogUrl, @Nullable String warehouse) {
+    if (!CATALOG_URL.matcher(catalogUrl).matches()) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A REST catalog needs a URL like https://HOST/PATH, without credentials in the URL");
+    }
+    this.store = store;
+    String apiUrl = Uris.resolveUri(catalogUrl, "v1/");
+    String configUrl =
+        apiUrl + "config" + (warehouse == null ? "" : "?warehouse=" + encodeText(warehouse));
+    String body = RestClient.fetchResource(configUrl).getSuccessBody();
+    Map<String, String> config =
+        IcebergErrors.translateErrors(configUrl, () -> ConfigResponseParser.fromJson(body))
+            .merge(Map.of());
+    prefixUrl =
+        config.containsKey("prefix") ? Uris.resolveUri(apiUrl + config.get("prefix"), "") : apiUrl;
+    levelSeparator = config.getOrDefault("namespace-separator", "%1F");
+  }
+
+  @Override
+  public boolean hasCapability(Capability capability) {
+    return capability == Capability.RENAME_TABLES || capability == Capability.UNIQUE_NAMES;
+  }
+
+  @Override
+  public @Nullable Map<String, String> loadNamespace(Namespace namespace) {
+    if (namespace.isEmpty()) {
+      return Map.of();
+    }
+    Response response = RestClient.fetchResource(formatUrl(namespace));
+    if (response.isCatalogError(404)) {
+      return null;
+    }
+    Map<String, String> properties = new TreeMap<>();
+    parseBody(response)
+        .path("properties")
+        .properties()
+        .forEach(entry -> properties.put(entry.getKey(), entry.getValue().asText()));
+    return properties;
+  }
+
+  @Override
+  public List<String> listNamespaces(Namespace parent) {
+    String query = parent.isEmpty() ? "" : "?parent=" + encodeNamespace(parent);
+    return listEntries(prefixUrl + "namespaces" + query, "namespaces").stream()
+        .map(levels -> levels.path(levels.size() - 1).asText())
+        .toList();
+  }
+
+  @Override
+  public void createNamespace(Namespace namespace, Map<String, String> properties) {
+    Response response =
+        postJson(
+            prefixUrl + "namespaces",
+            Map.of("namespace", namespace.levels(), "properties", properties));
+    Map<String, String> existing = response.isCatalogError(409) ? loadNamespace(namespace) : null;
+    if (existing == null || !existing.entrySet().containsAll(properties.entrySet())) {
+      checkApplied(response);
+    }
+  }
+
+  @Override
+  public void updateNamespace(Namespace namespace, PropertyChange properties) {
+    checkApplied(
+        postJson(
+            formatUrl(namespace) + "/properties",
+            Map.of("updates", properties.updates(), "removals", properties.removals())));
+  }
+
+  @Override
+  public void dropNamespace(Namespace namespace) {
+    deleteResource(formatUrl(namespace));
+  }
+
+  @Override
+  public List<String> listTables(Namespace namespace) {
+    return listNames(namespace, "tables");
+  }
+
+  @Override
+  public RestCatalog openTable(TableIdentifier identifier) {
+    return new RestCatalog(store, formatUrl(identifier, "tables"));
+  }
+
+  @Override
+  public void removeTable(String address, boolean purges) {
+    if (DroppedTables.isDropped(new RestCatalog(store, address).loadMetadata())) {
+      deleteResource(address + "?purgeRequested=" + purges);
+    }
+  }
+
+  @Override
+  public void renameTable(TableIdentifier source, TableIdentifier destination) {
+    checkApplied(
+        postJson(
+            prefixUrl + "tables/rename",
+            Map.of(
+                "source",
+                describeIdentifier(source),
+                "destination",
+                describeIdentifier(destination))));
+  }
+
+  @Override
+  public List<String> listViews(Namespace namespace) {
+    return listNames(namespace, "views");
+  }
+
+  @Override
+  public @Nullable ViewMetadata loadView(TableIdentifier identifier) {
+    Response response = RestClient.fetchResource(formatUrl(identifier, "views"));
+    if (ABSENT_STATUSES.contains(response.status())) {
+      return null;
+    }
+    String body = response.getSuccessBody();
+    return IcebergErrors.translateErrors(
+        response.url(), () -> LoadViewResponseParser.fromJson(body).metadata());
+  }
+
+  @Override
+  public void commitView(
+      TableIdentifier identifier, @Nullable ViewMetadata base, ViewMetadata updated) {
+    String url;
+    String request;
+    if (base == null) {
+      url = formatUrl(identifier.namespace()) + "/views";
+      request =
+          CreateViewRequestParser.toJson(
+              ImmutableCreateViewRequest.builder()
+                  .name(identifier.name())
+                  .schema(updated.schema())
+                  .viewVersion(updated.currentVersion())
+                  .properties(updated.properties())
+                  .build());
+    } else {
+      url = formatUrl(identifier, "views");
+      request =
+          UpdateTableRequestParser.toJson(
+              new UpdateTableRequest(
+                  UpdateRequirements.forReplaceView(base, updated.changes()), updated.changes()));
+    }
+    checkApplied(RestClient.postRequest(url, request.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Override
+  public void dropView(TableIdentifier identifier, ViewMetadata base) {
+    deleteResource(formatUrl(identifier, "views"));
+  }
+
+  private List<String> listNames(Namespace namespace, String kind) {
+    return namespace.isEmpty()
+        ? List.of()
+        : listEntries(formatUrl(namespace) + "/" + kind, "identifiers").stream()
+            .map(entry -> entry.path("name").asText())
+            .toList();
+  }
+
+  private static List<JsonNode> listEntries(String url, String field) {
+    List<JsonNode> entries = new ArrayList<>();
+    String pageUrl = url;
+    while (true) {
+      Response response = RestClient.fetchResource(pageUrl);
+      if (pageUrl.equals(url) && ABSENT_STATUSES.contains(response.status())) {
+        return entries;
+      }
+      JsonNode page = parseBody(response);
+      page.path(field).forEach(entries::add);
+      String token = page.path("next-page-token").asText("");
+      if (token.isEmpty()) {
+        return entries;
+      }
+      pageUrl = url + (url.contains("?") ? "&" : "?") + "pageToken=" + encodeText(token);
+    }
+  }
+
+  private static JsonNode parseBody(Response response) {
+    String body = response.getSuccessBody();
+    return IcebergErrors.translateErrors(
+        response.url(), () -> Serialization.JSON.readValue(body, ObjectNode.class));
+  }
+
+  private static Response postJson(String url, Map<String, Object> request) {
+    return RestClient.postRequest(
+        url, Serialization.JSON.valueToTree(request).toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void deleteResource(String url) {
+    Response response = RestClient.deleteResource(url);
+    if (!response.isCatalogError(404)) {
+      checkApplied(response);
+    }
+  }
+
+  private static void checkApplied(Response response) {
+    if (response.isCatalogError(409)) {
+      throw new LinealException(ErrorCode.COMMIT_CONFLICT, response.describeReply());
+    }
+    var _ = response.getSuccessBody();
+  }
+
+  private static Map<String, Object> describeIdentifier(TableIdentifier identifier) {
+    return Map.of("namespace", identifier.namespace().levels(), "name", identifier.name());
+  }
+
+  private String formatUrl(TableIdentifier identifier, String kind) {
+    return formatUrl(identifier.namespace()) + "/" + kind + "/" + encodeText(identifier.name());
+  }
+
+  private String formatUrl(Namespace namespace) {
+    return prefixUrl + "namespaces/" + encodeNamespace(namespace);
+  }
+
+  private String encodeNamespace(Namespace namespace) {
+    return Stream.of(namespace.levels())
+        .map(RestCatalogClient::encodeText)
+        .collect(Collectors.joining(levelSeparator));
+  }
+
+  private static String encodeText(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

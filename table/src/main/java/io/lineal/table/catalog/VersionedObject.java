@@ -1,0 +1,51 @@
+package io.lineal.table.catalog;
+
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.NumberedObjects;
+import io.lineal.storage.Store;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small value, which changes by creating the next {@code PREFIX.vN.json} with put-if-absent. An
+ * empty version deletes the value. No version is ever removed, so a delayed request cannot undo a
+ * later change.
+ */
+record VersionedObject(Store store, String prefixUri) {
+  /** {@code text} is null if the value is deleted, or if {@code number} is 0. */
+  record Version(long number, @Nullable String text) {}
+
+  Version readVersion() {
+    long number = NumberedObjects.findLastNumber(store, this::formatUri, 0);
+    byte[] content = number == 0 ? null : store.readObject(formatUri(number));
+    return new Version(
+        number,
+        content == null || content.length == 0
+            ? null
+            : new String(content, StandardCharsets.UTF_8));
+  }
+
+  /** Returns false if another writer has replaced {@code base}. */
+  private boolean tryReplace(Version base, @Nullable String text) {
+    return ConditionalWrites.claimKey(
+        store,
+        formatUri(base.number() + 1),
+        Objects.requireNonNullElse(text, "").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Repeats {@code update}, which may throw, until no other writer intervenes. */
+  void updateText(UnaryOperator<@Nullable String> update) {
+    Version base;
+    String text;
+    do {
+      base = readVersion();
+      text = update.apply(base.text());
+    } while (!Objects.equals(text, base.text()) && !tryReplace(base, text));
+  }
+
+  private String formatUri(long number) {
+    return prefixUri + ".v" + number + ".json";
+  }
+}
