@@ -5,7 +5,7 @@ Statement Insert(SqlNodeList withList) :
     final WriteMode mode;
     final SqlIdentifier table;
     final Map<String, SqlNode> partitionValues = new LinkedHashMap<String, SqlNode>();
-    List<String> partitionColumns = null;
+    List<PartitionField> partitionColumns = null;
     SqlNodeList columns = SqlNodeList.EMPTY;
     boolean byName = false;
     final SqlNode query;
@@ -15,7 +15,7 @@ Statement Insert(SqlNodeList withList) :
     [ <TABLE> ] table = CompoundIdentifier()
     [
         LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITION") }) <IDENTIFIER> {
-            partitionColumns = new ArrayList<String>();
+            partitionColumns = new ArrayList<PartitionField>();
         }
         <LPAREN> AddPartition(partitionColumns, partitionValues)
         ( <COMMA> AddPartition(partitionColumns, partitionValues) )* <RPAREN>
@@ -30,16 +30,16 @@ Statement Insert(SqlNodeList withList) :
     )
     query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) {
         return new Statement.Write(table, mode, partitionColumns, partitionValues,
-            Syntax.getNames(columns), byName, false, Map.of(), false, addWith(withList, query));
+            Syntax.getNames(columns), byName, false, Map.of(), Map.of(), false, addWith(withList, query));
     }
 }
 
-void AddPartition(List<String> columns, Map<String, SqlNode> values) :
+void AddPartition(List<PartitionField> columns, Map<String, SqlNode> values) :
 {
     final String column;
     final SqlNode value;
 }
 {
-    column = Identifier() { columns.add(column); }
+    column = Identifier() { columns.add(PartitionField.createIdentity(column)); }
     [ <EQ> value = Expression(ExprContext.ACCEPT_NON_QUERY) { values.put(column, value); } ]
 }

@@ -7,7 +7,8 @@ Statement CreateTable(boolean replace, boolean afterDrop) :
     boolean usesParquet = false;
     final ColumnDefinitions definitions = new ColumnDefinitions();
     final List<Field> fields = definitions.getFields();
-    final List<String> partitionColumns = new ArrayList<String>();
+    final List<PartitionField> partitionFields = new ArrayList<PartitionField>();
+    final Map<String, String> properties = new LinkedHashMap<String, String>();
     SqlNode query = null;
 }
 {
@@ -22,11 +23,19 @@ Statement CreateTable(boolean replace, boolean afterDrop) :
     table = CompoundIdentifier()
         [ <LPAREN> AddColumn(definitions) ( <COMMA> AddColumn(definitions) )* <RPAREN> ]
     [ <USING> ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARQUET") }) <IDENTIFIER> { usesParquet = true; } | Word("ICEBERG") ) ]
-    [
-        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITIONED") }) <IDENTIFIER> <BY>
-        <LPAREN> AddPartitionColumn(partitionColumns, definitions)
-        ( <COMMA> AddPartitionColumn(partitionColumns, definitions) )* <RPAREN>
-    ]
+    (
+        LOOKAHEAD({ isTableClause(partitionFields) })
+        (
+            LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITIONED") }) <IDENTIFIER> <BY>
+            <LPAREN> AddPartitionField(partitionFields, definitions)
+            ( <COMMA> AddPartitionField(partitionFields, definitions) )* <RPAREN>
+        |
+            LOOKAHEAD({ ScriptParser.isWord(getToken(1), "COMMENT") }) <IDENTIFIER>
+            <STRING_VALUE> { putProperty(properties, "comment", token.image); }
+        |
+            Word("TBLPROPERTIES") AddProperties(properties)
+        )
+    )*
     [ <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) ]
     {
         if (fields.isEmpty() == (query == null)) {
@@ -36,7 +45,8 @@ Statement CreateTable(boolean replace, boolean afterDrop) :
             query = new SyntaxNode(new Syntax.EmptyRelation(fields), table.getParserPosition());
         }
         return new Statement.Write(table, replace ? WriteMode.REPLACE : WriteMode.CREATE,
-            partitionColumns, Map.of(), List.of(), false, ifNotExists, definitions.getDeclarations(), usesParquet, query);
+            partitionFields, Map.of(), List.of(), false, ifNotExists, definitions.getDeclarations(),
+            properties, usesParquet, query);
     }
 }
 
@@ -53,18 +63,86 @@ void AddDeclaredType(String name, ColumnDefinitions definitions) :
     final Token first = getToken(1);
     final DataType type;
     final Token last;
+    boolean isNotNull = false;
     String comment = null;
 }
 {
-    type = SparkType() { last = token; } [ Word("COMMENT") <STRING_VALUE> { comment = token.image; } ]
-    { definitions.addColumn(name, type, first, last, comment); }
+    type = SparkType() { last = token; }
+    ( <NOT> <NULL> { isNotNull = true; } | Word("COMMENT") <STRING_VALUE> { comment = token.image; } )*
+    { definitions.addColumn(name, type, first, last, isNotNull, comment); }
 }
 
 /** As in Hive, a partition column with a type is appended to the table's columns. */
-void AddPartitionColumn(List<String> columns, ColumnDefinitions definitions) :
+void AddPartitionField(List<PartitionField> fields, ColumnDefinitions definitions) :
 {
-    final String name;
+    final PartitionField field;
 }
 {
-    name = Identifier() { columns.add(name); } [ AddDeclaredType(name, definitions) ]
+    field = PartitionTransform() { fields.add(field); }
+    [
+        LOOKAHEAD({ field.isColumn() && getToken(1).kind != COMMA && getToken(1).kind != RPAREN })
+        AddDeclaredType(field.getSourcePath(), definitions)
+    ]
+}
+
+/** A column, a nested field, or a transform of one, whose parameter may be first or last. */
+PartitionField PartitionTransform() :
+{
+    final Token name = getToken(1);
+    final SqlIdentifier source;
+    Token parameter = null;
+}
+{
+    LOOKAHEAD({ getToken(2).kind == LPAREN }) { getNextToken(); } <LPAREN>
+    (
+        parameter = <UNSIGNED_INTEGER_LITERAL> <COMMA> source = CompoundIdentifier()
+    |
+        source = CompoundIdentifier() [ <COMMA> parameter = <UNSIGNED_INTEGER_LITERAL> ]
+    )
+    <RPAREN> { return TransformSyntax.createField(name, source.names, parameter); }
+|
+    source = CompoundIdentifier() { return new PartitionField(Transform.IDENTITY, List.copyOf(source.names)); }
+}
+
+/** A list such as ('a.b' = 'text', c.d = 1). */
+void AddProperties(Map<String, String> properties) :
+{
+}
+{
+    <LPAREN> AddProperty(properties) ( <COMMA> AddProperty(properties) )* <RPAREN>
+}
+
+void AddProperty(Map<String, String> properties) :
+{
+    final String key;
+}
+{
+    key = PropertyKey() [ <EQ> ]
+    (
+        ( <STRING_VALUE> | <UNSIGNED_INTEGER_LITERAL> | <DECIMAL_NUMERIC_LITERAL> ) { putProperty(properties, key, token.image); }
+    |
+        ( <TRUE> | <FALSE> ) { putProperty(properties, key, String.valueOf(token.kind == TRUE)); }
+    )
+}
+
+String PropertyKey() :
+{
+    final SqlIdentifier key;
+}
+{
+    <STRING_VALUE> { return token.image; }
+|
+    key = CompoundIdentifier() { return String.join(".", key.names); }
+}
+
+JAVACODE boolean isTableClause(List<PartitionField> partitionFields) {
+    return (partitionFields.isEmpty() && ScriptParser.isWord(getToken(1), "PARTITIONED"))
+        || ScriptParser.isWord(getToken(1), "COMMENT")
+        || ScriptParser.isWord(getToken(1), "TBLPROPERTIES");
+}
+
+JAVACODE void putProperty(Map<String, String> properties, String key, String value) {
+    if (properties.put(key, value) != null) {
+        throw ScriptParser.createSyntaxError(token, "Table property '" + key + "' is repeated");
+    }
 }

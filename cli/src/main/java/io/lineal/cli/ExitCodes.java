@@ -63,6 +63,12 @@ public final class ExitCodes {
         .forEach(
             output ->
                 System.err.printf("Created table %s at %s%n", output.table(), output.location()));
+    for (JobStatus.Output output : status.outputs()) {
+      for (String property : output.ignoredProperties()) {
+        System.err.printf(
+            "Notice: property %s of table %s has no effect%n", property, output.table());
+      }
+    }
     if (status.errorCode() != null) {
       System.err.println(status.errorCode() + ": " + status.errorMessage());
     }

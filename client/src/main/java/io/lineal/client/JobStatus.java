@@ -37,9 +37,24 @@ public record JobStatus(
     Objects.requireNonNull(state, "state is required");
   }
 
-  /** One commit to a table; {@code created} is true if the table did not exist before it. */
+  /**
+   * One commit to a table.
+   *
+   * @param created whether the table did not exist before it
+   * @param ignoredProperties as KEY=VALUE, the table's write properties that the write could not
+   *     apply
+   */
   public record Output(
-      String table, String location, long snapshotId, long rowCount, boolean created) {}
+      String table,
+      String location,
+      long snapshotId,
+      long rowCount,
+      boolean created,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoredProperties) {
+    public Output {
+      ignoredProperties = Objects.requireNonNullElse(ignoredProperties, List.of());
+    }
+  }
 
   public JobStatus withCpuSeconds(double seconds) {
     return copyStatus(seconds, attached);

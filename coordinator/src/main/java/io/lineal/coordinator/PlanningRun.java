@@ -10,6 +10,7 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableBase;
+import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableVersion;
@@ -145,10 +146,9 @@ final class PlanningRun {
       public TableTarget planWrite(
           String name,
           TableTarget.WriteMode mode,
-          List<Field> querySchema,
-          @Nullable List<String> partitionColumns,
+          TableDeclaration declaration,
           boolean readByJob) {
-        return catalog.planWrite(name, mode, querySchema, partitionColumns, readByJob);
+        return catalog.planWrite(name, mode, declaration, readByJob);
       }
     };
   }

@@ -6,11 +6,14 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.FileOptions;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.type.Field;
+import io.lineal.format.output.NullChecker;
 import io.lineal.format.output.PageSlicer;
 import io.lineal.format.output.PartitionSplitter;
 import io.lineal.format.output.UploadQueue;
@@ -22,7 +25,6 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -41,12 +43,12 @@ import org.jspecify.annotations.Nullable;
  * it, one is stored early.
  */
 public final class DataFileWriter implements PageSink, AutoCloseable {
-  private static final long TARGET_FILE_BYTES = 128 << 20;
 
   /** A smaller budget is exceeded, because it would give only tiny files. */
   private static final long MIN_BUFFER_BYTES = 16 << 20;
 
   private static final int HEAP_CHECK_FILE_COUNT = 256;
+  private static final double EVICTED_SHARE = 1.0 / 32;
 
   private final Store store;
   private final long executionSequence;
@@ -56,7 +58,9 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private final String uriPrefix;
   private final MemoryBudget budget;
   private final long bufferLimitBytes;
-  private final PageCompressor compressor = new PageCompressor();
+  private final PageCompressor compressor;
+  private final FileOptions options;
+  private final NullChecker nullChecker;
   private final Map<List<Expression.Literal>, ParquetWriter> openFiles = new LinkedHashMap<>();
   private final Set<List<Expression.Literal>> slicePartitions = new HashSet<>();
   private Set<List<Expression.Literal>> previousSlicePartitions = Set.of();
@@ -65,16 +69,19 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
 
   private DataFileWriter(
       Store store,
-      FileSchema schema,
-      PartitionSplitter splitter,
+      String tableName,
+      TableLayout layout,
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget) {
     this.store = store;
     this.executionSequence = execution.sequence();
     this.uploads = new UploadQueue(store, budget);
-    this.schema = schema;
-    this.splitter = splitter;
+    this.schema = new FileSchema(layout.schema(), layout.fieldIds());
+    this.splitter = new PartitionSplitter(layout);
+    this.nullChecker = new NullChecker(tableName, layout);
+    this.options = layout.fileOptions();
+    this.compressor = new PageCompressor(options);
     // A restored or copied job log repeats execution ids, and must not overwrite committed files.
     String token = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     this.uriPrefix = Uris.resolveUri(directoryUri, execution + "-" + token);
@@ -90,12 +97,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       ExecutionId execution,
       MemoryBudget budget) {
     return new DataFileWriter(
-        store,
-        new FileSchema(target.schema(), target.fieldIds()),
-        new PartitionSplitter(target.schema(), target.partitionColumns()),
-        directoryUri,
-        execution,
-        budget);
+        store, target.name(), target.layout(), directoryUri, execution, budget);
   }
 
   /** Creates a writer of files that {@link ResultFiles} reads. */
@@ -107,8 +109,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       MemoryBudget budget) {
     return new DataFileWriter(
         store,
-        new FileSchema(ResultFiles.renameByPosition(fields), Map.of()),
-        new PartitionSplitter(fields, List.of()),
+        "result",
+        new TableLayout(ResultFiles.renameByPosition(fields), Map.of(), List.of()),
         directoryUri,
         execution,
         budget);
@@ -116,7 +118,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
 
   @Override
   public void addPage(Page page, int @Nullable [] partitions) {
-    PageSlicer.slicePage(page, this::writeSlice);
+    nullChecker.checkPage(page);
+    PageSlicer.slicePage(page, options, this::writeSlice);
   }
 
   @Override
@@ -151,7 +154,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   }
 
   private void writeSlice(Page slice) {
-    previousSlicePartitions = Set.copyOf(slicePartitions);
+    previousSlicePartitions = new HashSet<>(slicePartitions);
     slicePartitions.clear();
     splitter.splitPage(slice, this::writeRows);
   }
@@ -165,30 +168,38 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
             partition, _ -> new ParquetWriter(schema, compressor, bufferLimitBytes));
     writer.addPage(page);
     adjustReservation(writer.getRetainedBytes() - previousBytes);
-    if (writer.getFileBytes() >= TARGET_FILE_BYTES) {
+    if (writer.getFileBytes() >= options.targetFileBytes()) {
       storeFile(partition);
     }
 
-    while (openFileBytes > bufferLimitBytes) {
-      storeFile(selectFileToStore());
+    if (openFileBytes > bufferLimitBytes) {
+      evictFiles();
     }
     uploads.awaitUploads(bufferLimitBytes - openFileBytes);
   }
 
   /**
-   * Prefers a partition without recent rows, which sorted input has finished; and then the largest
-   * file.
+   * Stores partitions without recent rows first, which sorted input has finished, and then the
+   * largest files. One call frees a fixed share of the budget, which amortizes its sort of all open
+   * files.
    */
-  private List<Expression.Literal> selectFileToStore() {
-    Comparator<Map.Entry<List<Expression.Literal>, ParquetWriter>> idleFirst =
-        Comparator.comparing(
-            entry ->
-                !slicePartitions.contains(entry.getKey())
-                    && !previousSlicePartitions.contains(entry.getKey()));
-    return Collections.max(
-            openFiles.entrySet(),
-            idleFirst.thenComparingLong(entry -> entry.getValue().getRetainedBytes()))
-        .getKey();
+  private void evictFiles() {
+    record Candidate(List<Expression.Literal> partition, boolean isActive, long byteCount) {}
+    List<Candidate> candidates = new ArrayList<>();
+    openFiles.forEach(
+        (partition, writer) ->
+            candidates.add(
+                new Candidate(
+                    partition,
+                    slicePartitions.contains(partition)
+                        || previousSlicePartitions.contains(partition),
+                    writer.getRetainedBytes())));
+    candidates.sort(
+        Comparator.comparing(Candidate::isActive)
+            .thenComparingLong(candidate -> -candidate.byteCount()));
+    for (int i = 0; openFileBytes > (1 - EVICTED_SHARE) * bufferLimitBytes; i++) {
+      storeFile(candidates.get(i).partition());
+    }
   }
 
   private void storeFile(List<Expression.Literal> partition) {

@@ -7,6 +7,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.FileOptions;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
@@ -64,7 +65,7 @@ public record InlineFile(
     private final String tableName;
     private final List<Field> schema;
     private final Map<String, Integer> fieldIds;
-    private final PageCompressor compressor = new PageCompressor();
+    private final PageCompressor compressor = new PageCompressor(FileOptions.DEFAULT);
     private final ParquetWriter writer;
     private final List<List<@Nullable Object>> rows = new ArrayList<>();
 

@@ -51,7 +51,7 @@ class DataFileWriterTest {
   void reportsChecksumFieldIdsAndMetrics() throws IOException {
     List<Field> schema =
         TypeParser.parseSchema("n DECIMAL(20,1), x DOUBLE, s STRING, a ARRAY<INT>");
-    String longText = "z".repeat(63) + "é";
+    String longText = "z".repeat(15) + "é";
     Page page =
         createPage(
             schema,
@@ -162,10 +162,10 @@ class DataFileWriterTest {
     assertThat(runDuckDb("SELECT encodings FROM parquet_metadata('%s')".formatted(path)))
         .containsExactly(
             "PLAIN, RLE",
-            "RLE, DELTA_BINARY_PACKED",
+            "PLAIN, RLE",
             "PLAIN, RLE, RLE_DICTIONARY",
             "PLAIN, RLE, RLE_DICTIONARY",
-            "RLE, DELTA_LENGTH_BYTE_ARRAY");
+            "PLAIN, RLE");
   }
 
   @Test

@@ -12,6 +12,8 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.ExecutionId;
@@ -173,13 +175,14 @@ final class TestFiles {
     TableTarget target =
         new TableTarget(
             "t",
-            uri,
             TableTarget.WriteMode.CREATE,
-            schema,
-            fieldIds,
-            partitionColumns,
-            null,
-            false);
+            uri,
+            new TableLayout(
+                schema,
+                fieldIds,
+                partitionColumns.stream()
+                    .map(column -> PartitionField.createIdentity(schema.get(column).name()))
+                    .toList()));
     try (DataFileWriter writer =
         DataFileWriter.createForTable(STORE, target, uri, new ExecutionId(1, 2), budget)) {
       pages.forEach(page -> writer.addPage(page, null));

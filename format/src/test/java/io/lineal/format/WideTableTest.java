@@ -15,6 +15,7 @@ import io.lineal.core.codec.PageCodec;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.table.FileOptions;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageFile;
@@ -191,7 +192,7 @@ class WideTableTest {
     Random random = new Random(1);
     long[] keys = random.longs(3000).toArray();
 
-    try (PageCompressor compressor = new PageCompressor()) {
+    try (PageCompressor compressor = new PageCompressor(FileOptions.DEFAULT)) {
       ParquetWriter writer =
           new ParquetWriter(new FileSchema(schema, Map.of()), compressor, memoryBytes);
       for (int i = 0; i < 40; i++) {

@@ -10,6 +10,7 @@ import io.lineal.functions.regex.RegexFunctions;
 import io.lineal.functions.scalar.HashFunctions;
 import io.lineal.functions.scalar.MathFunctions;
 import io.lineal.functions.scalar.Operators;
+import io.lineal.functions.scalar.TransformFunctions;
 import io.lineal.functions.scalar.VolatileFunctions;
 import io.lineal.functions.string.StringFunctions;
 import io.lineal.functions.url.UrlFunctions;
@@ -30,6 +31,9 @@ public final class BuiltInFunctions {
   private BuiltInFunctions() {}
 
   static @Nullable SqlFunction findFunction(String name) {
+    if (name.startsWith(TransformFunctions.NAME_PREFIX)) {
+      return TransformFunctions.FUNCTIONS.get(name);
+    }
     SqlFunction function = FUNCTIONS.get(name);
     return function == null ? loadFunction(name) : function;
   }

@@ -6,6 +6,8 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableDeclaration;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableVersion;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,19 +143,12 @@ final class TestCatalog implements Catalog {
 
   @Override
   public TableTarget planWrite(
-      String name,
-      TableTarget.WriteMode mode,
-      List<Field> querySchema,
-      List<String> partitionColumns,
-      boolean readByJob) {
+      String name, TableTarget.WriteMode mode, TableDeclaration declaration, boolean readByJob) {
     boolean keepsSchema = tables.containsKey(name) && !mode.definesTable();
-    List<Field> schema = keepsSchema ? tables.get(name).getSchema() : querySchema;
-    List<String> names = schema.stream().map(Field::name).toList();
-    List<Integer> indexes =
-        partitionColumns == null
-            ? List.of()
-            : partitionColumns.stream().map(names::indexOf).toList();
-    return new TableTarget(
-        name, "file:///" + name, mode, schema, Map.of(), indexes, null, readByJob);
+    List<Field> schema = keepsSchema ? tables.get(name).getSchema() : declaration.schema();
+    TableLayout layout =
+        new TableLayout(
+            schema, Map.of(), Objects.requireNonNullElse(declaration.partitionFields(), List.of()));
+    return new TableTarget(name, mode, "file:///" + name, layout).withMode(mode, readByJob);
   }
 }

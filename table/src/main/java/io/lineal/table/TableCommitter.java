@@ -7,6 +7,7 @@ import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -77,13 +78,9 @@ public final class TableCommitter {
     TableTarget target =
         new TableTarget(
             "preload",
-            "file:///preload",
             TableTarget.WriteMode.OVERWRITE,
-            List.of(new Field("id", DataType.BIGINT)),
-            Map.of("id", 1),
-            List.of(),
-            null,
-            false);
+            "file:///preload",
+            new TableLayout(List.of(new Field("id", DataType.BIGINT)), Map.of("id", 1), List.of()));
     Expression.Literal bound = new Expression.Literal("0", DataType.BIGINT);
     DataFile file =
         new DataFile(

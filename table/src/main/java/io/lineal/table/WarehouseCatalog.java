@@ -5,13 +5,13 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableBase;
+import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUris;
 import io.lineal.core.table.TableVersion;
-import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.PinnedTables.PinnedTable;
-import io.lineal.table.commit.DeclaredTypes;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.files.FileLister;
@@ -19,7 +19,6 @@ import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
 import io.lineal.table.files.LinkedFiles;
 import io.lineal.table.iceberg.IcebergErrors;
-import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.MetadataTable;
@@ -186,11 +185,7 @@ public final class WarehouseCatalog implements Catalog {
 
   @Override
   public TableTarget planWrite(
-      String name,
-      TableTarget.WriteMode mode,
-      List<Field> querySchema,
-      @Nullable List<String> partitionColumns,
-      boolean readByJob) {
+      String name, TableTarget.WriteMode mode, TableDeclaration declaration, boolean readByJob) {
     if (settings.getValue(Settings.READ_ONLY)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
@@ -233,37 +228,41 @@ public final class WarehouseCatalog implements Catalog {
     }
     TableMetadata base = table.plannedMetadata == null ? pinned : table.plannedMetadata;
     WritePlanner planner = new WritePlanner(name, base);
-    Schema schema = planner.planSchema(mode, querySchema);
+    Schema schema = planner.planSchema(mode, declaration.schema());
     ExcludedColumns.findFieldIds(
         name, resolver.getDefinition(name), schema, pinned == null ? schema : pinned.schema());
     if (!(catalog instanceof RestCatalog) && table.writtenName == null) {
       checkNotNested(name, location, pinned == null);
     }
+    TableDefinition.checkAbsoluteLocation(
+        declaration.properties().getOrDefault(TableProperties.WRITE_DATA_LOCATION, ""));
     String defaultDataLocation = location + "/data";
     String dataLocation =
         options.getOrDefault(
             "data_directory",
-            pinned == null
-                ? defaultDataLocation
-                : pinned.property(TableProperties.WRITE_DATA_LOCATION, defaultDataLocation));
+            declaration
+                .properties()
+                .getOrDefault(
+                    TableProperties.WRITE_DATA_LOCATION,
+                    base == null
+                        ? defaultDataLocation
+                        : base.property(TableProperties.WRITE_DATA_LOCATION, defaultDataLocation)));
     TableTarget target =
         new TableTarget(
             name,
-            location,
             mode,
-            IcebergSchemas.convertSchema(name, schema),
-            IcebergSchemas.getFieldIds(schema),
-            planner.planPartitioning(mode, schema, partitionColumns),
+            new TableUris(
+                location,
+                new Relocation(givenLocation + "/", location + "/").resolveUri(dataLocation),
+                catalog instanceof RestCatalog ? catalog.getAddress() : null,
+                pinned == null ? resolver.findWarehouse(name) : null),
+            planner.planLayout(mode, schema, declaration),
             pinned == null || pinned.currentSnapshot() == null
                 ? null
                 : pinned.currentSnapshot().snapshotId(),
-            readByJob,
-            new Relocation(givenLocation + "/", location + "/").resolveUri(dataLocation),
-            catalog instanceof RestCatalog ? catalog.getAddress() : null,
-            List.of(),
-            base == null || mode.definesTable() ? Map.of() : DeclaredTypes.readDeclarations(base),
             table.describeBase(),
-            pinned == null ? resolver.findWarehouse(name) : null);
+            readByJob,
+            List.of());
     table.plannedMetadata = TableChanges.applyDefinition(base, target);
     table.writtenName = firstName;
     writtenTables.put(name.toLowerCase(Locale.ROOT), table);

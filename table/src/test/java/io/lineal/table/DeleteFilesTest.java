@@ -11,6 +11,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.TaskInput;
@@ -295,19 +296,12 @@ class DeleteFilesTest {
     TableTarget target =
         new TableTarget(
             "t",
-            directoryUri,
             APPEND,
-            IcebergSchemas.convertSchema("t", schema),
-            IcebergSchemas.getFieldIds(schema),
-            List.of(),
-            null,
-            false,
             directoryUri,
-            null,
-            List.of(),
-            Map.of(),
-            null,
-            null);
+            new TableLayout(
+                IcebergSchemas.convertSchema("t", schema),
+                IcebergSchemas.getFieldIds(schema),
+                List.of()));
     return TableRows.writeFiles(store, target, directoryUri, rows).getFirst();
   }
 

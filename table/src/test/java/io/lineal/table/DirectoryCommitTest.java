@@ -15,6 +15,7 @@ import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
@@ -353,13 +354,9 @@ class DirectoryCommitTest extends RestoredStateContract {
     TableTarget target =
         new TableTarget(
             "t",
-            Uris.convertToUri(link) + "/t",
             APPEND,
-            TestWarehouse.SCHEMA,
-            Map.of("id", 1, "region", 2),
-            List.of(),
-            null,
-            false);
+            Uris.convertToUri(link) + "/t",
+            new TableLayout(TestWarehouse.SCHEMA, Map.of("id", 1, "region", 2), List.of()));
     DataFile file = warehouse.stageFile(target, "b", 2);
     warehouse.commitFiles(target, "b", file);
     warehouse.commitRow(OVERWRITE, "c", 3);

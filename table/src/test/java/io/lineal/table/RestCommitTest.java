@@ -14,6 +14,7 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUris;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.RestCatalogServer;
@@ -131,19 +132,13 @@ class RestCommitTest extends RestoredStateContract {
     TableTarget target =
         new TableTarget(
             planned.name(),
-            location,
             APPEND,
-            planned.schema(),
-            planned.fieldIds(),
-            List.of(),
+            new TableUris(location, location + "/data", planned.catalogUrl(), planned.warehouse()),
+            planned.layout(),
             null,
-            false,
-            location + "/data",
-            planned.catalogUrl(),
-            List.of(),
-            Map.of(),
             planned.base(),
-            planned.warehouse());
+            false,
+            List.of());
     warehouse.commitRow(APPEND, "a", 1);
     warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
     assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();

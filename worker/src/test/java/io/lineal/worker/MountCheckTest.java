@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
@@ -32,13 +33,9 @@ class MountCheckTest {
     TableTarget target =
         new TableTarget(
             "t",
-            Uris.convertToUri(warehouse.resolve("t")),
             TableTarget.WriteMode.CREATE,
-            List.of(),
-            Map.of(),
-            List.of(),
-            null,
-            false);
+            Uris.convertToUri(warehouse.resolve("t")),
+            new TableLayout(List.of(), Map.of(), List.of()));
     String probeUri = JobLayout.getMountProbeUri(target, "job");
     Files.writeString(mountTable, "20 1 0:1 / " + warehouse + " rw - tmpfs none rw\n");
     store.putObject(probeUri, List.of());

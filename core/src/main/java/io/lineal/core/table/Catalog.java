@@ -3,6 +3,7 @@ package io.lineal.core.table;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,13 +69,22 @@ public interface Catalog {
   /**
    * Describes a write, and changes nothing. Unless {@code mode} defines the table, the result has
    * an existing table's schema, to which the planner casts the query's columns by position.
-   *
-   * @param partitionColumns null keeps the partitioning of an existing table
    */
   TableTarget planWrite(
+      String name, TableTarget.WriteMode mode, TableDeclaration declaration, boolean readByJob);
+
+  /** Plans a write that declares at most the names of identity partition columns. */
+  default TableTarget planWrite(
       String name,
       TableTarget.WriteMode mode,
       List<Field> querySchema,
       @Nullable List<String> partitionColumns,
-      boolean readByJob);
+      boolean readByJob) {
+    List<PartitionField> fields =
+        partitionColumns == null
+            ? null
+            : partitionColumns.stream().map(PartitionField::createIdentity).toList();
+    return planWrite(
+        name, mode, new TableDeclaration(querySchema, Map.of(), fields, Map.of()), readByJob);
+  }
 }

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
@@ -8,36 +9,25 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table that a job writes. The stage's rows have exactly the columns of {@code schema}.
+ * A table that a job writes. The stage's rows have the columns of the schema, then the file key of
+ * a REWRITE, and then the value of each partition field that is not a {@linkplain
+ * PartitionField#isColumn column}.
  *
- * @param fieldIds Iceberg field ids by dotted column path
- * @param partitionColumns the indexes of the identity partition columns
  * @param baseSnapshotId the current snapshot at submit, or null if there was none
- * @param readByJob whether the job also reads the table, so that any change to it is a conflict
- * @param dataLocation the parent of each job's data file directory
- * @param catalogUrl the table in an Iceberg REST catalog, or null if {@code location} is the
- *     catalog
- * @param clearedPartitions partitions that OVERWRITE_PARTITIONS replaces even if it has no row for
- *     them; a null element matches every value of its column
- * @param declarations by column name; a column without an entry has none
  * @param base null if the table did not exist at submit, or if an earlier release made the plan
- * @param warehouse in which the name of a new table was resolved; otherwise null
+ * @param readByJob whether the job also reads the table, so that any change to it is a conflict
+ * @param clearedPartitions partitions that OVERWRITE_PARTITIONS replaces even if it has no row for
+ *     them; a null element matches every value of its partition field
  */
 public record TableTarget(
     String name,
-    String location,
     WriteMode mode,
-    List<Field> schema,
-    Map<String, Integer> fieldIds,
-    List<Integer> partitionColumns,
+    @JsonUnwrapped TableUris uris,
+    @JsonUnwrapped TableLayout layout,
     @Nullable Long baseSnapshotId,
-    boolean readByJob,
-    String dataLocation,
-    @Nullable String catalogUrl,
-    List<List<Expression.@Nullable Literal>> clearedPartitions,
-    Map<String, ColumnDeclaration> declarations,
     @Nullable TableBase base,
-    @Nullable String warehouse) {
+    boolean readByJob,
+    List<List<Expression.@Nullable Literal>> clearedPartitions) {
   public enum WriteMode {
     CREATE,
     APPEND,
@@ -62,116 +52,65 @@ public record TableTarget(
     }
   }
 
-  /** A plan that release 0.2.0 stored has no {@code declarations}, and OVERWRITE for REPLACE. */
-  public TableTarget {
-    if (declarations == null && mode == WriteMode.OVERWRITE) {
-      mode = WriteMode.REPLACE;
-    }
-    declarations = Objects.requireNonNullElse(declarations, Map.of());
-  }
-
-  /** Describes a table that is entirely below {@code location}. */
-  public TableTarget(
-      String name,
-      String location,
-      WriteMode mode,
-      List<Field> schema,
-      Map<String, Integer> fieldIds,
-      List<Integer> partitionColumns,
-      @Nullable Long baseSnapshotId,
-      boolean readByJob) {
+  /** Describes a new table that is entirely below {@code location}. */
+  public TableTarget(String name, WriteMode mode, String location, TableLayout layout) {
     this(
         name,
-        location,
         mode,
-        schema,
-        fieldIds,
-        partitionColumns,
-        baseSnapshotId,
-        readByJob,
-        location + "/data",
+        new TableUris(location, location + "/data", null, null),
+        layout,
         null,
-        List.of(),
-        Map.of(),
         null,
-        null);
+        false,
+        List.of());
   }
 
   public TableTarget withBase(@Nullable TableBase newBase) {
     return new TableTarget(
-        name,
-        location,
-        mode,
-        schema,
-        fieldIds,
-        partitionColumns,
-        baseSnapshotId,
-        readByJob,
-        dataLocation,
-        catalogUrl,
-        clearedPartitions,
-        declarations,
-        newBase,
-        warehouse);
+        name, mode, uris, layout, baseSnapshotId, newBase, readByJob, clearedPartitions);
   }
 
   public TableTarget withMode(WriteMode newMode, boolean newReadByJob) {
     return new TableTarget(
-        name,
-        location,
-        newMode,
-        schema,
-        fieldIds,
-        partitionColumns,
-        baseSnapshotId,
-        newReadByJob,
-        dataLocation,
-        catalogUrl,
-        clearedPartitions,
-        declarations,
-        base,
-        warehouse);
+        name, newMode, uris, layout, baseSnapshotId, base, newReadByJob, clearedPartitions);
   }
 
   public TableTarget withClearedPartitions(List<List<Expression.@Nullable Literal>> partitions) {
-    return new TableTarget(
-        name,
-        location,
-        mode,
-        schema,
-        fieldIds,
-        partitionColumns,
-        baseSnapshotId,
-        readByJob,
-        dataLocation,
-        catalogUrl,
-        partitions,
-        declarations,
-        base,
-        warehouse);
+    return new TableTarget(name, mode, uris, layout, baseSnapshotId, base, readByJob, partitions);
   }
 
-  public TableTarget withDeclarations(Map<String, ColumnDeclaration> newDeclarations) {
+  public TableTarget withLayout(TableLayout newLayout) {
     return new TableTarget(
-        name,
-        location,
-        mode,
-        schema,
-        fieldIds,
-        partitionColumns,
-        baseSnapshotId,
-        readByJob,
-        dataLocation,
-        catalogUrl,
-        clearedPartitions,
-        newDeclarations,
-        base,
-        warehouse);
+        name, mode, uris, newLayout, baseSnapshotId, base, readByJob, clearedPartitions);
+  }
+
+  public String location() {
+    return uris.location();
+  }
+
+  public String dataLocation() {
+    return uris.dataLocation();
+  }
+
+  public @Nullable String catalogUrl() {
+    return uris.catalogUrl();
+  }
+
+  public @Nullable String warehouse() {
+    return uris.warehouse();
+  }
+
+  public List<Field> schema() {
+    return layout.schema();
+  }
+
+  public Map<String, Integer> fieldIds() {
+    return layout.fieldIds();
   }
 
   /** Returns the table's URL in its REST catalog, or else its directory. */
   public String getAddress() {
-    return Objects.requireNonNullElse(catalogUrl, location);
+    return Objects.requireNonNullElse(catalogUrl(), location());
   }
 
   public boolean existedAtSubmit() {
@@ -179,6 +118,6 @@ public record TableTarget(
   }
 
   public ColumnDeclaration getDeclaration(String columnName) {
-    return declarations.getOrDefault(columnName, ColumnDeclaration.EMPTY);
+    return layout.declarations().getOrDefault(columnName, ColumnDeclaration.EMPTY);
   }
 }

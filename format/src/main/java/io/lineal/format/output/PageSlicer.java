@@ -9,6 +9,7 @@ import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumn;
+import io.lineal.core.table.FileOptions;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -16,17 +17,27 @@ import java.util.stream.IntStream;
 public final class PageSlicer {
   private static final int MAX_SLICE_ROWS = 4 * Page.TARGET_ROW_COUNT;
   private static final int MAX_SLICE_BYTES = 4 << 20;
+  private static final int PAGES_PER_SLICE = 8;
+  private static final int MIN_SLICES_PER_ROW_GROUP = 4;
 
   private PageSlicer() {}
 
   /** Passes the rows of {@code page} to {@code consumer} in order, as non-empty pages. */
-  public static void slicePage(Page page, Consumer<Page> consumer) {
+  public static void slicePage(Page page, FileOptions options, Consumer<Page> consumer) {
     int rowCount = page.rowCount();
     double rowBytes = 1;
     for (Column column : page.columns()) {
       rowBytes += estimateRowBytes(column);
     }
-    int sliceRowCount = Math.clamp((long) (MAX_SLICE_BYTES / rowBytes), 1, MAX_SLICE_ROWS);
+    // Pages, row groups and files end only between slices.
+    long sliceBytes =
+        Math.min(
+            Math.min(MAX_SLICE_BYTES, (long) PAGES_PER_SLICE * options.pageBytes()),
+            Math.min(options.rowGroupBytes(), options.targetFileBytes())
+                / MIN_SLICES_PER_ROW_GROUP);
+    int sliceRowCount =
+        Math.clamp(
+            (long) (sliceBytes / rowBytes), 1, Math.min(MAX_SLICE_ROWS, options.pageRowCount()));
     for (int start = 0; start < rowCount; start += sliceRowCount) {
       int count = Math.min(sliceRowCount, rowCount - start);
       consumer.accept(

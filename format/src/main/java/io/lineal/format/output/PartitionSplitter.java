@@ -10,6 +10,8 @@ import io.lineal.core.column.ValueOrder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.type.Field;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +24,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Groups the rows of a page by the values of a table's identity partition columns. */
+/** Groups the rows of a page by the values of a table's partition fields. */
 public final class PartitionSplitter {
   /** A row of the partition columns, which equals any row with the same values. */
   private record RowKey(FlatColumn[] columns, int row) {
@@ -43,12 +45,17 @@ public final class PartitionSplitter {
 
   private static final int MAX_REPORTED_BYTES = 40;
 
-  private final List<Field> schema;
-  private final List<Integer> partitionColumns;
+  private final List<Field> valueFields = new ArrayList<>();
+  private final List<Integer> partitionColumns = new ArrayList<>();
 
-  public PartitionSplitter(List<Field> schema, List<Integer> partitionColumns) {
-    this.schema = schema;
-    this.partitionColumns = partitionColumns;
+  /** The pages have the table's columns, followed by the partition values that are computed. */
+  public PartitionSplitter(TableLayout layout) {
+    int nextColumn = layout.schema().size();
+    for (PartitionField field : layout.partitionFields()) {
+      valueFields.add(new Field(field.toString(), layout.getValueType(field)));
+      partitionColumns.add(
+          field.isColumn() ? layout.findSourceIndexes(field).getFirst() : nextColumn++);
+    }
   }
 
   /** Passes each partition's values and its rows, in their order, to {@code consumer}. */
@@ -81,7 +88,7 @@ public final class PartitionSplitter {
   private List<Expression.Literal> getValues(RowKey key) {
     List<Expression.Literal> values = new ArrayList<>();
     for (int i = 0; i < partitionColumns.size(); i++) {
-      Field field = schema.get(partitionColumns.get(i));
+      Field field = valueFields.get(i);
       Object value = JavaValues.getValue(field.type(), key.columns()[i], key.row());
       if (value instanceof String text) {
         checkUtf8(field, text, (BytesColumn) key.columns()[i], key.row());

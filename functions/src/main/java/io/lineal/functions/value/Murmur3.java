@@ -30,10 +30,31 @@ public final class Murmur3 extends ValueHashes {
     return finishHash(hash, end - start);
   }
 
+  /** Returns the standard hash, with seed 0, of the 8 little-endian bytes of {@code value}. */
+  public static int computeStandardHash(long value) {
+    return (int) INSTANCE.hashLong(value, 0);
+  }
+
+  /** Returns the standard hash, with seed 0, which mixes the trailing bytes together. */
+  public static int computeStandardHash(byte[] bytes, int start, int end) {
+    int hash = 0;
+    int index = start;
+    for (; index + Integer.BYTES <= end; index += Integer.BYTES) {
+      hash = mixBlock(hash, (int) INT_VIEW.get(bytes, index));
+    }
+    int tail = 0;
+    for (int i = end - 1; i >= index; i--) {
+      tail = (tail << 8) | (bytes[i] & 0xFF);
+    }
+    return finishHash(hash ^ scrambleBlock(tail), end - start);
+  }
+
   private static int mixBlock(int hash, int block) {
-    return Integer.rotateLeft(hash ^ (Integer.rotateLeft(block * 0xcc9e2d51, 15) * 0x1b873593), 13)
-            * 5
-        + 0xe6546b64;
+    return Integer.rotateLeft(hash ^ scrambleBlock(block), 13) * 5 + 0xe6546b64;
+  }
+
+  private static int scrambleBlock(int block) {
+    return Integer.rotateLeft(block * 0xcc9e2d51, 15) * 0x1b873593;
   }
 
   private static int finishHash(int hash, int length) {

@@ -1,6 +1,7 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -27,7 +28,9 @@ final class InsertColumns {
   static Relation arrangeColumns(
       Statement.Write statement, Relation query, @Nullable Relation table, QueryContext context) {
     if (statement.usesParquet()) {
-      return movePartitionColumns(query, Objects.requireNonNull(statement.partitionColumns()));
+      return movePartitionColumns(
+          query,
+          PartitionField.listColumnNames(Objects.requireNonNull(statement.partitionFields())));
     }
     boolean named = statement.byName() || !statement.columns().isEmpty();
     if (!named && statement.partitionValues().isEmpty()) {

@@ -3,6 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.ColumnDeclaration;
+import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -129,10 +130,13 @@ final class StoreAssignment {
 
   /** Returns the limits of the columns that {@code statement} defines. */
   static Map<String, ColumnDeclaration> createDeclarations(
-      Statement.Write statement, TableTarget target) {
+      Statement.Write statement, List<Field> schema) {
     Map<String, ColumnDeclaration> declarations = new TreeMap<>(statement.declarations());
-    for (Field column : Lists.select(target.schema(), target.partitionColumns())) {
+    for (Field column : schema) {
       if (statement.usesParquet()
+          && PartitionField.listColumnNames(Objects.requireNonNull(statement.partitionFields()))
+              .stream()
+              .anyMatch(column.name()::equalsIgnoreCase)
           && (column.type().equals(DataType.STRING) || column.type().equals(DataType.TIMESTAMP))) {
         declarations.put(
             column.name(),

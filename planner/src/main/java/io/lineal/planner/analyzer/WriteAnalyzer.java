@@ -5,6 +5,8 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings.PartitionOverwriteMode;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
@@ -15,6 +17,7 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.PartitionValues;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
@@ -324,7 +327,7 @@ final class WriteAnalyzer {
   private boolean needsContent(Statement.Write statement) {
     return statement.mode() == WriteMode.APPEND
         || (statement.mode() == WriteMode.OVERWRITE
-            && (statement.partitionColumns() != null
+            && (statement.partitionFields() != null
                 || overwriteMode == PartitionOverwriteMode.DYNAMIC))
         || statement.ifNotExists()
         || statement.byName()
@@ -349,38 +352,46 @@ final class WriteAnalyzer {
       checkPartitionColumns(statement, earlier.target());
       return earlier.target().withMode(statement.mode(), earlier.target().readByJob());
     }
-    TableTarget target =
-        SqlErrors.callAt(
-            name,
-            () ->
-                catalog.planWrite(
-                    String.join(".", name.names),
-                    statement.mode(),
-                    getStorableFields(query),
-                    statement.partitionColumns(),
-                    earlier != null && earlier.target().readByJob()));
-    return statement.mode().definesTable()
-        ? target.withDeclarations(StoreAssignment.createDeclarations(statement, target))
-        : target;
+    List<Field> schema = getStorableFields(query);
+    // REPLACE keeps a table's properties, also those that the script has yet to commit.
+    Map<String, String> properties =
+        new TreeMap<>(earlier == null ? Map.of() : earlier.target().layout().newProperties());
+    properties.putAll(statement.properties());
+    TableDeclaration declaration =
+        new TableDeclaration(
+            schema,
+            StoreAssignment.createDeclarations(statement, schema),
+            statement.partitionFields(),
+            properties);
+    return SqlErrors.callAt(
+        name,
+        () ->
+            catalog.planWrite(
+                String.join(".", name.names),
+                statement.mode(),
+                declaration,
+                earlier != null && earlier.target().readByJob()));
   }
 
   /** The catalog checks only a table's first write, and a wrong clause would replace other rows. */
   private static void checkPartitionColumns(Statement.Write statement, TableTarget target) {
-    List<String> givenNames = statement.partitionColumns();
+    if (statement.partitionFields() == null) {
+      return;
+    }
+    List<String> givenNames = PartitionField.listColumnNames(statement.partitionFields());
     List<String> expectedNames = getPartitionColumnNames(target);
-    if (givenNames != null
-        && !(givenNames.size() == expectedNames.size()
-            && expectedNames.stream()
-                .allMatch(name -> givenNames.stream().anyMatch(name::equalsIgnoreCase)))) {
+    if (!(givenNames.size() == expectedNames.size()
+        && expectedNames.stream()
+            .allMatch(name -> givenNames.stream().anyMatch(name::equalsIgnoreCase)))) {
       throw SqlErrors.createInvalid(
           statement.table(),
           "Table %s is partitioned by %s, not by %s; use CREATE OR REPLACE TABLE to change that"
-              .formatted(target.name(), expectedNames, givenNames));
+              .formatted(target.name(), target.layout().partitionFields(), givenNames));
     }
   }
 
   private static List<String> getPartitionColumnNames(TableTarget target) {
-    return Lists.map(Lists.select(target.schema(), target.partitionColumns()), Field::name);
+    return PartitionField.listColumnNames(target.layout().partitionFields());
   }
 
   /** Chooses the rows that INSERT OVERWRITE replaces. */
@@ -388,14 +399,18 @@ final class WriteAnalyzer {
     Map<String, SqlNode> constants = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     constants.putAll(statement.partitionValues());
     List<Expression.@Nullable Literal> values = new ArrayList<>();
-    for (Field column : Lists.select(target.schema(), target.partitionColumns())) {
-      SqlNode node = constants.get(column.name());
-      values.add(node == null ? null : evaluatePartitionValue(column, node));
+    for (PartitionField field : target.layout().partitionFields()) {
+      SqlNode node = field.isColumn() ? constants.get(field.getSourcePath()) : null;
+      values.add(
+          node == null
+              ? null
+              : evaluatePartitionValue(
+                  new Field(field.getSourcePath(), target.layout().getValueType(field)), node));
     }
     // Spark's choice depends on its configuration and the table's format, and either can lose rows.
     if (overwriteMode == PartitionOverwriteMode.AUTO
-        && statement.partitionColumns() != null
-        && values.contains(null)) {
+        && statement.partitionFields() != null
+        && constants.size() < statement.partitionFields().size()) {
       throw SqlErrors.createInvalid(
           statement.table(),
           "A PARTITION column without a constant needs an overwrite mode. Add 'SET spark.sql.sources.partitionOverwriteMode = dynamic;' to replace only the partitions that get rows, or 'static', Spark's default, to replace all that match the clause");
@@ -429,7 +444,9 @@ final class WriteAnalyzer {
       @Nullable Relation content, SharedRelation rows, TableTarget target) {
     Set<String> excludedNames = catalog.getExcludedColumns(target.name());
     return target.mode() == WriteMode.OVERWRITE_PARTITIONS
-            && getPartitionColumnNames(target).stream().anyMatch(excludedNames::contains)
+            && target.layout().partitionFields().stream()
+                .flatMap(field -> field.source().stream().limit(1))
+                .anyMatch(excludedNames::contains)
         ? null
         : applyWrite(content, rows, target, excludedNames);
   }
@@ -456,17 +473,20 @@ final class WriteAnalyzer {
     Relation kept = content;
     if (target.mode() == WriteMode.OVERWRITE_PARTITIONS) {
       Relation replacing = rows.createRead(context.registry());
-      List<ColumnReference> keys =
-          Lists.select(
-              content.getColumns(),
-              Lists.map(getPartitionColumnNames(target), written.getNames()::indexOf));
+      List<Expression> keys =
+          PartitionValues.createValues(
+              target.layout(),
+              column ->
+                  content
+                      .getColumns()
+                      .get(written.getNames().indexOf(target.schema().get(column).name())));
       List<Expression> notCleared =
           Lists.map(
               target.clearedPartitions(),
               values -> Expressions.createPredicate("not", matchPartition(keys, values)));
       List<Expression> conditions =
           matchPartitionValues(
-              keys, Lists.select(replacing.getColumns(), target.partitionColumns()));
+              keys, PartitionValues.createValues(target.layout(), replacing.getColumns()::get));
       kept =
           content.withPlan(
               new Join(
@@ -479,7 +499,7 @@ final class WriteAnalyzer {
   }
 
   private Expression matchPartition(
-      List<ColumnReference> keys, List<Expression.@Nullable Literal> values) {
+      List<Expression> keys, List<Expression.@Nullable Literal> values) {
     List<Integer> indexes =
         IntStream.range(0, values.size()).filter(i -> values.get(i) != null).boxed().toList();
     return Expressions.combineConjuncts(

@@ -25,7 +25,13 @@ final class ColumnDefinitions {
   }
 
   /** {@code type} has no string length, so that is read from its tokens, first to last. */
-  void addColumn(String name, DataType type, Token first, Token last, @Nullable String comment) {
+  void addColumn(
+      String name,
+      DataType type,
+      Token first,
+      Token last,
+      boolean isNotNull,
+      @Nullable String comment) {
     Integer maxLength = null;
     for (Token token = first; !token.equals(last); token = token.next) {
       if (token.next.kind != SparkGrammarConstants.LPAREN) {
@@ -53,7 +59,7 @@ final class ColumnDefinitions {
     declarations.put(
         name,
         new ColumnDeclaration(
-            comment, hasNarrowInteger(type) ? type : null, maxLength, false, false));
+            comment, hasNarrowInteger(type) ? type : null, maxLength, isNotNull, false));
   }
 
   private static boolean hasNarrowInteger(DataType type) {

@@ -2,6 +2,7 @@ package io.lineal.planner.parser;
 
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.ColumnDeclaration;
+import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
 import java.util.Map;
@@ -17,21 +18,23 @@ public sealed interface Statement {
   /**
    * INSERT or CREATE TABLE AS.
    *
-   * @param partitionColumns null if the statement keeps the table's partitioning
+   * @param partitionFields null if the statement keeps the table's partitioning
    * @param partitionValues the constants of a PARTITION clause, by column name
    * @param columns the column list of an INSERT, or empty
    * @param declarations of the columns that CREATE TABLE defines, by name
+   * @param properties those of TBLPROPERTIES, and the table's comment
    * @param usesParquet whether CREATE TABLE has the clause USING parquet
    */
   record Write(
       SqlIdentifier table,
       TableTarget.WriteMode mode,
-      @Nullable List<String> partitionColumns,
+      @Nullable List<PartitionField> partitionFields,
       Map<String, SqlNode> partitionValues,
       List<String> columns,
       boolean byName,
       boolean ifNotExists,
       Map<String, ColumnDeclaration> declarations,
+      Map<String, String> properties,
       boolean usesParquet,
       SqlNode query)
       implements Statement {}

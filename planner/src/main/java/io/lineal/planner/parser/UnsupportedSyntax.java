@@ -31,14 +31,13 @@ final class UnsupportedSyntax {
           new Construct("MERGE WITH SCHEMA EVOLUTION", "MERGE WITH SCHEMA"),
           new Construct("REPLACE WHERE", "REPLACE WHERE"),
           new Construct(
-              "A table option other than USING and PARTITIONED BY",
-              "(TBLPROPERTIES|OPTIONS) \\(|LOCATION '|STORED (AS|BY)|ROW FORMAT|(CLUSTERED|SKEWED) BY"),
+              "A table option other than USING, PARTITIONED BY, COMMENT and TBLPROPERTIES",
+              "OPTIONS \\(|LOCATION '|STORED (AS|BY)|ROW FORMAT|(CLUSTERED|SKEWED) BY"),
           new Construct(
               "A table format other than parquet or iceberg",
               "USING (?!PARQUET|ICEBERG|.* WHEN (NOT )?MATCHED )\\w+"),
-          new Construct("A partition transform", "PARTITIONED BY \\( (\\w+ , )*+\\w+ \\("),
           new Construct(
-              "A column constraint or default",
+              "A column default, or a constraint other than NOT NULL on a top-level column,",
               "(?<!IS )NOT NULL|(PRIMARY|FOREIGN) KEY|GENERATED (ALWAYS|BY)|DEFAULT ('|\\d+|NULL)"),
           new Construct("TABLESAMPLE by bucket", "TABLESAMPLE \\( BUCKET"),
           new Construct(

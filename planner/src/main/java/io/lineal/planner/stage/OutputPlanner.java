@@ -4,7 +4,10 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.WriteOrder;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
@@ -17,11 +20,13 @@ import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.PartitionValues;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,58 +38,107 @@ record OutputPlanner(StageContext context) {
 
   private static final int ASSUMED_PARTITION_COUNT = 8;
   private static final int MIN_ROWS_PER_PARTITION = 100;
-  private static final double MIN_BYTES_PER_BUCKET = 64 << 20;
-  private static final double MAX_BYTES_PER_BUCKET = 256 << 20;
+
+  /** The uncompressed size of one task's share of a table partition, in target file sizes. */
+  private static final double MIN_BUCKET_SIZE = 0.5;
+
+  private static final double MAX_BUCKET_SIZE = 3;
+
+  /** The rows of a table, with columns for its partition fields and for its sort order. */
+  private record KeyedRows(
+      LogicalNode plan, List<ColumnReference> partitionValues, List<Ordering> orderings) {
+    List<ColumnReference> getKeys() {
+      return Lists.removeDuplicates(partitionValues);
+    }
+  }
 
   Fragment planOutput(QueryOutput output) {
-    Union rewrite = clusterNewRows(output);
-    Estimate size = context.estimateSize(output.plan());
-    TableTarget target =
-        output.destination() instanceof StageOutput.TableWrite write ? write.target() : null;
-    List<ColumnReference> keys =
-        target == null
-            ? List.of()
-            : Lists.removeDuplicates(Lists.select(output.columns(), target.partitionColumns()));
-    boolean needsClustering =
-        rewrite == null && size.countGroups(keys) > MAX_UNCLUSTERED_PARTITION_COUNT;
-    boolean isArranged = isArrangedByQuery(output.plan());
-    LogicalNode plan = rewrite == null ? output.plan() : rewrite;
-    Fragment rows =
-        context.planInput(
-            needsClustering && isArranged ? sortByPartition(plan, keys) : plan, List.of());
-    rows.taskCount().raiseEstimate(context.sizing().countForInput(size.getByteCount()));
-    if (target == null) {
-      return rows.selectColumns(output.columns())
+    if (!(output.destination() instanceof StageOutput.TableWrite(TableTarget target))) {
+      return planRows(output.plan())
+          .selectColumns(output.columns())
           .addStep(
               output.destination() instanceof StageOutput.Discard ? "discard rows" : "return rows");
     }
-    if (needsClustering && !isArranged) {
-      rows = clusterRows(rows, keys, size);
+    TableLayout layout = target.layout();
+    Union rewrite = clusterNewRows(output.plan(), target);
+    KeyedRows keyed = addKeys(rewrite == null ? output.plan() : rewrite, output.columns(), layout);
+    Fragment rows = rewrite == null ? arrangeRows(keyed, layout) : planRows(keyed.plan());
+    List<ColumnReference> computedValues =
+        Lists.select(
+            keyed.partitionValues(),
+            Lists.findIndexes(layout.partitionFields(), field -> !field.isColumn()));
+    return rows.selectColumns(Lists.concat(output.columns(), computedValues))
+        .addStep("write " + target.name());
+  }
+
+  private KeyedRows addKeys(LogicalNode plan, List<ColumnReference> columns, TableLayout layout) {
+    List<Assignment> assignments = new ArrayList<>();
+    Function<PartitionField, ColumnReference> assignKey =
+        field ->
+            context
+                .registry()
+                .assignColumn(
+                    PartitionValues.createValue(layout, field, columns::get), assignments);
+    List<ColumnReference> values = Lists.map(layout.partitionFields(), assignKey);
+    List<Ordering> orderings =
+        Lists.map(
+            layout.order().sortFields(),
+            field ->
+                new Ordering(assignKey.apply(field.key()), field.descending(), field.nullsFirst()));
+    return new KeyedRows(Plans.addColumns(plan, assignments), values, orderings);
+  }
+
+  private Fragment arrangeRows(KeyedRows rows, TableLayout layout) {
+    List<ColumnReference> keys = rows.getKeys();
+    if (!rows.orderings().isEmpty()) {
+      // A file has the rows of consecutive tasks, so only a global sort leaves it sorted.
+      return planRows(
+          new Sort(
+              rows.plan(),
+              Lists.concat(
+                  Lists.map(keys, Ordering::createAscending),
+                  Lists.filter(rows.orderings(), ordering -> !keys.contains(ordering.column()))),
+              true));
     }
-    return rows.selectColumns(output.columns()).addStep("write " + target.name());
+    Estimate size = context.estimateSize(rows.plan());
+    if (size.countGroups(keys) <= MAX_UNCLUSTERED_PARTITION_COUNT) {
+      return planRows(rows.plan());
+    }
+    return layout.order().clustersPartitions() && !isArrangedByQuery(rows.plan())
+        ? clusterRows(planRows(rows.plan()), keys, size, layout)
+        : planRows(sortByPartition(rows.plan(), keys));
+  }
+
+  private Fragment planRows(LogicalNode plan) {
+    Fragment rows = context.planInput(plan, List.of());
+    rows.taskCount()
+        .raiseEstimate(context.sizing().countForInput(context.estimateSize(plan).getByteCount()));
+    return rows;
   }
 
   /**
    * Returns the plan of a rewrite with only its new rows clustered, or null for another output. The
    * kept rows, the union's first input, are clustered by their files unless a join shuffles them.
    */
-  private @Nullable Union clusterNewRows(QueryOutput output) {
-    if (!(output.destination() instanceof StageOutput.TableWrite(TableTarget target))
-        || target.mode() != TableTarget.WriteMode.REWRITE
-        || target.partitionColumns().isEmpty()
-        || !(output.plan() instanceof Union union)
+  private @Nullable Union clusterNewRows(LogicalNode plan, TableTarget target) {
+    TableLayout layout = target.layout();
+    if (target.mode() != TableTarget.WriteMode.REWRITE
+        || layout.partitionFields().isEmpty()
+        || !layout.order().equals(WriteOrder.DEFAULT)
+        || !(plan instanceof Union union)
         || Plans.listNodes(union.inputs().getFirst()).stream()
             .anyMatch(
                 node -> node instanceof Join join && !(join.right() instanceof BroadcastHint))) {
       return null;
     }
-    LogicalNode newRows = union.inputs().get(1);
     List<ColumnReference> columns = union.inputColumns().get(1);
-    List<ColumnReference> keys =
-        Lists.removeDuplicates(Lists.select(columns, target.partitionColumns()));
+    KeyedRows keyed = addKeys(union.inputs().get(1), columns, layout);
+    LogicalNode newRows = keyed.plan();
+    List<ColumnReference> keys = keyed.getKeys();
     List<Assignment> assignments = new ArrayList<>();
     List<ColumnReference> shuffleKeys =
-        addBucketKey(keys, columns, context.estimateSize(newRows), assignments);
+        addBucketKey(
+            keys, columns, countBuckets(keys, context.estimateSize(newRows), layout), assignments);
     List<LogicalNode> inputs = new ArrayList<>(union.inputs());
     inputs.set(
         1,
@@ -127,11 +181,13 @@ record OutputPlanner(StageContext context) {
   }
 
   /** Sends each table partition to as few tasks as its size and the slot count allow. */
-  private Fragment clusterRows(Fragment rows, List<ColumnReference> keys, Estimate size) {
+  private Fragment clusterRows(
+      Fragment rows, List<ColumnReference> keys, Estimate size, TableLayout layout) {
     Fragment clustered = rows;
     if (!rows.isGroupedBy(keys)) {
       List<Assignment> assignments = new ArrayList<>();
-      List<ColumnReference> shuffleKeys = addBucketKey(keys, rows.columns(), size, assignments);
+      List<ColumnReference> shuffleKeys =
+          addBucketKey(keys, rows.columns(), countBuckets(keys, size, layout), assignments);
       clustered = context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
     }
     return SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending));
@@ -141,9 +197,8 @@ record OutputPlanner(StageContext context) {
   private List<ColumnReference> addBucketKey(
       List<ColumnReference> keys,
       List<ColumnReference> columns,
-      Estimate size,
+      long bucketCount,
       List<Assignment> assignments) {
-    long bucketCount = countBuckets(keys, size);
     if (bucketCount <= 1) {
       return keys;
     }
@@ -154,15 +209,14 @@ record OutputPlanner(StageContext context) {
   }
 
   /** Returns the number of tasks among which one table partition is divided. */
-  private long countBuckets(List<ColumnReference> keys, Estimate size) {
+  private long countBuckets(List<ColumnReference> keys, Estimate size, TableLayout layout) {
+    double fileCount = size.getByteCount() / layout.fileOptions().targetFileBytes();
     double groupCount = size.countGroups(keys);
     if (groupCount > size.rowCount() / MIN_ROWS_PER_PARTITION) {
       // Such a count is only an upper bound. Too many buckets cost less than too few.
-      return (long) Math.ceil(size.getByteCount() / ASSUMED_PARTITION_COUNT / MAX_BYTES_PER_BUCKET);
+      return (long) Math.ceil(fileCount / ASSUMED_PARTITION_COUNT / MAX_BUCKET_SIZE);
     }
-    double parallelCount =
-        Math.min(context.sizing().slotCount(), size.getByteCount() / MIN_BYTES_PER_BUCKET);
-    return (long)
-        Math.ceil(Math.max(parallelCount, size.getByteCount() / MAX_BYTES_PER_BUCKET) / groupCount);
+    double parallelCount = Math.min(context.sizing().slotCount(), fileCount / MIN_BUCKET_SIZE);
+    return (long) Math.ceil(Math.max(parallelCount, fileCount / MAX_BUCKET_SIZE) / groupCount);
   }
 }

@@ -71,6 +71,18 @@ final class FunctionDomains {
               call.type().kind() == TypeKind.DATE
                   ? measureDays(arguments.getFirst(), inputs.getFirst()) + 1
                   : Double.NaN;
+          case "system.bucket" -> ColumnEstimate.toNumber(arguments.getFirst());
+          case "system.truncate" ->
+              call.type().isIntegral()
+                  ? (inputs.getLast().maximum() - inputs.getLast().minimum())
+                          / ColumnEstimate.toNumber(arguments.getFirst())
+                      + 1
+                  : Double.NaN;
+          case "system.years", "system.months", "system.days", "system.hours" ->
+              measureDays(arguments.getFirst(), inputs.getFirst())
+                      / DAYS_PER_UNIT.getOrDefault(
+                          call.function().replaceAll("^system\\.|s$", ""), Double.NaN)
+                  + 1;
           case "date_trunc" ->
               measureDays(arguments.getLast(), inputs.getLast())
                       / getDaysPerUnit(arguments.getFirst())
@@ -81,9 +93,12 @@ final class FunctionDomains {
   }
 
   private static double measureDays(Expression time, ColumnEstimate estimate) {
-    boolean timestamp =
-        time.type().kind() == TypeKind.TIMESTAMP || time.type().kind() == TypeKind.TIMESTAMP_NTZ;
-    return timestamp ? (estimate.maximum() - estimate.minimum()) / MICROS_PER_DAY : Double.NaN;
+    double range = estimate.maximum() - estimate.minimum();
+    return switch (time.type().kind()) {
+      case TIMESTAMP, TIMESTAMP_NTZ -> range / MICROS_PER_DAY;
+      case DATE -> range;
+      default -> Double.NaN;
+    };
   }
 
   private static double getDaysPerUnit(Expression unit) {

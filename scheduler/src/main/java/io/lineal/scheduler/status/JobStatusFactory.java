@@ -61,7 +61,8 @@ public final class JobStatusFactory {
                 target.location(),
                 commit.snapshotId(),
                 commit.rowCount(),
-                commit.createsTable()));
+                commit.createsTable(),
+                target.layout().ignoredProperties()));
       }
       if (stage.getPlan().output() instanceof StageOutput.Result result) {
         resultSchema = result.fields();

@@ -10,6 +10,7 @@ import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,13 +66,9 @@ public final class PlanBuilder {
           new StageOutput.TableWrite(
               new TableTarget(
                   name,
-                  "file:///tables/" + name,
                   TableTarget.WriteMode.APPEND,
-                  List.of(),
-                  Map.of(),
-                  List.of(),
-                  null,
-                  false));
+                  "file:///tables/" + name,
+                  new TableLayout(List.of(), Map.of(), List.of())));
       return this;
     }
 

@@ -153,10 +153,11 @@ final class ConflictChecker {
 
   /** Returns whether the rows were checked against the limits that the table has now. */
   private static boolean hasDeclaredTypes(TableMetadata table, TableTarget target) {
-    TableTarget current = target.withDeclarations(DeclaredTypes.readDeclarations(table));
     return DeclaredTypes.createProperties(target)
         .entrySet()
-        .containsAll(DeclaredTypes.createProperties(current).entrySet());
+        .containsAll(
+            DeclaredTypes.createProperties(target, DeclaredTypes.readDeclarations(table))
+                .entrySet());
   }
 
   /** Returns whether a concurrent schema change gave one of the target's ids to another field. */

@@ -14,7 +14,7 @@ import org.apache.iceberg.types.Types;
 
 /** Keeps the column types that Iceberg lacks in table properties, by field id. */
 public final class DeclaredTypes {
-  private static final String PROPERTY_PREFIX = "lineal.declared-type.";
+  static final String PROPERTY_PREFIX = "lineal.declared-type.";
   private static final String PARQUET_PARTITION_SUFFIX = ".parquet-partition";
   private static final Pattern VARCHAR = Pattern.compile("VARCHAR\\((\\d{1,9})\\)");
   private static final Map<String, DataType> NARROW_TYPES =
@@ -69,21 +69,24 @@ public final class DeclaredTypes {
   }
 
   static Map<String, String> createProperties(TableTarget target) {
+    return createProperties(target, target.layout().declarations());
+  }
+
+  static Map<String, String> createProperties(
+      TableTarget target, Map<String, ColumnDeclaration> declarations) {
     Map<String, String> properties = new TreeMap<>();
-    target
-        .declarations()
-        .forEach(
-            (column, declaration) -> {
-              String key = PROPERTY_PREFIX + target.fieldIds().get(column);
-              if (declaration.narrowType() != null) {
-                properties.put(key, declaration.narrowType().kind().name());
-              } else if (declaration.maxLength() != null) {
-                properties.put(key, "VARCHAR(" + declaration.maxLength() + ")");
-              }
-              if (declaration.isParquetPartition()) {
-                properties.put(key + PARQUET_PARTITION_SUFFIX, "true");
-              }
-            });
+    declarations.forEach(
+        (column, declaration) -> {
+          String key = PROPERTY_PREFIX + target.fieldIds().get(column);
+          if (declaration.narrowType() != null) {
+            properties.put(key, declaration.narrowType().kind().name());
+          } else if (declaration.maxLength() != null) {
+            properties.put(key, "VARCHAR(" + declaration.maxLength() + ")");
+          }
+          if (declaration.isParquetPartition()) {
+            properties.put(key + PARQUET_PARTITION_SUFFIX, "true");
+          }
+        });
     return properties;
   }
 

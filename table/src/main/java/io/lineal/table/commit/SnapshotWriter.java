@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
@@ -16,7 +15,6 @@ import io.lineal.table.CommitRequest;
 import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
-import io.lineal.table.iceberg.IcebergValues;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
@@ -40,7 +38,6 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.util.NaNUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one snapshot in the job's own metadata directory. */
@@ -204,14 +201,10 @@ public final class SnapshotWriter {
     }
     if (replacesPartitions && !target.clearedPartitions().isEmpty()) {
       checkSinglePartitioning(metadata);
-      List<List<@Nullable Literal>> partitions =
-          Stream.concat(
-                  target.clearedPartitions().stream(),
-                  request.files().stream().map(DataFile::partitionValues))
-              .distinct()
-              .toList();
-      OverwriteFiles overwrite =
-          table.newOverwrite().overwriteByRowFilter(createPartitionFilter(partitions));
+      Expression filter =
+          ReplacedPartitions.createFilter(
+              target, request.files().stream().map(DataFile::partitionValues));
+      OverwriteFiles overwrite = table.newOverwrite().overwriteByRowFilter(filter);
       files.forEach(overwrite::addFile);
       return overwrite;
     }
@@ -224,33 +217,6 @@ public final class SnapshotWriter {
     AppendFiles append = table.newAppend();
     files.forEach(append::appendFile);
     return append;
-  }
-
-  /** The disjunction is balanced, because Iceberg evaluates it recursively. */
-  private Expression createPartitionFilter(List<List<@Nullable Literal>> partitions) {
-    int middle = partitions.size() / 2;
-    if (middle > 0) {
-      return Expressions.or(
-          createPartitionFilter(partitions.subList(0, middle)),
-          createPartitionFilter(partitions.subList(middle, partitions.size())));
-    }
-    Expression filter = Expressions.alwaysTrue();
-    for (int i = 0; i < target.partitionColumns().size(); i++) {
-      String column = target.schema().get(target.partitionColumns().get(i)).name();
-      Literal value = partitions.getFirst().get(i);
-      if (value != null) {
-        filter =
-            Expressions.and(filter, createValueFilter(column, IcebergValues.convertLiteral(value)));
-      }
-    }
-    return filter;
-  }
-
-  private static Expression createValueFilter(String column, @Nullable Object value) {
-    if (value == null) {
-      return Expressions.isNull(column);
-    }
-    return NaNUtil.isNaN(value) ? Expressions.isNaN(column) : Expressions.equal(column, value);
   }
 
   /** Returns metadata that configures Iceberg's manifest writers and is never published. */

@@ -1,17 +1,12 @@
 package io.lineal.table.commit;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.iceberg.PartitionField;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
@@ -19,14 +14,12 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Derives new table metadata from old, without I/O. */
 public final class TableChanges {
   static final int FORMAT_VERSION = 2;
-  private static final int LAST_ID_BEFORE_PARTITION_FIELDS = 999;
 
   private TableChanges() {}
 
@@ -64,7 +57,10 @@ public final class TableChanges {
     }
     return builder
         .setProperties(DeclaredTypes.createProperties(target))
-        .setDefaultPartitionSpec(createSpec(base, schema, target.partitionColumns()))
+        .setProperties(target.layout().newProperties())
+        .setDefaultPartitionSpec(
+            PartitionSpecs.createSpec(
+                target.name(), base, schema, target.layout().partitionFields()))
         .setDefaultSortOrder(SortOrder.unsorted())
         .build();
   }
@@ -72,14 +68,18 @@ public final class TableChanges {
   /** Returns whether files written for {@code target} fit the table's schema and partitioning. */
   static boolean hasDefinition(TableMetadata table, TableTarget target) {
     Schema schema = IcebergSchemas.createSchema(target);
-    List<Integer> sourceIds =
-        target.partitionColumns().stream()
-            .map(column -> schema.columns().get(column).fieldId())
-            .toList();
-    return describeFields(schema).equals(describeFields(table.schema()))
+    List<String> tableRequired = WritePlanner.listRequiredPaths(table.schema());
+    List<String> targetRequired = target.layout().requiredPaths();
+    // REPLACE must fit the table's old rows, and any other write's new rows must fit the table.
+    boolean satisfiesNotNull =
+        target.mode() == TableTarget.WriteMode.REPLACE
+            ? tableRequired.containsAll(targetRequired)
+            : targetRequired.containsAll(tableRequired);
+    return satisfiesNotNull
+        && describeFields(schema).equals(describeFields(table.schema()))
         && WritePlanner.findUnwritableField(table.schema()) == null
-        && table.spec().fields().stream().allMatch(field -> field.transform().isIdentity())
-        && table.spec().fields().stream().map(PartitionField::sourceId).toList().equals(sourceIds);
+        && PartitionSpecs.readFields(target.name(), table)
+            .equals(target.layout().partitionFields());
   }
 
   private record FieldDescription(int id, String path, String type) {}
@@ -111,32 +111,5 @@ public final class TableChanges {
     return table.lastUpdatedMillis() <= System.currentTimeMillis()
         ? builder
         : builder.withMetadataLocation(null).setPreviousFileLocation(table.metadataFileLocation());
-  }
-
-  /** Uses the JSON form because Iceberg's public builder cannot set partition field ids. */
-  private static PartitionSpec createSpec(
-      @Nullable TableMetadata base, Schema schema, List<Integer> columns) {
-    Map<Integer, PartitionField> oldFieldsBySourceId = new HashMap<>();
-    if (base != null) {
-      base.specs().stream()
-          .flatMap(spec -> spec.fields().stream())
-          .filter(field -> field.transform().isIdentity())
-          .forEach(field -> oldFieldsBySourceId.put(field.sourceId(), field));
-    }
-    int lastFieldId =
-        base == null ? LAST_ID_BEFORE_PARTITION_FIELDS : base.lastAssignedPartitionId();
-    ObjectNode spec = JsonUtil.mapper().createObjectNode().put("spec-id", 0);
-    ArrayNode fields = spec.putArray("fields");
-    for (int column : columns) {
-      Types.NestedField source = schema.columns().get(column);
-      PartitionField oldField = oldFieldsBySourceId.get(source.fieldId());
-      fields
-          .addObject()
-          .put("name", source.name())
-          .put("transform", "identity")
-          .put("source-id", source.fieldId())
-          .put("field-id", oldField == null ? ++lastFieldId : oldField.fieldId());
-    }
-    return PartitionSpecParser.fromJson(schema, spec);
   }
 }

@@ -2,22 +2,28 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableDeclaration;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.Field;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.iceberg.PartitionField;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -52,54 +58,122 @@ public final class WritePlanner {
     if (unwritablePath != null) {
       throw IcebergErrors.createUnsupportedException(
           name,
-          "has field %s, whose type, default value or NOT NULL constraint a write cannot honour"
+          "has field %s, whose type or default value a write cannot honour"
               .formatted(unwritablePath));
     }
     return base.schema();
   }
 
-  /** Returns the indexes of the partition columns; null {@code columnNames} keeps the table's. */
-  public List<Integer> planPartitioning(
-      WriteMode mode, Schema schema, @Nullable List<String> columnNames) {
-    List<Integer> indexes =
-        findColumns(schema, columnNames == null ? getPartitionColumnNames() : columnNames);
+  /** {@code schema} is the result of {@link #planSchema}. */
+  public TableLayout planLayout(WriteMode mode, Schema schema, TableDeclaration declaration) {
+    TableMetadata kept = mode.definesTable() ? null : base;
+    Map<String, String> newProperties = checkProperties(declaration.properties());
+    Map<String, String> allProperties = new HashMap<>(base == null ? Map.of() : base.properties());
+    allProperties.putAll(newProperties);
+    WriteProperties properties =
+        new WriteProperties(
+            name, allProperties, schema, kept == null ? SortOrder.unsorted() : kept.sortOrder());
+    properties.checkMetricsModes(newProperties);
+    return new TableLayout(
+        IcebergSchemas.convertSchema(name, schema),
+        IcebergSchemas.getFieldIds(schema),
+        kept == null ? declaration.columns() : DeclaredTypes.readDeclarations(kept),
+        kept == null ? planRequiredColumns(declaration) : listRequiredPaths(schema),
+        planPartitioning(mode, schema, declaration.partitionFields()),
+        properties.createOrder(),
+        properties.createFileOptions(),
+        newProperties,
+        properties.listIgnoredProperties());
+  }
+
+  /** Returns the properties to store, which exclude the format version. */
+  private Map<String, String> checkProperties(Map<String, String> declared) {
+    Map<String, String> properties = new TreeMap<>(declared);
+    String version = properties.remove(TableProperties.FORMAT_VERSION);
+    if (version != null && !version.equals(Integer.toString(TableChanges.FORMAT_VERSION))) {
+      throw IcebergErrors.createUnsupportedException(
+          name,
+          "would have format version %s, but only version 2 can be written".formatted(version));
+    }
+    for (String key : properties.keySet()) {
+      if (TableProperties.RESERVED_PROPERTIES.contains(key)
+          || key.startsWith(DeclaredTypes.PROPERTY_PREFIX)
+          || key.equals("location")
+          || key.equals("provider")) {
+        throw new LinealException(
+            ErrorCode.SQL_INVALID,
+            "Property %s of table %s is reserved; remove it from TBLPROPERTIES"
+                .formatted(key, name));
+      }
+    }
+    return properties;
+  }
+
+  private List<String> planRequiredColumns(TableDeclaration declaration) {
+    List<String> names =
+        declaration.columns().entrySet().stream()
+            .filter(column -> column.getValue().isNotNull())
+            .map(Map.Entry::getKey)
+            .toList();
     if (base != null
-        && !mode.definesTable()
-        && columnNames != null
-        && !Set.copyOf(indexes)
-            .equals(Set.copyOf(findColumns(schema, getPartitionColumnNames())))) {
+        && findOtherBranch(base) != null
+        && !listRequiredPaths(base.schema()).containsAll(names)) {
+      throw IcebergErrors.createUnsupportedException(
+          name,
+          "has branch %s, whose rows may violate NOT NULL on %s; omit the constraint or drop the branch"
+              .formatted(findOtherBranch(base), names));
+    }
+    return names;
+  }
+
+  private List<PartitionField> planPartitioning(
+      WriteMode mode, Schema schema, @Nullable List<PartitionField> declared) {
+    if (base == null || (mode.definesTable() && declared != null)) {
+      return declared == null ? List.of() : resolveFields(schema, declared);
+    }
+    List<PartitionField> current = PartitionSpecs.readFields(name, base);
+    if (declared != null
+        && !PartitionField.listColumnNames(resolveFields(schema, declared)).stream()
+            .sorted()
+            .toList()
+            .equals(PartitionField.listColumnNames(current).stream().sorted().toList())) {
       throw new LinealException(
           ErrorCode.SQL_INVALID,
           "Table %s is partitioned by %s, not by %s; use CREATE OR REPLACE TABLE to change that"
-              .formatted(name, getPartitionColumnNames(), columnNames));
+              .formatted(name, current, declared));
     }
-    return base == null || mode.definesTable()
-        ? indexes
-        : findColumns(schema, getPartitionColumnNames());
+    return mode.definesTable() ? resolveFields(schema, current) : current;
   }
 
-  /** Returns a field with a fixed length or a default, or a required one with undetected nulls. */
+  private List<PartitionField> resolveFields(Schema schema, List<PartitionField> fields) {
+    return fields.stream().map(field -> PartitionSpecs.resolveField(name, schema, field)).toList();
+  }
+
+  /** Returns a field with a fixed length or a default. */
   static @Nullable String findUnwritableField(Schema schema) {
-    Map<String, Types.NestedField> fieldsByPath = IcebergSchemas.indexFields(schema);
-    // Metrics count the nulls of top-level primitives, and the file writer refuses a NULL map key.
-    Set<Integer> checkedIds = new HashSet<>();
-    schema.columns().stream()
-        .filter(column -> column.type().isPrimitiveType())
-        .forEach(column -> checkedIds.add(column.fieldId()));
-    fieldsByPath.values().stream()
-        .filter(field -> field.type().isMapType())
-        .forEach(field -> checkedIds.add(field.type().asMapType().keyId()));
-    return fieldsByPath.entrySet().stream()
+    return IcebergSchemas.indexFields(schema).entrySet().stream()
         .filter(
-            entry -> {
-              Types.NestedField field = entry.getValue();
-              return field.type().typeId() == Type.TypeID.FIXED
-                  || field.writeDefaultLiteral() != null
-                  || (field.isRequired() && !checkedIds.contains(field.fieldId()));
-            })
+            field ->
+                field.getValue().type().typeId() == Type.TypeID.FIXED
+                    || field.getValue().writeDefaultLiteral() != null)
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Omits map keys, which are never NULL. */
+  static List<String> listRequiredPaths(Schema schema) {
+    Map<String, Types.NestedField> fieldsByPath = IcebergSchemas.indexFields(schema);
+    Set<Integer> keyIds =
+        fieldsByPath.values().stream()
+            .filter(field -> field.type().isMapType())
+            .map(field -> field.type().asMapType().keyId())
+            .collect(Collectors.toSet());
+    return fieldsByPath.entrySet().stream()
+        .filter(
+            field -> field.getValue().isRequired() && !keyIds.contains(field.getValue().fieldId()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** A field keeps its id if its path is unchanged and its old values fit the new type. */
@@ -156,40 +230,5 @@ public final class WritePlanner {
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);
-  }
-
-  private List<String> getPartitionColumnNames() {
-    if (base == null) {
-      return List.of();
-    }
-    List<String> columnNames = new ArrayList<>();
-    for (PartitionField field : base.spec().fields()) {
-      Types.NestedField source = base.schema().asStruct().field(field.sourceId());
-      if (source == null || !field.transform().isIdentity()) {
-        throw IcebergErrors.createUnsupportedException(
-            name,
-            "has partition field %s, but only identity partitions of top-level columns can be written"
-                .formatted(field));
-      }
-      columnNames.add(source.name());
-    }
-    return columnNames;
-  }
-
-  private List<Integer> findColumns(Schema schema, List<String> columnNames) {
-    List<Integer> indexes = new ArrayList<>();
-    for (String columnName : columnNames) {
-      Types.NestedField column = schema.asStruct().caseInsensitiveField(columnName);
-      if (column == null
-          || column.type().isNestedType()
-          || indexes.contains(schema.columns().indexOf(column))) {
-        throw new LinealException(
-            ErrorCode.SQL_INVALID,
-            "Partition column %s of table %s is repeated, nested or missing from the query"
-                .formatted(columnName, name));
-      }
-      indexes.add(schema.columns().indexOf(column));
-    }
-    return indexes;
   }
 }

@@ -77,6 +77,7 @@ public final class IcebergSchemas {
                 column ->
                     Types.NestedField.from(column)
                         .withDoc(target.getDeclaration(column.name()).comment())
+                        .isOptional(!target.getDeclaration(column.name()).isNotNull())
                         .build())
             .toList());
   }

@@ -2,6 +2,7 @@ package io.lineal.testing.sql;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableVersion;
@@ -45,11 +46,7 @@ record ScaledCatalog(Catalog catalog, Function<String, Long> factorByTable) impl
 
   @Override
   public TableTarget planWrite(
-      String name,
-      TableTarget.WriteMode mode,
-      List<Field> querySchema,
-      List<String> partitionColumns,
-      boolean readByJob) {
-    return catalog.planWrite(name, mode, querySchema, partitionColumns, readByJob);
+      String name, TableTarget.WriteMode mode, TableDeclaration declaration, boolean readByJob) {
+    return catalog.planWrite(name, mode, declaration, readByJob);
   }
 }

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks the bounds of strings or binaries, truncated so that footers and manifests stay small. */
 final class BytesBounds {
-  private static final int MAX_BOUND_BYTES = 64;
+  private static final int MIN_BOUND_BYTES = 64;
+  private static final int MAX_CHARACTER_BYTES = 4;
+
+  private final int maxBoundBytes;
 
   private final DataType type;
   private boolean hasValues;
@@ -33,18 +36,24 @@ final class BytesBounds {
   private long maximumKey;
   private boolean areKeysStale;
 
-  BytesBounds(DataType type) {
+  /** The bounds keep at least {@code boundLength} characters. */
+  BytesBounds(DataType type, int boundLength) {
+    maxBoundBytes =
+        Math.clamp(
+            (long) MAX_CHARACTER_BYTES * boundLength, MIN_BOUND_BYTES, Integer.MAX_VALUE - 1);
     this.type = type;
   }
 
   void addValues(BytesColumn values) {
-    byte[] bytes = values.bytes();
-    int[] offsets = values.offsets();
-    int rowCount = values.rowCount();
-    for (int row = skipInnerValues(bytes, offsets, 0, rowCount);
+    addValues(values.bytes(), values.offsets(), values.rowCount(), 0);
+  }
+
+  /** Each value starts {@code gapBytes} after its offset. */
+  void addValues(byte[] bytes, int[] offsets, int rowCount, int gapBytes) {
+    for (int row = skipInnerValues(bytes, offsets, gapBytes, 0, rowCount);
         row < rowCount;
-        row = skipInnerValues(bytes, offsets, row + 1, rowCount)) {
-      addValue(bytes, offsets[row], offsets[row + 1]);
+        row = skipInnerValues(bytes, offsets, gapBytes, row + 1, rowCount)) {
+      addValue(bytes, offsets[row] + gapBytes, offsets[row + 1]);
     }
   }
 
@@ -56,7 +65,7 @@ final class BytesBounds {
     return new ValueBounds(
         true,
         truncateValue(minimum),
-        upper != null && maximum.length > MAX_BOUND_BYTES ? incrementPrefix(upper) : upper,
+        upper != null && maximum.length > maxBoundBytes ? incrementPrefix(upper) : upper,
         0);
   }
 
@@ -64,13 +73,13 @@ final class BytesBounds {
    * Returns the first row from {@code startRow} that may be a new bound. The others have the prefix
    * that the bounds share, and then a word between theirs, which takes no unpredictable branch.
    */
-  private int skipInnerValues(byte[] bytes, int[] offsets, int startRow, int endRow) {
+  private int skipInnerValues(byte[] bytes, int[] offsets, int gapBytes, int startRow, int endRow) {
     int length = prefixLength;
     long[] words = prefixWords;
     int lastWord = words.length - 1;
     long lastMask = (1L << (8 * (length % Long.BYTES))) - 1;
     for (int row = startRow; row < endRow; row++) {
-      int start = offsets[row];
+      int start = offsets[row] + gapBytes;
       int suffixLength = offsets[row + 1] - start - length;
       if (suffixLength < 0 || start + length > bytes.length - Long.BYTES) {
         return row;
@@ -89,7 +98,7 @@ final class BytesBounds {
   }
 
   private void addValue(byte[] bytes, int start, int valueEnd) {
-    int end = start + Math.min(valueEnd - start, MAX_BOUND_BYTES + 1);
+    int end = start + Math.min(valueEnd - start, maxBoundBytes + 1);
     boolean isMinimum =
         !hasValues || Arrays.compareUnsigned(bytes, start, end, minimum, 0, minimum.length) < 0;
     boolean isMaximum =
@@ -125,7 +134,7 @@ final class BytesBounds {
   }
 
   private @Nullable Literal truncateValue(byte[] value) {
-    int length = Math.min(value.length, MAX_BOUND_BYTES);
+    int length = Math.min(value.length, maxBoundBytes);
     while (type.kind() == TypeKind.STRING
         && length > 0
         && length < value.length
@@ -135,21 +144,41 @@ final class BytesBounds {
     return Literals.convertValue(type, new BytesColumn(1, value, new int[] {0, length}, null), 0);
   }
 
+  /** Returns a bound of at most {@code length} characters or bytes, or null if there is none. */
+  static @Nullable Literal truncateBound(Literal bound, int length, boolean isUpper) {
+    int[] units = getUnits(bound);
+    if (units.length <= length) {
+      return bound;
+    }
+    Literal prefix = createLiteral(bound.type(), units, length);
+    return isUpper ? incrementPrefix(prefix) : prefix;
+  }
+
+  /** Returns the code points of a string, or the bytes of a binary. */
+  private static int[] getUnits(Literal value) {
+    String text = Objects.requireNonNull(value.value());
+    return (value.type().kind() == TypeKind.STRING
+            ? text
+            : new String(HexFormat.of().parseHex(text), StandardCharsets.ISO_8859_1))
+        .codePoints()
+        .toArray();
+  }
+
+  private static Literal createLiteral(DataType type, int[] units, int length) {
+    String text = new String(units, 0, length);
+    return JavaValues.createLiteral(
+        type, type.kind() == TypeKind.STRING ? text : text.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
   /** Returns a value above all that start with {@code prefix}, or null if there is none. */
-  private @Nullable Literal incrementPrefix(Literal prefix) {
-    String text = Objects.requireNonNull(prefix.value());
-    boolean isString = type.kind() == TypeKind.STRING;
-    int[] units =
-        (isString ? text : new String(HexFormat.of().parseHex(text), StandardCharsets.ISO_8859_1))
-            .codePoints()
-            .toArray();
+  private static @Nullable Literal incrementPrefix(Literal prefix) {
+    boolean isString = prefix.type().kind() == TypeKind.STRING;
+    int[] units = getUnits(prefix);
     for (int i = units.length - 1; i >= 0; i--) {
       if (units[i] < (isString ? Character.MAX_CODE_POINT : 0xFF)) {
         units[i] =
             units[i] + 1 == Character.MIN_SURROGATE ? Character.MAX_SURROGATE + 1 : units[i] + 1;
-        String bound = new String(units, 0, i + 1);
-        return JavaValues.createLiteral(
-            type, isString ? bound : bound.getBytes(StandardCharsets.ISO_8859_1));
+        return createLiteral(prefix.type(), units, i + 1);
       }
     }
     return null;

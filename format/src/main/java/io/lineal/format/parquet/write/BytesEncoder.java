@@ -6,7 +6,6 @@ import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
-import io.lineal.core.type.DataType;
 import io.lineal.format.parquet.encoding.HybridEncoder;
 import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
@@ -26,6 +25,7 @@ final class BytesEncoder implements ValueEncoder {
   private static final int MAX_TRANSLATED_ENTRIES_PER_ROW = 16;
 
   private final DictionaryReservation reservation;
+  private final int maxDictionaryBytes;
   private final BytesBounds bounds;
 
   private final BytesPage directPage;
@@ -46,10 +46,11 @@ final class BytesEncoder implements ValueEncoder {
   /** The id plus one of each entry of {@code translatedEntries}, or zero until a row uses it. */
   private int[] translatedIds = new int[0];
 
-  BytesEncoder(DataType type, ChunkLimits limits) {
+  BytesEncoder(BytesBounds bounds, ChunkLimits limits, boolean usesDeltaEncoding) {
+    maxDictionaryBytes = limits.dictionaryBytes();
     reservation = new DictionaryReservation(limits.dictionaryBudget());
-    bounds = new BytesBounds(type);
-    directPage = new BytesPage(limits.pageBytes(), bounds);
+    this.bounds = bounds;
+    directPage = new BytesPage(limits.pageBytes(), bounds, usesDeltaEncoding);
   }
 
   @Override
@@ -84,7 +85,7 @@ final class BytesEncoder implements ValueEncoder {
   @Override
   public boolean isPageFull() {
     return usesDictionary
-        ? dictionary.getByteCount() > MAX_DICTIONARY_BYTES
+        ? dictionary.getByteCount() > maxDictionaryBytes
             || !reservation.tryGrow(dictionary.getRetainedBytes())
             || (long) idCount * dictionary.getMaximumLength() > MAX_EXPANDED_PAGE_BYTES
         : directPage.isFull();
@@ -99,7 +100,7 @@ final class BytesEncoder implements ValueEncoder {
     idCount = 0;
     int size = dictionary.getSize();
     if (size - acceptedCount <= MAX_NEW_ENTRY_SHARE * count
-        && dictionary.getByteCount() <= MAX_DICTIONARY_BYTES
+        && dictionary.getByteCount() <= maxDictionaryBytes
         && reservation.tryGrow(dictionary.getRetainedBytes())) {
       acceptedCount = size;
       return ValueEncoder.writeIds(ids, count, size, output);

@@ -1,6 +1,7 @@
 package io.lineal.format.parquet.write;
 
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The strings of a data page without a dictionary. */
 final class BytesPage {
-  /** Delta encoding pads the lengths to a multiple of this count, so fewer are written plainly. */
-  private static final int MIN_DELTA_VALUE_COUNT = 128;
+  /** The size of the length before each value: 4 in PLAIN, and 0 in DELTA_LENGTH_BYTE_ARRAY. */
+  private final int prefixBytes;
 
   private final int maxPageBytes;
   private final BytesBounds bounds;
@@ -30,14 +31,15 @@ final class BytesPage {
   private int count;
 
   /** Adds the values of each written page to {@code bounds}. */
-  BytesPage(int maxPageBytes, BytesBounds bounds) {
+  BytesPage(int maxPageBytes, BytesBounds bounds, boolean usesDeltaEncoding) {
+    prefixBytes = usesDeltaEncoding ? 0 : Integer.BYTES;
     this.maxPageBytes = maxPageBytes;
     this.bounds = bounds;
   }
 
   /** A full page must be written before more values are added. */
   boolean isFull() {
-    return offsets[count] + (long) Integer.BYTES * count >= maxPageBytes;
+    return offsets[count] + (long) (Integer.BYTES - prefixBytes) * count >= maxPageBytes;
   }
 
   long getRetainedBytes() {
@@ -56,7 +58,7 @@ final class BytesPage {
     BytesColumn source =
         (BytesColumn) (input instanceof DictionaryColumn view ? view.dictionary() : input);
     for (int i = 0, end = offsets[count]; i < rowCount; i++) {
-      end = Math.addExact(end, source.getLength(ids == null ? i : ids[i]));
+      end = Math.addExact(end, prefixBytes + source.getLength(ids == null ? i : ids[i]));
       offsets[count + i + 1] = end;
     }
     count += rowCount;
@@ -67,13 +69,14 @@ final class BytesPage {
     }
   }
 
-  /**
-   * Writes the value section, and clears the page. Lengths between the values would interrupt the
-   * compressor's matches and dilute its entropy code (journal/parquet-string-writer.md).
-   */
+  /** Writes the value section, and clears the page. */
   Encoding writePage(ByteWriter output) {
-    Encoding encoding =
-        count < MIN_DELTA_VALUE_COUNT ? writePlainPage(output) : writeDeltaPage(output);
+    Encoding encoding = Encoding.PLAIN;
+    if (prefixBytes == 0 && count > 0) {
+      encoding = Encoding.DELTA_LENGTH_BYTE_ARRAY;
+      writeLengths(output);
+    }
+    writeValues(output);
     buffer.setSize(0);
     lastInput = null;
     offsets[0] = 0;
@@ -82,34 +85,34 @@ final class BytesPage {
   }
 
   static void writePlain(BytesColumn values, ByteWriter output) {
+    writePlain(values, 0, values.rowCount(), output);
+  }
+
+  private static void writePlain(BytesColumn values, int startRow, int endRow, ByteWriter output) {
     int[] offsets = values.offsets();
-    output.reserveBytes(offsets[values.rowCount()] - offsets[0] + 4L * values.rowCount());
-    for (int i = 0; i < values.rowCount(); i++) {
-      output.writeInt(values.getLength(i));
-      output.writeBytes(values.bytes(), offsets[i], values.getLength(i));
+    byte[] source = values.bytes();
+    byte[] target =
+        output.reserveBytes(
+            (long) Integer.BYTES * (endRow - startRow) + offsets[endRow] - offsets[startRow]);
+    int position = output.getSize();
+    for (int row = startRow; row < endRow; row++) {
+      int length = offsets[row + 1] - offsets[row];
+      LittleEndian.putInt(target, position, length);
+      System.arraycopy(source, offsets[row], target, position + Integer.BYTES, length);
+      position += Integer.BYTES + length;
     }
+    output.setSize(position);
   }
 
-  private Encoding writePlainPage(ByteWriter output) {
-    int bufferedCount = count - (lastInput == null ? 0 : lastInput.rowCount());
-    writePlainPart(new BytesColumn(bufferedCount, buffer.getBytes(), offsets, null), output);
-    if (lastInput != null) {
-      writePlainPart((BytesColumn) lastInput.flatten(), output);
-    }
-    return Encoding.PLAIN;
-  }
-
-  private void writePlainPart(BytesColumn values, ByteWriter output) {
-    bounds.addValues(values);
-    writePlain(values, output);
-  }
-
-  private Encoding writeDeltaPage(ByteWriter output) {
+  private void writeLengths(ByteWriter output) {
     long[] lengths = new long[count];
     for (int i = 0; i < count; i++) {
       lengths[i] = (long) offsets[i + 1] - offsets[i];
     }
     DeltaEncoder.writeValues(lengths, count, Integer.SIZE, output);
+  }
+
+  private void writeValues(ByteWriter output) {
     output.reserveBytes(offsets[count]);
     for (int i = 0, start = output.getSize(); i <= count; i++) {
       offsets[i] += start;
@@ -118,8 +121,7 @@ final class BytesPage {
     if (lastInput != null) {
       copyValues(lastInput, output);
     }
-    bounds.addValues(new BytesColumn(count, output.getBytes(), offsets, null));
-    return Encoding.DELTA_LENGTH_BYTE_ARRAY;
+    bounds.addValues(output.getBytes(), offsets, count, prefixBytes);
   }
 
   private void copyValues(Column input, ByteWriter output) {
@@ -158,7 +160,11 @@ final class BytesPage {
     return true;
   }
 
-  private static void copyRows(BytesColumn source, int startRow, int endRow, ByteWriter output) {
+  private void copyRows(BytesColumn source, int startRow, int endRow, ByteWriter output) {
+    if (prefixBytes > 0) {
+      writePlain(source, startRow, endRow, output);
+      return;
+    }
     int start = source.offsets()[startRow];
     output.writeBytes(source.bytes(), start, source.offsets()[endRow] - start);
   }

@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.table.FileOptions;
 import io.lineal.core.task.MemoryBudget;
 
 /**
@@ -9,19 +10,26 @@ import io.lineal.core.task.MemoryBudget;
  * @param pageBytes the size of a page's values before encoding
  * @param dictionaryBudget shared by all chunks; a chunk that is refused abandons its dictionary
  */
-record ChunkLimits(int pageEntryCount, int pageBytes, MemoryBudget dictionaryBudget) {
-  private static final int MAX_PAGE_ENTRY_COUNT = 16_384;
-  private static final int MAX_PAGE_BYTES = 512 << 10;
+record ChunkLimits(
+    int pageEntryCount, int pageBytes, int dictionaryBytes, MemoryBudget dictionaryBudget) {
   private static final int MIN_PAGE_BYTES = 4 << 10;
 
   /** Gives up to a quarter of {@code memoryBytes} each to open pages and to dictionaries. */
-  static ChunkLimits createForMemory(long memoryBytes, int leafCount) {
+  static ChunkLimits createForMemory(long memoryBytes, int leafCount, FileOptions options) {
     // A buffer that grows can have twice the size of its content.
+    long openBytes = memoryBytes / 8;
+    // A file's size counts only its finished pages, so the open ones must be a small part of it.
+    long unfinishedBytes = Math.min(options.rowGroupBytes(), options.targetFileBytes()) / 4;
     int pageBytes =
-        Math.clamp(memoryBytes / 8 / Math.max(leafCount, 1), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+        (int)
+            Math.min(
+                Math.max(
+                    Math.min(openBytes, unfinishedBytes) / Math.max(leafCount, 1), MIN_PAGE_BYTES),
+                options.pageBytes());
     return new ChunkLimits(
-        Math.min(pageBytes / (Long.BYTES + Integer.BYTES), MAX_PAGE_ENTRY_COUNT),
+        Math.clamp(pageBytes / (Long.BYTES + Integer.BYTES), 1, options.pageRowCount()),
         pageBytes,
+        options.dictionaryBytes(),
         new MemoryBudget(memoryBytes / 4));
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.format.parquet.write;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Column;
+import io.lineal.core.type.Layout;
 import io.lineal.format.parquet.write.PageCompressor.StoredPage;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageEncodingStats;
@@ -49,17 +49,25 @@ final class ChunkWriter {
   private long compressedBytes;
   private long uncompressedBytes;
 
-  ChunkWriter(LeafColumn column, PageCompressor compressor, PageArena arena, ChunkLimits limits) {
+  ChunkWriter(
+      LeafColumn column,
+      PageCompressor compressor,
+      PageArena arena,
+      ChunkLimits limits,
+      boolean usesDeltaEncodings,
+      int boundLength) {
     this.arena = arena;
     maxPageEntryCount = limits.pageEntryCount();
     this.column = column;
     this.compressor = compressor;
-    compression = new CompressionPolicy(compressor);
+    compression = new CompressionPolicy(compressor, column.type().getLayout() == Layout.BYTES);
     encoder =
         switch (column.type().getLayout()) {
-          case BYTES -> new BytesEncoder(column.type(), limits);
+          case BYTES ->
+              new BytesEncoder(
+                  new BytesBounds(column.type(), boundLength), limits, usesDeltaEncodings);
           case INT128 -> new Int128Encoder(column);
-          default -> new LongEncoder(column, limits);
+          default -> new LongEncoder(column, limits, usesDeltaEncodings);
         };
     repetitions = new LevelBuffer(column.repetitionLevel());
     definitions = new LevelBuffer(column.definitionLevel());
@@ -106,7 +114,7 @@ final class ChunkWriter {
         new ColumnMetaData()
             .setType(column.element().getType())
             .setPath_in_schema(column.path())
-            .setCodec(CompressionCodec.ZSTD)
+            .setCodec(compressor.getCodec())
             .setNum_values(entryCount);
     Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
     if (pageCounts.containsKey(Encoding.RLE_DICTIONARY)) {

@@ -27,18 +27,23 @@ final class CompressionPolicy {
   private static final double MAX_MEDIUM_TABLE_GROWTH = 1.07;
 
   private final PageCompressor compressor;
+  private final boolean hasStrings;
   private @Nullable Encoding lastEncoding;
   private int remainingCopiedPages;
 
   /** Null until a page of {@code lastEncoding} has been a sample. */
   private @Nullable Effort searchEffort;
 
-  CompressionPolicy(PageCompressor compressor) {
+  CompressionPolicy(PageCompressor compressor, boolean hasStrings) {
+    this.hasStrings = hasStrings;
     this.compressor = compressor;
   }
 
   /** Compresses the compressor's content, and returns the size of the result. */
   int compressPage(Encoding encoding) {
+    if (!compressor.isAdaptive()) {
+      return compressor.compressPage(Effort.DEFAULT);
+    }
     if (encoding != lastEncoding) {
       lastEncoding = encoding;
       remainingCopiedPages = 0;
@@ -50,7 +55,7 @@ final class CompressionPolicy {
     }
     int contentBytes = compressor.getContentBytes();
     Effort fullEffort =
-        encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY ? Effort.LARGE_TABLE : Effort.DEFAULT;
+        hasStrings && encoding != Encoding.RLE_DICTIONARY ? Effort.LARGE_TABLE : Effort.DEFAULT;
     int size = compressor.compressPage(searchEffort == null ? fullEffort : searchEffort);
     if (size > INCOMPRESSIBLE_RATIO * contentBytes) {
       remainingCopiedPages = contentBytes > MIN_SAMPLE_BYTES ? COPIED_PAGE_COUNT : 0;

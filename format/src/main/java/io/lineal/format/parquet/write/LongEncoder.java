@@ -16,8 +16,9 @@ import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the types that a {@link LongColumn} holds. The first page decides between plain and delta
- * encoding; a dictionary replaces either for as long as it is smaller.
+ * Encodes the types that a {@link LongColumn} holds. If delta encoding is enabled, the first page
+ * decides between plain and delta encoding; a dictionary replaces either for as long as it is
+ * smaller.
  */
 final class LongEncoder implements ValueEncoder {
   /** Delta encoding must save this share of the plain size, which would compress better. */
@@ -31,6 +32,8 @@ final class LongEncoder implements ValueEncoder {
   private final DictionaryReservation reservation;
   private final Type physicalType;
   private final int valueBytes;
+  private final int maxDictionaryBytes;
+  private final boolean usesDeltaEncoding;
   private long[] values = new long[0];
   private int[] ids = new int[HybridEncoder.PADDING];
   private int count;
@@ -46,7 +49,9 @@ final class LongEncoder implements ValueEncoder {
   private int dictionarySize;
   private int dictionaryPageCount;
 
-  LongEncoder(LeafColumn column, ChunkLimits limits) {
+  LongEncoder(LeafColumn column, ChunkLimits limits, boolean usesDeltaEncoding) {
+    maxDictionaryBytes = limits.dictionaryBytes();
+    this.usesDeltaEncoding = usesDeltaEncoding;
     reservation = new DictionaryReservation(limits.dictionaryBudget());
     bounds = new NumberBounds(column.type());
     physicalType = column.element().getType();
@@ -111,7 +116,7 @@ final class LongEncoder implements ValueEncoder {
 
   private Encoding chooseDirectEncoding(ByteWriter scratch) {
     directBytesPerValue = valueBytes;
-    if (physicalType != Type.INT32 && physicalType != Type.INT64) {
+    if (!usesDeltaEncoding || (physicalType != Type.INT32 && physicalType != Type.INT64)) {
       return Encoding.PLAIN;
     }
     int start = scratch.getSize();
@@ -135,7 +140,7 @@ final class LongEncoder implements ValueEncoder {
             + count * (ValueEncoder.getIdWidth(size) / 8.0);
     double allowance = dictionaryPageCount++ < EARLY_PAGE_COUNT ? EARLY_DICTIONARY_ALLOWANCE : 1;
     if (pageBytes > allowance * directBytesPerValue * count
-        || size > MAX_DICTIONARY_BYTES / valueBytes
+        || size > maxDictionaryBytes / valueBytes
         || !reservation.tryGrow(table.getRetainedBytes())) {
       reservation.shrinkTo((long) Long.BYTES * dictionarySize);
       return false;

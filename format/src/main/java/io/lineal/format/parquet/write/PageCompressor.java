@@ -1,12 +1,25 @@
 package io.lineal.format.parquet.write;
 
 import com.github.luben.zstd.Zstd;
+import io.airlift.compress.v3.Compressor;
+import io.airlift.compress.v3.lz4.Lz4JavaCompressor;
+import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.table.FileOptions;
 import io.lineal.format.parquet.write.ZstdContext.Parameter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32;
+import java.util.zip.Deflater;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageType;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +66,7 @@ public final class PageCompressor implements AutoCloseable {
 
   private static final int MAX_HEADER_BYTES = 64;
 
+  private final FileOptions options;
   private final ZstdContext zstd = new ZstdContext();
   private final CRC32 crc = new CRC32();
   private final ByteWriter content = ByteWriter.createPooled();
@@ -60,6 +74,25 @@ public final class PageCompressor implements AutoCloseable {
   private final ByteWriter compressed = ByteWriter.createPooled();
   private int compressedSize;
   private @Nullable Effort configuredEffort;
+
+  public PageCompressor(FileOptions options) {
+    this.options = options;
+  }
+
+  FileOptions getOptions() {
+    return options;
+  }
+
+  CompressionCodec getCodec() {
+    return CompressionCodec.valueOf(options.codec().name());
+  }
+
+  /**
+   * Returns whether an {@link Effort} has an effect, which a table's own codec or level prevents.
+   */
+  boolean isAdaptive() {
+    return options.codec() == FileOptions.Codec.ZSTD && options.compressionLevel() == null;
+  }
 
   /** Returns the empty buffer for the next page's content. */
   ByteWriter startPage() {
@@ -73,8 +106,41 @@ public final class PageCompressor implements AutoCloseable {
 
   /** Compresses the content, and returns the size of the result. */
   int compressPage(Effort effort) {
-    compressedSize = writeFrame(effort, content.getSize(), MAX_HEADER_BYTES);
+    compressedSize =
+        switch (options.codec()) {
+          case ZSTD -> writeFrame(effort, content.getSize(), MAX_HEADER_BYTES);
+          case SNAPPY -> writeBlock(new SnappyJavaCompressor());
+          case LZ4_RAW -> writeBlock(new Lz4JavaCompressor());
+          case GZIP -> writeGzip();
+          case UNCOMPRESSED -> copyResult(content.getBytes(), content.getSize());
+        };
     return compressedSize;
+  }
+
+  private int writeBlock(Compressor codec) {
+    int maxSize = codec.maxCompressedLength(content.getSize());
+    byte[] target = compressed.reserveBytes((long) MAX_HEADER_BYTES + maxSize);
+    return codec.compress(
+        content.getBytes(), 0, content.getSize(), target, MAX_HEADER_BYTES, maxSize);
+  }
+
+  private int writeGzip() {
+    GzipParameters parameters = new GzipParameters();
+    parameters.setCompressionLevel(
+        Objects.requireNonNullElse(options.compressionLevel(), Deflater.DEFAULT_COMPRESSION));
+    ByteArrayOutputStream result = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GzipCompressorOutputStream(result, parameters)) {
+      gzip.write(content.getBytes(), 0, content.getSize());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return copyResult(result.toByteArray(), result.size());
+  }
+
+  private int copyResult(byte[] bytes, int size) {
+    System.arraycopy(
+        bytes, 0, compressed.reserveBytes((long) MAX_HEADER_BYTES + size), MAX_HEADER_BYTES, size);
+    return size;
   }
 
   /**
@@ -89,7 +155,9 @@ public final class PageCompressor implements AutoCloseable {
   /** Compresses the content's last {@code size} bytes to {@code offset} in the output buffer. */
   private int writeFrame(Effort effort, int size, int offset) {
     byte[] target = compressed.reserveBytes(offset + Zstd.compressBound(size));
-    if (effort != configuredEffort) {
+    if (options.compressionLevel() != null) {
+      zstd.setParameter(Parameter.LEVEL, options.compressionLevel());
+    } else if (effort != configuredEffort) {
       zstd.setParameter(Parameter.LEVEL, effort.level);
       zstd.setParameter(Parameter.WINDOW_LOG, WINDOW_LOG);
       zstd.setParameter(Parameter.HASH_LOG, effort.hashLog);

@@ -2,7 +2,10 @@ package io.lineal.format.parquet.write;
 
 import io.lineal.core.Release;
 import io.lineal.core.column.Page;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.FileOptions;
+import io.lineal.core.type.Layout;
 import io.lineal.format.parquet.encoding.MetadataChecksums;
 import io.lineal.format.parquet.write.ChunkWriter.WrittenChunk;
 import java.nio.ByteBuffer;
@@ -17,6 +20,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one Parquet file in memory. */
 public final class ParquetWriter {
@@ -25,11 +29,9 @@ public final class ParquetWriter {
   /** parquet-java ignores string statistics unless the writer's name has this form. */
   private static final String CREATED_BY = "lineal version " + Release.VERSION + " (build release)";
 
-  private static final int MAX_ROW_GROUP_ROWS = 1 << 20;
-  private static final int MAX_ROW_GROUP_BYTES = 64 << 20;
-
   private final FileSchema schema;
   private final PageCompressor compressor;
+  private final FileOptions options;
   private final long memoryBytes;
   private final PageArena arena = new PageArena();
   private final FileContent content = new FileContent(arena);
@@ -44,6 +46,7 @@ public final class ParquetWriter {
   /** Creates a writer whose open pages and dictionaries stay within half of {@code memoryBytes}. */
   public ParquetWriter(FileSchema schema, PageCompressor compressor, long memoryBytes) {
     this.memoryBytes = memoryBytes;
+    options = compressor.getOptions();
     this.schema = schema;
     this.compressor = compressor;
     nullCounts = new long[schema.getFields().size()];
@@ -53,11 +56,21 @@ public final class ParquetWriter {
   /** Adds a non-empty page. Data pages end only between calls, so the page should be small. */
   public void addPage(Page page) {
     if (rowGroupRowCount == 0) {
-      ChunkLimits limits = ChunkLimits.createForMemory(memoryBytes, schema.getLeaves().size());
-      chunks =
-          schema.getLeaves().stream()
-              .map(leaf -> new ChunkWriter(leaf, compressor, arena, limits))
-              .toList();
+      ChunkLimits limits =
+          ChunkLimits.createForMemory(memoryBytes, schema.getLeaves().size(), options);
+      chunks = new ArrayList<>();
+      for (int column = 0; column < nullCounts.length; column++) {
+        for (LeafColumn leaf : schema.selectLeaves(schema.getLeaves(), column)) {
+          chunks.add(
+              new ChunkWriter(
+                  leaf,
+                  compressor,
+                  arena,
+                  limits,
+                  options.usesDeltaEncodings(),
+                  options.getBoundLength(column)));
+        }
+      }
     }
     for (int i = 0; i < nullCounts.length; i++) {
       nullCounts[i] +=
@@ -66,8 +79,8 @@ public final class ParquetWriter {
     }
     rowCount += page.rowCount();
     rowGroupRowCount += page.rowCount();
-    if (rowGroupRowCount >= MAX_ROW_GROUP_ROWS
-        || getFileBytes() - content.getSize() >= MAX_ROW_GROUP_BYTES) {
+    if (rowGroupRowCount >= options.rowGroupRowCount()
+        || getFileBytes() - content.getSize() >= options.rowGroupBytes()) {
       finishRowGroup();
     }
   }
@@ -115,9 +128,12 @@ public final class ParquetWriter {
     return content;
   }
 
-  /** Returns the metrics of a finished file. */
+  /** Returns the metrics of a finished file that the metrics modes permit. */
   public List<DataFile.ColumnMetrics> getMetrics() {
-    return IntStream.range(0, nullCounts.length).mapToObj(this::computeMetrics).toList();
+    return IntStream.range(0, nullCounts.length)
+        .filter(column -> options.getBoundLength(column) != FileOptions.NO_METRICS)
+        .mapToObj(this::computeMetrics)
+        .toList();
   }
 
   private DataFile.ColumnMetrics computeMetrics(int column) {
@@ -135,8 +151,19 @@ public final class ParquetWriter {
         size,
         nullCounts[column],
         bounds.nanCount(),
-        bounds.lower(),
-        bounds.findManifestUpperBound());
+        limitBound(column, bounds.lower(), false),
+        limitBound(column, bounds.findManifestUpperBound(), true));
+  }
+
+  private Expression.@Nullable Literal limitBound(
+      int column, Expression.@Nullable Literal bound, boolean isUpper) {
+    int length = options.getBoundLength(column);
+    if (bound == null || length == FileOptions.NO_BOUNDS) {
+      return null;
+    }
+    return bound.type().getLayout() == Layout.BYTES
+        ? BytesBounds.truncateBound(bound, length, isUpper)
+        : bound;
   }
 
   private void finishRowGroup() {

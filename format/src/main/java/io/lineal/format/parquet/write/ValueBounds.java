@@ -25,6 +25,9 @@ record ValueBounds(
     boolean hasValues, @Nullable Literal lower, @Nullable Literal upper, long nanCount) {
   static final ValueBounds EMPTY = new ValueBounds(false, null, null, 0);
 
+  /** As in parquet-java, a footer omits longer bounds. */
+  private static final int MAX_FOOTER_BOUND_BYTES = 4096;
+
   ValueBounds mergeBounds(ValueBounds other) {
     long totalNanCount = nanCount + other.nanCount;
     if (!hasValues || !other.hasValues) {
@@ -48,6 +51,10 @@ record ValueBounds(
           .setMax_value(encodeBound(element, replaceZero(upper, 0.0)));
       boolean isExact = lower.type().getLayout() != Layout.BYTES && !lower.type().isFloatingPoint();
       statistics.setIs_min_value_exact(isExact).setIs_max_value_exact(isExact);
+      if (statistics.getMin_value().length + statistics.getMax_value().length
+          > MAX_FOOTER_BOUND_BYTES) {
+        return new Statistics().setNull_count(nullCount);
+      }
     }
     return statistics;
   }

@@ -10,8 +10,6 @@ import org.apache.parquet.format.Encoding;
  * Encodes the non-null values of one column chunk, page by page, choosing encodings from the data.
  */
 interface ValueEncoder {
-  /** The size of a dictionary from which later pages stop using it. */
-  int MAX_DICTIONARY_BYTES = 2 << 20;
 
   /** Adds values, none of which is null, to the current page. */
   void addValues(Column values);

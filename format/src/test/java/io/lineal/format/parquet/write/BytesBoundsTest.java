@@ -21,7 +21,7 @@ class BytesBoundsTest {
     Random random = new Random(1);
     for (int run = 0; run < 2000; run++) {
       byte[] prefix = generateBytes(random, random.nextInt(40));
-      BytesBounds bounds = new BytesBounds(DataType.BINARY);
+      BytesBounds bounds = new BytesBounds(DataType.BINARY, 16);
       List<byte[]> values = new ArrayList<>();
       for (int page = 0; page < 3; page++) {
         List<byte[]> added =

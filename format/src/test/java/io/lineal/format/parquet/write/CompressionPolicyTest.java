@@ -3,6 +3,7 @@ package io.lineal.format.parquet.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.lineal.core.table.FileOptions;
 import java.util.Random;
 import org.apache.parquet.format.Encoding;
 import org.junit.jupiter.api.AutoClose;
@@ -11,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class CompressionPolicyTest {
   private static final int PAGE_BYTES = 200_000;
 
-  @AutoClose private final PageCompressor compressor = new PageCompressor();
-  private final CompressionPolicy policy = new CompressionPolicy(compressor);
+  @AutoClose private final PageCompressor compressor = new PageCompressor(FileOptions.DEFAULT);
+  private final CompressionPolicy policy = new CompressionPolicy(compressor, false);
   private final Random random = new Random(1);
 
   @Test

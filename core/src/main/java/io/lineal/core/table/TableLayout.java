@@ -1,0 +1,79 @@
+package io.lineal.core.table;
+
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The definition of a table, as far as a write depends on it.
+ *
+ * @param fieldIds Iceberg field ids by dotted column path
+ * @param declarations by column name; a column without an entry has none
+ * @param requiredPaths the dotted paths of the NOT NULL fields, nested ones included
+ * @param newProperties the table properties that CREATE or REPLACE sets
+ * @param ignoredProperties as KEY=VALUE, the table's write properties that the write cannot apply
+ */
+public record TableLayout(
+    List<Field> schema,
+    Map<String, Integer> fieldIds,
+    Map<String, ColumnDeclaration> declarations,
+    List<String> requiredPaths,
+    List<PartitionField> partitionFields,
+    WriteOrder order,
+    FileOptions fileOptions,
+    Map<String, String> newProperties,
+    List<String> ignoredProperties) {
+  /** The targets that earlier releases stored, which cleanup reads, lack most components. */
+  public TableLayout {
+    declarations = Objects.requireNonNullElse(declarations, Map.of());
+    requiredPaths = Objects.requireNonNullElse(requiredPaths, List.of());
+    partitionFields = Objects.requireNonNullElse(partitionFields, List.of());
+    order = Objects.requireNonNullElse(order, WriteOrder.DEFAULT);
+    fileOptions = Objects.requireNonNullElse(fileOptions, FileOptions.DEFAULT);
+    newProperties = Objects.requireNonNullElse(newProperties, Map.of());
+    ignoredProperties = Objects.requireNonNullElse(ignoredProperties, List.of());
+  }
+
+  /** Describes a table without constraints, a sort order or properties. */
+  public TableLayout(
+      List<Field> schema, Map<String, Integer> fieldIds, List<PartitionField> partitionFields) {
+    this(
+        schema,
+        fieldIds,
+        Map.of(),
+        List.of(),
+        partitionFields,
+        WriteOrder.DEFAULT,
+        FileOptions.DEFAULT,
+        Map.of(),
+        List.of());
+  }
+
+  public DataType getValueType(PartitionField field) {
+    return switch (field.transform().kind()) {
+      case YEAR, MONTH, HOUR, BUCKET, VOID -> DataType.INT;
+      case DAY -> DataType.DATE;
+      case IDENTITY, TRUNCATE -> {
+        DataType type = DataType.createStruct(schema);
+        for (int index : findSourceIndexes(field)) {
+          type = type.children().get(index).type();
+        }
+        yield type;
+      }
+    };
+  }
+
+  /** Returns the index of the source's column, followed by those of its nested struct fields. */
+  public List<Integer> findSourceIndexes(PartitionField field) {
+    List<Integer> indexes = new ArrayList<>();
+    List<Field> fields = schema;
+    for (String name : field.source()) {
+      indexes.add(fields.stream().map(Field::name).toList().indexOf(name));
+      fields = fields.get(indexes.getLast()).type().children();
+    }
+    return indexes;
+  }
+}

@@ -1,0 +1,17 @@
+package io.lineal.core.table;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a written table is.
+ *
+ * @param dataLocation the parent of each job's data file directory
+ * @param catalogUrl the table in an Iceberg REST catalog, or null if {@code location} is the
+ *     catalog
+ * @param warehouse in which the name of a new table was resolved; otherwise null
+ */
+public record TableUris(
+    String location,
+    String dataLocation,
+    @Nullable String catalogUrl,
+    @Nullable String warehouse) {}
