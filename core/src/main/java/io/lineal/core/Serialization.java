@@ -105,6 +105,7 @@ public final class Serialization {
     SmileFactory factory =
         createSmileFactory()
             .rebuild()
+            .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
             .streamWriteConstraints(
                 StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
             .build();

@@ -9,6 +9,7 @@ import io.lineal.format.json.JsonReader;
 import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.ScanInput;
 import io.lineal.format.scan.ScanMemory;
+import io.lineal.format.splits.SplitCursor;
 import io.lineal.storage.RangeReader;
 
 /** Reads the files of a {@link TableScan}. */
@@ -20,27 +21,47 @@ public final class FileScans {
     return open(store, scan, taskCount, tasks, ScanMemory.UNLIMITED);
   }
 
+  /** Opens a scan that holds its files. */
+  public static TaskInput open(
+      RangeReader store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
+    if (scan.deletes() == null && scan.getFileList().hasDeletes()) {
+      throw new IllegalArgumentException("The scan of " + scan.tableName() + " lacks its deletes");
+    }
+    return open(store, scan, SplitCursor.openList(scan.getFileList()), taskCount, tasks, memory);
+  }
+
   /**
    * Opens {@code tasks} of a scan of {@code taskCount} tasks. Any task count is valid, and the rows
    * of a task do not depend on the batch that reads it.
    */
   public static TaskInput open(
-      RangeReader store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
-    if (scan.deletes() == null && scan.files().stream().anyMatch(file -> file.deletes() != null)) {
-      throw new IllegalArgumentException("The scan of " + scan.tableName() + " lacks its deletes");
-    }
+      RangeReader store,
+      TableScan scan,
+      SplitCursor splits,
+      int taskCount,
+      TaskRange tasks,
+      ScanMemory memory) {
     // A lookup is asked only for rows that its first scan has not deleted.
     return scan.deletes() == null || scan.isLookup()
-        ? openFiles(store, scan, taskCount, tasks, memory)
+        ? openFiles(store, scan, splits, taskCount, tasks, memory)
         : new DeleteFilter(
-            store, scan, keyedScan -> openFiles(store, keyedScan, taskCount, tasks, memory));
+            store,
+            scan,
+            splits,
+            keyedScan -> openFiles(store, keyedScan, splits, taskCount, tasks, memory));
   }
 
   private static ScanInput openFiles(
-      RangeReader store, TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
+      RangeReader store,
+      TableScan scan,
+      SplitCursor splits,
+      int taskCount,
+      TaskRange tasks,
+      ScanMemory memory) {
     return new ScanInput(
         InlineFile.selectReader(store, scan),
         scan,
+        splits,
         taskCount,
         tasks,
         switch (scan.format()) {

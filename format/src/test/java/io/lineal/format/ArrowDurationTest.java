@@ -44,7 +44,8 @@ class ArrowDurationTest {
                 JavaValues.createLiteral(type, 2_000_000L)),
             DataType.BOOLEAN,
             null);
-    TableScan pruned = createParquetScan(scan.schema(), Map.of(), scan.files(), predicate);
+    TableScan pruned =
+        createParquetScan(scan.schema(), Map.of(), scan.getFileList().decodeFiles(), predicate);
 
     assertThat(readValues(selectColumns(pruned, 0))).containsExactly(2_000_000L);
     assertThat(readRows(scan)).hasToString("[[2000000, [3000000], [4000000], [[k, 5000000]]]]");

@@ -90,7 +90,8 @@ final class ParquetFooters {
             DataType.BOOLEAN,
             null);
     return readValues(
-        TestFiles.createParquetScan(scan.schema(), scan.fieldIds(), scan.files(), predicate));
+        TestFiles.createParquetScan(
+            scan.schema(), scan.fieldIds(), scan.getFileList().decodeFiles(), predicate));
   }
 
   static List<Object> readValues(TableScan scan) {

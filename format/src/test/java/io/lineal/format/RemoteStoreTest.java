@@ -53,7 +53,7 @@ class RemoteStoreTest {
         .isEqualTo(
             LongStream.range(0, (long) rowCount * fileCount).map(row -> row % rowCount).toArray());
     assertThat(store.getReadLengths().stream().mapToLong(length -> length).sum())
-        .isLessThan(fileCount * scan.files().getFirst().size() + 200_000);
+        .isLessThan(fileCount * scan.getFileList().decodeFiles().getFirst().size() + 200_000);
     assertThat(store.getReadLengths()).hasSizeLessThan(fileCount + 12);
   }
 
@@ -229,7 +229,7 @@ class RemoteStoreTest {
 
   private static TableScan moveToRemoteStore(TableScan scan) {
     List<InputFile> files =
-        scan.files().stream()
+        scan.getFileList().decodeFiles().stream()
             .map(
                 file ->
                     new InputFile(

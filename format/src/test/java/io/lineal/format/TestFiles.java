@@ -106,7 +106,7 @@ final class TestFiles {
         scan.options(),
         scan.schema(),
         scan.fieldIds(),
-        scan.files(),
+        scan.getFileList().decodeFiles(),
         List.of(columns),
         scan.pruningPredicate());
   }

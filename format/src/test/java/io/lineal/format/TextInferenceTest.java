@@ -155,7 +155,7 @@ class TextInferenceTest {
         options,
         scan.schema(),
         Map.of(),
-        scan.files(),
+        scan.getFileList().decodeFiles(),
         scan.columns(),
         null);
   }

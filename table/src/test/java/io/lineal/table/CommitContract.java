@@ -16,6 +16,7 @@ import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.RowAddresses;
@@ -132,7 +133,8 @@ abstract class CommitContract {
             .findTable("t", null)
             .planScan(List.of(0), createComparison("=", 0, DataType.BIGINT, "1"));
     InputFile file =
-        scan.files()
+        scan.getFileList()
+            .decodeFiles()
             .getFirst()
             .addPartitionValue(RowAddresses.FILE_KEY.name(), new Literal("5", DataType.BIGINT));
     TableTarget target = catalog.planWrite("t", REWRITE, SCHEMA, null, true);
@@ -140,7 +142,9 @@ abstract class CommitContract {
         "rewrite",
         target,
         List.of(DataFile.createRemoval(5), warehouse.stageFile(target, "rewrite", 9)),
-        List.of(scan.withFiles(List.of(file))),
+        List.of(
+            scan.withSchema(List.of(RowAddresses.FILE_KEY), List.of(), null)
+                .withSplits(FileList.encodeFiles(List.of(file)))),
         Map.of(),
         warehouse.getCommits("rewrite"));
   }

@@ -244,14 +244,16 @@ class DeleteFilesTest {
   /** Returns the URI of the new file. */
   private String appendRange(long start, long end) {
     List<InputFile> oldFiles =
-        warehouse.createCatalog().findTable("t", null) == null ? List.of() : planScan().files();
+        warehouse.createCatalog().findTable("t", null) == null
+            ? List.of()
+            : planScan().getFileList().decodeFiles();
     TableRows.commitRows(
         warehouse,
         warehouse.createCatalog().planWrite("t", APPEND, SCHEMA, null, false),
         LongStream.range(start, end)
             .mapToObj(id -> Arrays.<Object>asList(id, "eu", null))
             .toList());
-    return planScan().files().stream()
+    return planScan().getFileList().decodeFiles().stream()
         .filter(file -> !oldFiles.contains(file))
         .findFirst()
         .orElseThrow()

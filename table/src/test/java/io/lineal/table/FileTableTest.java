@@ -41,7 +41,11 @@ class FileTableTest {
             new Field("site", DataType.STRING));
     assertThat(TableRows.readRows(store, table, createComparison("<", 3, DataType.INT, "2")))
         .containsExactly(List.of(1L, "eu", LocalDate.of(2027, 1, 1), 1L, "a/b+c"));
-    assertThat(table.planScan(List.of(0), createComparison(">", 2, DataType.DATE, "0")).files())
+    assertThat(
+            table
+                .planScan(List.of(0), createComparison(">", 2, DataType.DATE, "0"))
+                .getFileList()
+                .decodeFiles())
         .hasSize(2);
     assertThat(table.estimateRowCount()).isEqualTo(3);
     assertThat(table.estimateStatistics(4).distinctCount()).isEqualTo(2);

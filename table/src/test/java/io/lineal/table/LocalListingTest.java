@@ -135,7 +135,7 @@ class LocalListingTest {
     try (Stores store = Stores.create()) {
       return new WarehouseCatalog(
               store, Map.of("t", directory + "/" + path), null, Settings.DEFAULT)
-          .findTable("t", null).planScan(List.of(0), null).files().stream()
+          .findTable("t", null).planScan(List.of(0), null).getFileList().decodeFiles().stream()
               .map(file -> file.uri().replace("file://" + directory + "/", ""))
               .toList();
     }

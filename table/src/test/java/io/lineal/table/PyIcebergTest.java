@@ -87,7 +87,11 @@ class PyIcebergTest {
     for (int column = 4; column < 10; column++) {
       DataType type = ALL_TYPES.get(column).type();
       String value = JavaValues.createLiteral(type, createRow(2, 2).get(column)).value();
-      assertThat(table.planScan(List.of(0), createComparison("<", column, type, value)).files())
+      assertThat(
+              table
+                  .planScan(List.of(0), createComparison("<", column, type, value))
+                  .getFileList()
+                  .decodeFiles())
           .as(type.toString())
           .hasSize(1);
     }
@@ -108,7 +112,10 @@ class PyIcebergTest {
               Arrays.asList(2L, "us", null),
               List.of(1L << 40, "eu", "new"));
       assertThat(
-              evolved.planScan(List.of(0), createComparison("=", 0, DataType.BIGINT, "2")).files())
+              evolved
+                  .planScan(List.of(0), createComparison("=", 0, DataType.BIGINT, "2"))
+                  .getFileList()
+                  .decodeFiles())
           .hasSize(1);
       assertThat(evolved.estimateStatistics(1).uncompressedBytes()).isPositive();
       assertThat(TableRows.readRows(store, catalog.findTable("nested", null), null))

@@ -137,7 +137,8 @@ class TransformPruningTest {
         .createCatalog()
         .findTable("t", null)
         .planScan(List.of(0), predicate)
-        .files()
+        .getFileList()
+        .decodeFiles()
         .stream()
         .map(InputFile::uri)
         .map(uri -> Uris.getFileName(uri).replace(".parquet", ""));

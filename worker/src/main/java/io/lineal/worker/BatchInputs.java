@@ -9,12 +9,10 @@ import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StagePlan;
-import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
-import io.lineal.format.FileScans;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.StageExchange;
@@ -84,7 +82,7 @@ final class BatchInputs implements AutoCloseable {
   }
 
   TaskInput openScan(TableScan scan) {
-    long tableBytes = scan.files().stream().mapToLong(InputFile::size).sum();
+    long tableBytes = scan.splits().byteCount();
     scanBytes +=
         (long) ((double) tableBytes * command.getPartitions().getTaskCount() / stage.taskCount());
     TaskInput input = prefetchedScans.remove(scan);
@@ -142,12 +140,7 @@ final class BatchInputs implements AutoCloseable {
 
   private TaskInput startScan(TableScan scan) {
     scanInputs.add(
-        FileScans.open(
-            tableReaders.getReader(scan),
-            scan,
-            stage.taskCount(),
-            command.getPartitions(),
-            scanMemory));
+        tableReaders.openScan(scan, stage.taskCount(), command.getPartitions(), scanMemory));
     return scanInputs.getLast();
   }
 

@@ -44,7 +44,12 @@ final class JobState {
     plan = message.plan();
     JobLayout.listJobDataRoots(message.rootUri()).forEach(resources.store()::restrictToOwner);
     mountCheck = new MountCheck(resources.store(), message.rootUri(), resources.mountHistory());
-    tableReaders = new TableReaders(plan, resources.store(), resources.exchange());
+    tableReaders =
+        new TableReaders(
+            plan,
+            JobLayout.getSplitDirectory(message.rootUri(), message.jobId()),
+            resources.store(),
+            resources.exchange());
     this.exchange = exchange;
   }
 

@@ -2,7 +2,13 @@ package io.lineal.worker;
 
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.SplitManifest;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
+import io.lineal.format.FileScans;
+import io.lineal.format.scan.ScanMemory;
+import io.lineal.format.splits.SplitReader;
 import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.RangeReader;
 import io.lineal.storage.Store;
@@ -33,13 +39,15 @@ final class TableReaders implements AutoCloseable {
   private static final int SEGMENT_RESERVE_DIVISOR = 4;
 
   private final Store store;
+  private final SplitReader splitReader;
   private final InputCache cache;
   private final RangeReader firstReader;
   private final RangeReader lookupReader;
   private final Set<String> cachedLocations = new HashSet<>();
   private final CountDownLatch closeSignal = new CountDownLatch(1);
 
-  TableReaders(JobPlan plan, Store store, Exchange exchange) {
+  TableReaders(JobPlan plan, String splitDirectoryUri, Store store, Exchange exchange) {
+    splitReader = new SplitReader(store, splitDirectoryUri);
     this.store = store;
     cache = new InputCache(store, new DataDisk(exchange), System::nanoTime);
     firstReader = cache::readAndKeepRange;
@@ -50,7 +58,14 @@ final class TableReaders implements AutoCloseable {
     }
   }
 
-  RangeReader getReader(TableScan scan) {
+  TaskInput openScan(TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
+    return scan.splits() instanceof SplitManifest manifest
+        ? FileScans.open(
+            getReader(scan), scan, splitReader.openCursor(manifest), taskCount, tasks, memory)
+        : FileScans.open(getReader(scan), scan, taskCount, tasks, memory);
+  }
+
+  private RangeReader getReader(TableScan scan) {
     if (!cachedLocations.contains(scan.location())) {
       return store;
     }

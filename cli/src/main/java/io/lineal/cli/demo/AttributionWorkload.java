@@ -43,8 +43,8 @@ public final class AttributionWorkload {
         List<Path> files =
             Objects.requireNonNull(catalog.findTable(table, null))
                 .planScan(List.of(), null)
-                .files()
-                .stream()
+                .getFileList()
+                .streamFiles()
                 .map(file -> Uris.convertToPath(file.uri()))
                 .sorted()
                 .toList();

@@ -11,6 +11,7 @@ public record StateLayout(String rootUri) {
         getPresenceDirectory(),
         getHistoryDirectory(),
         getSubmissionKeyDirectory(),
+        getSplitOwnerDirectory(),
         getJarDirectory());
   }
 
@@ -32,6 +33,10 @@ public record StateLayout(String rootUri) {
 
   public String getSubmissionKeyDirectory() {
     return Uris.resolveUri(rootUri, "submission-keys-v1");
+  }
+
+  public String getSplitOwnerDirectory() {
+    return Uris.resolveUri(rootUri, "split-owners-v1");
   }
 
   public String getJarDirectory() {

@@ -38,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,7 @@ public final class Leader implements AutoCloseable {
   private final RejectedEntries rejectedEntries;
   private final WorkerConnections connections;
   private final StoreTasks storeTasks;
+  private final SplitManifestStore splitManifests;
   private final Function<Command.PublishCommit, Event> commitResolver;
   private final CpuMeter cpuMeter = new CpuMeter();
   private final JobAdmission admission = new JobAdmission(this::readLogUsage);
@@ -86,7 +88,7 @@ public final class Leader implements AutoCloseable {
   private final Map<Long, CompletableFuture<Command.Reply>> replies = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> jobEnds = new HashMap<>();
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
-  private final ExecutorService loopExecutor = createExecutor("leader", 2);
+  private final ExecutorService loopExecutor = createExecutor("leader", 3);
 
   /**
    * Each catalog, bucket and local warehouse has its own threads, so one that hangs delays no
@@ -119,6 +121,12 @@ public final class Leader implements AutoCloseable {
             () -> runQuery((state, _) -> state.getRunningSubmissions()),
             this::cleanStoppedJob);
     this.logWriter = new LogWriter(log, recovery, context, events::postEvent);
+    this.splitManifests =
+        new SplitManifestStore(
+            context.store(),
+            context.layout(),
+            () -> runQuery((state, _) -> streamRunningJobIds(state).collect(Collectors.toSet())),
+            this::checkLeadership);
     this.connections = new WorkerConnections(events::postEvent);
     this.storeTasks = new StoreTasks(context);
     this.commitResolver =
@@ -135,6 +143,7 @@ public final class Leader implements AutoCloseable {
   public void startLoops() {
     startLoop(() -> events.runLoop(epoch, logWriter, this::executeCommand));
     startLoop(logWriter::runLoop);
+    startLoop(splitManifests::runSweeps);
   }
 
   public long getEpoch() {
@@ -204,15 +213,22 @@ public final class Leader implements AutoCloseable {
    * @param admissionListener runs when the job can no longer be refused, before it is logged
    */
   public String submitJob(
-      JobSubmission submission, long startCpuNanos, Runnable admissionListener) {
+      JobSubmission plannedJob, long startCpuNanos, Runnable admissionListener) {
+    StoredSplits splits = StoredSplits.extractManifests(plannedJob);
+    JobSubmission submission = splits.job();
     rejectedEntries.checkSubmission(submission);
     admission.reserveJob(submission);
     try {
-      admissionListener.run();
-      storeTasks.addSubmittedJob(submission);
-      cpuMeter.startJob(submission.jobId(), startCpuNanos);
-      Command.Reply reply = sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
-      return Objects.requireNonNull(reply.jobId());
+      return splitManifests.storeAndSubmit(
+          splits,
+          () -> {
+            admissionListener.run();
+            storeTasks.addSubmittedJob(submission);
+            cpuMeter.startJob(submission.jobId(), startCpuNanos);
+            Command.Reply reply =
+                sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
+            return Objects.requireNonNull(reply.jobId());
+          });
     } finally {
       admission.releaseJob(submission.jobId());
     }
@@ -287,6 +303,7 @@ public final class Leader implements AutoCloseable {
     // The preparation of a cancelled commit may still be writing, and no later pass would follow.
     close();
     jobs.forEach(job -> storeTasks.deleteJobFiles(job, true));
+    splitManifests.deleteAllManifests();
     outcomes.forEach(outcomeListener);
     return true;
   }
@@ -494,6 +511,7 @@ public final class Leader implements AutoCloseable {
     String jobId = job.status().jobId();
     cpuMeter.endJob(job.status(), scheduler.getWorkerStatuses());
     history.addJob(createRecord(job));
+    splitManifests.handleJobEnd(jobId);
     CompletableFuture<Boolean> end = jobEnds.remove(jobId);
     if (end != null) {
       end.complete(true);

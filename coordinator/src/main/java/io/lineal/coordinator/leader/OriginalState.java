@@ -37,8 +37,11 @@ final class OriginalState {
 
   /** Throws if the job belongs to another state directory, and a coordinator may run there. */
   void checkInactive(String attachment, String rootUri) {
-    String stateUri =
-        Objects.requireNonNullElse(JobAttachment.decodeText(attachment).stateUri(), rootUri);
+    checkStateInactive(
+        Objects.requireNonNullElse(JobAttachment.decodeText(attachment).stateUri(), rootUri));
+  }
+
+  void checkStateInactive(String stateUri) {
     if (!stateUri.equals(ownStateUri)
         && !Uris.isSameDirectory(stateUri, ownStateUri)
         && mayBeActive(stateUri)) {

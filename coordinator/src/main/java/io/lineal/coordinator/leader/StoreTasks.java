@@ -8,8 +8,7 @@ import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.JobPlan;
-import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.JobLayout;
@@ -25,6 +24,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.TableCommitter;
+import io.lineal.table.commit.InputLists;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.iceberg.CommitBlockedException.Evidence;
@@ -150,11 +150,13 @@ final class StoreTasks {
 
   private CommitRequest createRequest(Command.PrepareCommit command) {
     String jobId = command.job().jobId();
+    List<TableScan> scans = PlanScans.listScans(command.job().plan());
+    InputLists.exportLists(store, command.job().rootUri(), jobId, command.target(), scans);
     return new CommitRequest(
         jobId,
         command.target(),
         command.files(),
-        listScans(command.job().plan()),
+        scans,
         command.stageAttemptIds(),
         command.earlierCommits(),
         observedJobs.isResumed(jobId));
@@ -377,15 +379,5 @@ final class StoreTasks {
                     ? Stream.of(target)
                     : Stream.empty())
         .toList();
-  }
-
-  private static List<TableScan> listScans(JobPlan plan) {
-    return plan.stages().stream().flatMap(stage -> streamScans(stage.root())).toList();
-  }
-
-  private static Stream<TableScan> streamScans(PlanNode node) {
-    return node instanceof PlanNode.Scan scan
-        ? Stream.of(scan.scan())
-        : node.getInputs().stream().flatMap(StoreTasks::streamScans);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param location the file's path as position deletes spell it; null if that is its URI
  * @param sequenceNumber the data file's
  * @param positionFiles the position deletes, or the deletion vector, of this file alone
- * @param groupIds keys of {@link ScanDeletes#groups}
+ * @param groupIds keys of {@link FileList#deleteGroups}
  */
 public record FileDeletes(
     @Nullable String location,

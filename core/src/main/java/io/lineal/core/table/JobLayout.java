@@ -27,6 +27,7 @@ public final class JobLayout {
 
   private static final String CHECKPOINTS = "/checkpoints";
   private static final String RESULTS = "/results";
+  private static final String SPLITS = "/splits";
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
 
   /** Starts the error of a worker that misses a probe, by which the leader recognizes it. */
@@ -54,9 +55,9 @@ public final class JobLayout {
     return target.location() + "/metadata/" + JOB_DIRECTORY_PREFIX + checkJobId(jobId);
   }
 
-  /** Returns the parents of all checkpoint and result directories below {@code rootUri}. */
+  /** Returns the parents of all checkpoint, result and split directories below {@code rootUri}. */
   public static List<String> listJobDataRoots(String rootUri) {
-    return List.of(rootUri + CHECKPOINTS, rootUri + RESULTS);
+    return List.of(rootUri + CHECKPOINTS, rootUri + RESULTS, rootUri + SPLITS);
   }
 
   /**
@@ -78,6 +79,11 @@ public final class JobLayout {
 
   public static String getResultDirectory(String rootUri, String jobId) {
     return rootUri + RESULTS + "/" + checkJobId(jobId);
+  }
+
+  /** Returns the directory of the job's {@link SplitManifest}s. */
+  public static String getSplitDirectory(String rootUri, String jobId) {
+    return rootUri + SPLITS + "/" + checkJobId(jobId);
   }
 
   private static String checkJobId(String jobId) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What the {@link FileDeletes} of a scan's files share.
+ * The columns that a scan reads to apply the {@link FileDeletes} of its files.
  *
  * @param hiddenColumns columns with the keys of equality deletes that the scan's schema lacks,
  *     because they were dropped or excluded
@@ -13,7 +13,6 @@ import java.util.Map;
  * @param hiddenFieldIds like {@link TableScan#fieldIds}, for {@code hiddenColumns}
  */
 public record ScanDeletes(
-    Map<Integer, DeleteGroup> groups,
     Map<Integer, List<String>> keyPaths,
     List<Field> hiddenColumns,
     Map<String, Integer> hiddenFieldIds) {}

@@ -1,7 +1,5 @@
 package io.lineal.core.table;
 
-import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +34,7 @@ public record TableScan(
     Map<String, String> options,
     List<Field> schema,
     Map<String, Integer> fieldIds,
-    @JsonSerialize(contentUsing = SharedInputFiles.Writer.class)
-        @JsonDeserialize(contentUsing = SharedInputFiles.Reader.class)
-        List<InputFile> files,
+    SplitSource splits,
     List<Integer> columns,
     @Nullable Expression pruningPredicate,
     @Nullable List<Integer> pairedColumns,
@@ -65,43 +62,36 @@ public record TableScan(
         options,
         schema,
         fieldIds,
-        files,
+        FileList.encodeFiles(files),
         columns,
         pruningPredicate,
         null,
         null);
   }
 
+  /** Returns the files of a scan that is being planned, and so has no {@link SplitManifest} yet. */
+  public FileList getFileList() {
+    if (splits instanceof FileList files) {
+      return files;
+    }
+    throw new IllegalStateException("The files of table " + tableName + " are in " + splits);
+  }
+
+  public TableScan withSplits(SplitSource newSplits) {
+    return copyScan(schema, fieldIds, newSplits, columns, pruningPredicate, pairedColumns, deletes);
+  }
+
+  public TableScan mapFiles(UnaryOperator<InputFile> mapper) {
+    return withSplits(getFileList().mapFiles(mapper));
+  }
+
   public TableScan withRowIds(List<Integer> newColumns, List<Integer> newPairedColumns) {
-    return new TableScan(
-        tableName,
-        location,
-        snapshotId,
-        format,
-        options,
-        schema,
-        fieldIds,
-        files,
-        newColumns,
-        pruningPredicate,
-        newPairedColumns,
-        deletes);
+    return copyScan(
+        schema, fieldIds, splits, newColumns, pruningPredicate, newPairedColumns, deletes);
   }
 
   public TableScan withDeletes(@Nullable ScanDeletes newDeletes) {
-    return new TableScan(
-        tableName,
-        location,
-        snapshotId,
-        format,
-        options,
-        schema,
-        fieldIds,
-        files,
-        columns,
-        pruningPredicate,
-        pairedColumns,
-        newDeletes);
+    return copyScan(schema, fieldIds, splits, columns, pruningPredicate, pairedColumns, newDeletes);
   }
 
   /** Returns the scan of {@code newColumns} from the schema followed by the hidden columns. */
@@ -109,23 +99,41 @@ public record TableScan(
     ScanDeletes hidden = Objects.requireNonNull(deletes);
     Map<String, Integer> allFieldIds = new HashMap<>(fieldIds);
     allFieldIds.putAll(hidden.hiddenFieldIds());
-    return new TableScan(
-        tableName,
-        location,
-        snapshotId,
-        format,
-        options,
-        Stream.concat(schema.stream(), hidden.hiddenColumns().stream()).toList(),
-        allFieldIds,
-        files,
-        newColumns,
-        pruningPredicate,
-        pairedColumns,
-        deletes);
+    List<Field> allFields =
+        Stream.concat(schema.stream(), hidden.hiddenColumns().stream()).toList();
+    return copyScan(
+        allFields, allFieldIds, splits, newColumns, pruningPredicate, pairedColumns, deletes);
   }
 
   public TableScan withSchema(
       List<Field> newSchema, List<Integer> newColumns, @Nullable Expression newPredicate) {
+    return copyScan(newSchema, fieldIds, splits, newColumns, newPredicate, pairedColumns, deletes);
+  }
+
+  /** Returns a scan of {@code newColumns} without row ids. */
+  public TableScan withColumns(List<Integer> newColumns) {
+    return copyScan(schema, fieldIds, splits, newColumns, pruningPredicate, null, deletes);
+  }
+
+  /** Keeps the files, and with them the division into tasks and the row ids. */
+  public TableScan addPruningPredicate(Expression predicate) {
+    return withSchema(
+        schema,
+        columns,
+        pruningPredicate == null
+            ? predicate
+            : new Expression.Call(
+                "and", List.of(pruningPredicate, predicate), DataType.BOOLEAN, null));
+  }
+
+  private TableScan copyScan(
+      List<Field> newSchema,
+      Map<String, Integer> newFieldIds,
+      SplitSource newSplits,
+      List<Integer> newColumns,
+      @Nullable Expression newPredicate,
+      @Nullable List<Integer> newPairedColumns,
+      @Nullable ScanDeletes newDeletes) {
     return new TableScan(
         tableName,
         location,
@@ -133,65 +141,12 @@ public record TableScan(
         format,
         options,
         newSchema,
-        fieldIds,
-        files,
+        newFieldIds,
+        newSplits,
         newColumns,
         newPredicate,
-        pairedColumns,
-        deletes);
-  }
-
-  /** Returns a scan of {@code newColumns} without row ids. */
-  public TableScan withColumns(List<Integer> newColumns) {
-    return new TableScan(
-        tableName,
-        location,
-        snapshotId,
-        format,
-        options,
-        schema,
-        fieldIds,
-        files,
-        newColumns,
-        pruningPredicate,
-        null,
-        deletes);
-  }
-
-  public TableScan withFiles(List<InputFile> newFiles) {
-    return new TableScan(
-        tableName,
-        location,
-        snapshotId,
-        format,
-        options,
-        schema,
-        fieldIds,
-        newFiles,
-        columns,
-        pruningPredicate,
-        pairedColumns,
-        deletes);
-  }
-
-  /** Keeps the files, and with them the division into tasks and the row ids. */
-  public TableScan addPruningPredicate(Expression predicate) {
-    return new TableScan(
-        tableName,
-        location,
-        snapshotId,
-        format,
-        options,
-        schema,
-        fieldIds,
-        files,
-        columns,
-        pruningPredicate == null
-            ? predicate
-            : new Expression.Call(
-                "and", List.of(pruningPredicate, predicate), DataType.BOOLEAN, null),
-        pairedColumns,
-        deletes);
+        newPairedColumns,
+        newDeletes);
   }
 
   /** Returns whether the field at a dotted path is NOT NULL in an Iceberg table. */

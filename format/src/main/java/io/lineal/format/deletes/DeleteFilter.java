@@ -12,6 +12,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.ScanInput;
+import io.lineal.format.splits.SplitCursor;
 import io.lineal.storage.RangeReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class DeleteFilter implements TaskInput {
   private record DeletedKeys(EqualityKey key, Map<Object, Long> sequenceNumbers) {}
 
+  private final SplitCursor splits;
   private final ScanDeletes deletes;
   private final TableScan keyedScan;
   private final List<Integer> outputColumns;
@@ -47,7 +49,11 @@ public final class DeleteFilter implements TaskInput {
   private int[] rows = new int[0];
 
   public DeleteFilter(
-      RangeReader store, TableScan scan, Function<TableScan, ScanInput> scanFactory) {
+      RangeReader store,
+      TableScan scan,
+      SplitCursor splits,
+      Function<TableScan, ScanInput> scanFactory) {
+    this.splits = splits;
     deletes = Objects.requireNonNull(scan.deletes());
     List<Field> schema =
         Stream.concat(scan.schema().stream(), deletes.hiddenColumns().stream()).toList();
@@ -98,7 +104,7 @@ public final class DeleteFilter implements TaskInput {
     sequenceNumber = own.sequenceNumber();
     List<DeleteFile> positionFiles = new ArrayList<>(own.positionFiles());
     for (int groupId : own.groupIds()) {
-      DeleteGroup group = Objects.requireNonNull(deletes.groups().get(groupId));
+      DeleteGroup group = splits.getDeleteGroup(groupId);
       List<List<String>> paths =
           group.equalityIds().stream()
               .map(id -> Objects.requireNonNull(deletes.keyPaths().get(id)))

@@ -17,6 +17,7 @@ import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;
+import io.lineal.format.splits.SplitCursor;
 import io.lineal.storage.RangeReader;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class ScanInput implements TaskInput {
   private static final int READ_AHEAD_FILE_COUNT = 4;
 
   private final RangeReader store;
+  private final SplitCursor splits;
   private final Function<FileRequest, FileReader> readerFactory;
   private final MemoryBudget readAheadBudget;
   private final int taskCount;
@@ -76,6 +78,7 @@ public final class ScanInput implements TaskInput {
   public ScanInput(
       RangeReader store,
       TableScan scan,
+      SplitCursor splits,
       int taskCount,
       TaskRange tasks,
       Function<FileRequest, FileReader> readerFactory,
@@ -83,15 +86,19 @@ public final class ScanInput implements TaskInput {
     this.readAheadBudget = readAheadBudget;
     this.store = store;
     this.scan = scan;
+    this.splits = splits;
     this.readerFactory = readerFactory;
     this.taskCount = taskCount;
-    this.totalBytes = scan.files().stream().mapToLong(InputFile::size).sum();
+    this.totalBytes = scan.splits().byteCount();
     this.batchStart = getTaskStart(tasks.start());
     this.batchEnd = getTaskStart(tasks.end());
     this.partitionValues = new FlatColumn[scan.columns().size()];
     this.addressIndex = scan.columns().indexOf(scan.schema().indexOf(RowAddresses.ADDRESS));
     this.rowKeyIndex = scan.columns().indexOf(scan.schema().indexOf(InputFile.ROW_KEY_COLUMN));
-    while (batchStart < batchEnd && fileStart + scan.files().get(fileIndex).size() <= batchStart) {
+    SplitCursor.Position blockStart = splits.findBlockStart(batchStart);
+    fileIndex = blockStart.fileIndex();
+    fileStart = blockStart.byteOffset();
+    while (batchStart < batchEnd && fileStart + splits.getFile(fileIndex).size() <= batchStart) {
       advanceFile();
     }
     startReadAhead(fileIndex, fileStart);
@@ -106,7 +113,7 @@ public final class ScanInput implements TaskInput {
       fileRowId = RowIds.createId(taskIndex, 0);
     }
     while (fileStart < taskEnd) {
-      InputFile file = scan.files().get(fileIndex);
+      InputFile file = splits.getFile(fileIndex);
       long start = Math.max(taskStart - fileStart, 0);
       long end = Math.min(taskEnd - fileStart, file.size());
       if (start < end && (reader != null || !isPruned(file))) {
@@ -133,7 +140,7 @@ public final class ScanInput implements TaskInput {
 
   /** Returns the file of the last page. */
   public InputFile getOpenFile() {
-    return scan.files().get(fileIndex);
+    return splits.getFile(fileIndex);
   }
 
   /** Returns the position in the open file of the row that follows the last page. */
@@ -174,7 +181,7 @@ public final class ScanInput implements TaskInput {
     }
     // Only a CSV split starts at a guess, which the batch before it has to verify.
     while (scan.format() == FileFormat.CSV && batchStart < batchEnd && fileStart < batchEnd) {
-      InputFile file = scan.files().get(fileIndex);
+      InputFile file = splits.getFile(fileIndex);
       if (fileStart + file.size() > batchEnd && !isPruned(file)) {
         reader = reader == null ? openFile(file) : reader;
         reader.verifyBatchEnd();
@@ -190,8 +197,9 @@ public final class ScanInput implements TaskInput {
     }
     closeReader();
     closeFile(fileIndex);
-    fileStart += scan.files().get(fileIndex).size();
+    fileStart += splits.getFile(fileIndex).size();
     fileIndex++;
+    splits.releaseFilesBefore(fileIndex);
   }
 
   @Override
@@ -244,7 +252,7 @@ public final class ScanInput implements TaskInput {
     for (int index = firstIndex;
         index < firstIndex + READ_AHEAD_FILE_COUNT && Math.max(start, batchStart) < batchEnd;
         index++) {
-      InputFile file = scan.files().get(index);
+      InputFile file = splits.getFile(index);
       if (file.size() > MAX_PREFETCHED_FILE_BYTES
           && !readAheads.containsKey(index)
           && !isPruned(file)
@@ -265,11 +273,11 @@ public final class ScanInput implements TaskInput {
 
   private PinnedFile getFile(int index) {
     return files.computeIfAbsent(
-        index, _ -> new PinnedFile(store, scan.files().get(index), readAheadBudget));
+        index, _ -> new PinnedFile(store, splits.getFile(index), readAheadBudget));
   }
 
   private FileRequest createRequest(int index, long start) {
-    InputFile file = scan.files().get(index);
+    InputFile file = splits.getFile(index);
     return new FileRequest(
         scan,
         getFile(index),
@@ -293,7 +301,7 @@ public final class ScanInput implements TaskInput {
     for (int index = fileIndex;
         index < fileIndex + PREFETCHED_FILE_COUNT && start < batchEnd;
         index++) {
-      InputFile file = scan.files().get(index);
+      InputFile file = splits.getFile(index);
       if (file.size() <= MAX_PREFETCHED_FILE_BYTES && !isPruned(file)) {
         getFile(index).prefetchRange(0, (int) file.size());
       }

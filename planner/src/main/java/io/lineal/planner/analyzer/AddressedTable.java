@@ -55,15 +55,17 @@ final class AddressedTable implements ExtendedTable {
     Expression rowPredicate = selectConjuncts(pruningPredicate, table);
     TableScan scan =
         table.planScan(List.of(), filePredicate == null ? rowPredicate : filePredicate);
-    Set<String> uris = new HashSet<>();
-    for (InputFile file : scan.files()) {
-      if (!uris.add(file.uri())) {
-        throw RowAddresses.createDuplicateFileException(scan.tableName(), file.uri());
-      }
-    }
+    Set<Integer> fileKeys = new HashSet<>();
+    scan.getFileList()
+        .streamFiles()
+        .forEach(
+            file -> {
+              if (!fileKeys.add(assignFileKey(file))) {
+                throw RowAddresses.createDuplicateFileException(scan.tableName(), file.uri());
+              }
+            });
     // filePredicate must not skip the row groups of a selected file.
-    return scan.withSchema(getSchema(), columns, rowPredicate)
-        .withFiles(Lists.map(scan.files(), this::addFileKey));
+    return scan.withSchema(getSchema(), columns, rowPredicate).mapFiles(this::addFileKey);
   }
 
   /** Returns the conjuncts of {@code predicate} that use only columns of {@code table}. */
@@ -79,6 +81,11 @@ final class AddressedTable implements ExtendedTable {
   }
 
   private InputFile addFileKey(InputFile file) {
+    return file.addPartitionValue(
+        RowAddresses.FILE_KEY.name(), Expressions.createBigint(assignFileKey(file)));
+  }
+
+  private int assignFileKey(InputFile file) {
     int key = fileKeysByUri.computeIfAbsent(file.uri(), _ -> fileKeysByUri.size());
     if (key >= RowAddresses.MAX_FILE_COUNT) {
       throw new LinealException(
@@ -86,6 +93,6 @@ final class AddressedTable implements ExtendedTable {
           "DELETE, UPDATE and MERGE can read at most %d files; add a condition on the partition columns"
               .formatted(RowAddresses.MAX_FILE_COUNT));
     }
-    return file.addPartitionValue(RowAddresses.FILE_KEY.name(), Expressions.createBigint(key));
+    return key;
   }
 }

@@ -80,12 +80,10 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
     TableScan scan =
         table.planScan(List.of(), AddressedTable.selectConjuncts(pruningPredicate, table));
     return scan.withSchema(getSchema(), columns, pruningPredicate)
-        .withFiles(
-            Lists.map(
-                scan.files(),
-                file ->
-                    file.addPartitionValue(
-                        InputFile.NAME_COLUMN.name(),
-                        new Expression.Literal(fileNamer.apply(file), DataType.STRING))));
+        .mapFiles(
+            file ->
+                file.addPartitionValue(
+                    InputFile.NAME_COLUMN.name(),
+                    new Expression.Literal(fileNamer.apply(file), DataType.STRING)));
   }
 }

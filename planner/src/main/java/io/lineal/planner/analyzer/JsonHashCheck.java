@@ -175,7 +175,10 @@ final class JsonHashCheck {
       return false;
     }
     List<String> keys = new ArrayList<>(names);
-    table.planScan(List.of(), Expressions.TRUE).files().stream()
+    table
+        .planScan(List.of(), Expressions.TRUE)
+        .getFileList()
+        .streamFiles()
         .findFirst()
         .ifPresent(file -> keys.removeAll(file.partitionValues().keySet()));
     return !isSorted(keys);

@@ -33,7 +33,7 @@ record KeyedTable(Catalog.Table table) implements ExtendedTable {
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     TableScan scan = table.planScan(List.of(), pruningPredicate);
     return scan.withSchema(getSchema(), columns, scan.pruningPredicate())
-        .withFiles(Lists.map(scan.files(), file -> addFileHash(file, scan.location())));
+        .mapFiles(file -> addFileHash(file, scan.location()));
   }
 
   private static InputFile addFileHash(InputFile file, String location) {

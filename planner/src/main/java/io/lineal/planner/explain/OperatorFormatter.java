@@ -78,7 +78,7 @@ final class OperatorFormatter {
                   scan.tableName(),
                   formatList(Lists.select(scan.schema(), scan.columns()), Field::name),
                   scan.hasRowIds() ? " with row ids" : "",
-                  scan.files().size());
+                  scan.splits().fileCount());
       case PlanNode.Values node ->
           "Values " + formatList(node.rows(), OperatorFormatter::formatExpressions);
       case PlanNode.Range node ->

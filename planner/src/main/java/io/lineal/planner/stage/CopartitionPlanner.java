@@ -6,7 +6,6 @@ import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.table.FileFormat;
-import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;
@@ -113,8 +112,7 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
   private PlanNode.BroadcastRead planFrequentKeys(
       TableScan scan, List<ColumnReference> columns, double sampledBytes) {
     TaskCount taskCount = TaskCount.createForScan(0);
-    taskCount.raiseEstimate(
-        context.sizing().countForInput(scan.files().stream().mapToDouble(InputFile::size).sum()));
+    taskCount.raiseEstimate(context.sizing().countForInput((double) scan.splits().byteCount()));
     ColumnReference draw = context.registry().createColumn("", DataType.BIGINT, List.of());
     List<ColumnReference> drawnColumns = Lists.append(columns, draw);
     PlanNode drawKey =

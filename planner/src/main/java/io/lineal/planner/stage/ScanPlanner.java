@@ -4,7 +4,6 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Expressions;
@@ -21,7 +20,6 @@ import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.Plans;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -64,13 +62,6 @@ final class ScanPlanner {
     }
   }
 
-  /** Orders the files by their bit-reversed indexes, which spreads every range of them evenly. */
-  private static TableScan interleaveFiles(TableScan scan) {
-    List<Integer> indexes = Lists.findIndexes(scan.files(), _ -> true);
-    indexes.sort(Comparator.comparing(Integer::reverse, Integer::compareUnsigned));
-    return scan.withFiles(Lists.select(scan.files(), indexes));
-  }
-
   Fragment planScan(StageContext context, Scan scan, List<Expression> filters) {
     Map<ColumnReference, ColumnReference> fields = new HashMap<>();
     for (int i = 0; i < scan.columns().size(); i++) {
@@ -91,11 +82,9 @@ final class ScanPlanner {
                     : Expressions.substituteColumns(Expressions.combineConjuncts(pruning), fields));
     TaskCount taskCount = TaskCount.createForScan(0);
     taskCount.raiseEstimate(
-        context
-            .sizing()
-            .countForInput(tableScan.files().stream().mapToDouble(InputFile::size).sum()));
+        context.sizing().countForInput((double) tableScan.splits().byteCount()));
     if (interleavedScans.contains(scan)) {
-      tableScan = interleaveFiles(tableScan);
+      tableScan = tableScan.withSplits(FileInterleaver.interleaveFiles(tableScan.getFileList()));
     }
     if (scan.hasRowId()) {
       tableScan = tableScan.withRowIds(tableScan.columns(), List.of());

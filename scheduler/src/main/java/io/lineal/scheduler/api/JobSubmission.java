@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobId unique across all clusters
  * @param submissionKey a second submission with this key attaches to the first job
- * @param rootUri the store directory for checkpoints and results
+ * @param rootUri the store directory for checkpoints, results and split manifests
  * @param attachment text that the scheduler keeps with the job and does not read
  */
 public record JobSubmission(
@@ -18,4 +18,8 @@ public record JobSubmission(
     JobPlan plan,
     String rootUri,
     long submitTimeMillis,
-    String attachment) {}
+    String attachment) {
+  public JobSubmission withPlan(JobPlan newPlan) {
+    return new JobSubmission(jobId, submissionKey, newPlan, rootUri, submitTimeMillis, attachment);
+  }
+}

@@ -1,10 +1,13 @@
 package io.lineal.table.commit;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.FileList;
+import io.lineal.core.table.SplitManifest;
 import io.lineal.core.table.TableScan;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
@@ -46,9 +49,20 @@ public record ConsistencyRecord(
   public record Publication(
       String tableUuid, long sequenceNumber, String copyUri, @Nullable String warehouse) {}
 
-  /** An Iceberg snapshot, or else the plain files that the job read. */
+  /**
+   * An Iceberg snapshot, or else the plain files that the job read.
+   *
+   * @param fileList replaces {@code files} for a scan that had a split manifest
+   */
   public record PinnedInput(
-      String table, String location, @Nullable Long snapshotId, List<PinnedFile> files) {}
+      String table,
+      String location,
+      @Nullable Long snapshotId,
+      List<PinnedFile> files,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PinnedList fileList) {}
+
+  /** One of the {@link InputLists}, and the totals of the files that it names. */
+  public record PinnedList(String uri, int fileCount, long byteCount) {}
 
   public record PinnedFile(String uri, long size, @Nullable String version) {}
 
@@ -82,7 +96,7 @@ public record ConsistencyRecord(
         snapshotId,
         files.stream().mapToLong(OutputFile::rowCount).sum(),
         new TreeMap<>(request.stageAttemptIds()),
-        request.inputs().stream().map(ConsistencyRecord::convertScan).distinct().toList(),
+        request.inputs().stream().map(scan -> convertScan(request, scan)).distinct().toList(),
         files,
         metadataUris,
         publication);
@@ -117,7 +131,16 @@ public record ConsistencyRecord(
 
   /** Returns the job's data and metadata files that the snapshot names. */
   public List<String> listUris() {
-    return Stream.concat(metadataUris.stream(), files.stream().map(OutputFile::uri)).toList();
+    return Stream.of(
+            metadataUris.stream(), streamInputListUris(), files.stream().map(OutputFile::uri))
+        .flatMap(uris -> uris)
+        .toList();
+  }
+
+  public Stream<String> streamInputListUris() {
+    return inputs.stream()
+        .flatMap(input -> Stream.ofNullable(input.fileList()))
+        .map(PinnedList::uri);
   }
 
   byte[] encodeRecord(String uri) {
@@ -143,23 +166,37 @@ public record ConsistencyRecord(
         inputs.stream().map(ConsistencyRecord::describeInput).collect(Collectors.joining(",")));
   }
 
-  private static PinnedInput convertScan(TableScan scan) {
-    List<PinnedFile> files =
-        scan.snapshotId() != null
-            ? List.of()
-            : scan.files().stream()
-                .map(file -> new PinnedFile(file.uri(), file.size(), file.version()))
-                .toList();
-    return new PinnedInput(scan.tableName(), scan.location(), scan.snapshotId(), files);
+  private static PinnedInput convertScan(CommitRequest request, TableScan scan) {
+    List<PinnedFile> files = List.of();
+    PinnedList fileList = null;
+    if (scan.snapshotId() == null) {
+      switch (scan.splits()) {
+        case FileList list ->
+            files =
+                list.streamFiles()
+                    .map(file -> new PinnedFile(file.uri(), file.size(), file.version()))
+                    .toList();
+        case SplitManifest manifest ->
+            fileList =
+                new PinnedList(
+                    InputLists.getListUri(request.target(), request.jobId(), manifest),
+                    manifest.fileCount(),
+                    manifest.byteCount());
+      }
+    }
+    return new PinnedInput(scan.tableName(), scan.location(), scan.snapshotId(), files, fileList);
   }
 
   private static String describeInput(PinnedInput input) {
+    PinnedList list = input.fileList();
     return input.snapshotId() != null
         ? input.table() + "=snapshot " + input.snapshotId()
         : "%s=%s files of %s bytes"
             .formatted(
                 input.table(),
-                input.files().size(),
-                input.files().stream().mapToLong(PinnedFile::size).sum());
+                list != null ? list.fileCount() : input.files().size(),
+                list != null
+                    ? list.byteCount()
+                    : input.files().stream().mapToLong(PinnedFile::size).sum());
   }
 }

@@ -1,19 +1,14 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.DataFile;
-import io.lineal.core.table.InputFile;
 import io.lineal.core.table.RowAddresses;
-import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.Manifests;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,7 +26,7 @@ final class FileRewrite {
   static OverwriteFiles createUpdate(
       Store store, Table table, TableMetadata metadata, CommitRequest request) {
     TableTarget target = request.target();
-    Set<String> uris = findRemovedUris(request);
+    Set<String> uris = findRemovedUris(store, request);
     Manifests manifests = new Manifests(store, metadata);
     List<org.apache.iceberg.DataFile> files =
         manifests.mapDataFiles(
@@ -61,21 +56,10 @@ final class FileRewrite {
   }
 
   /** Tasks report file keys, which the job's scans of the target define. */
-  private static Set<String> findRemovedUris(CommitRequest request) {
-    Map<String, String> urisByKey = new HashMap<>();
-    for (TableScan scan : request.inputs()) {
-      if (scan.tableName().equalsIgnoreCase(request.target().name())) {
-        for (InputFile file : scan.files()) {
-          Literal key = file.partitionValues().get(RowAddresses.FILE_KEY.name());
-          if (key != null) {
-            urisByKey.put(key.value(), file.uri());
-          }
-        }
-      }
-    }
-    return request.listRemovals().stream()
-        .map(DataFile::removedFileKey)
-        .map(key -> Objects.requireNonNull(urisByKey.get(String.valueOf(key)), "file key " + key))
-        .collect(Collectors.toSet());
+  private static Set<String> findRemovedUris(Store store, CommitRequest request) {
+    Set<Long> fileKeys =
+        request.listRemovals().stream().map(DataFile::removedFileKey).collect(Collectors.toSet());
+    return InputLists.resolveFileKeys(
+        store, request.jobId(), request.target(), request.inputs(), fileKeys);
   }
 }

@@ -4,8 +4,9 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DeleteFile;
 import io.lineal.core.table.DeleteGroup;
+import io.lineal.core.table.FileBlock;
 import io.lineal.core.table.FileDeletes;
-import io.lineal.core.table.InputFile;
+import io.lineal.core.table.FileList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -133,11 +134,10 @@ final class DeleteIndex {
   }
 
   /** Returns the groups of {@code files}, without the delete files that apply to none of them. */
-  Map<Integer, DeleteGroup> selectGroups(List<InputFile> files) {
+  Map<Integer, DeleteGroup> selectGroups(FileList files) {
     Map<Integer, Long> minSequenceNumbers = new HashMap<>();
-    for (InputFile file : files) {
-      FileDeletes deletes = file.deletes();
-      if (deletes != null) {
+    for (FileBlock block : files.blocks()) {
+      for (FileDeletes deletes : block.deletes().values()) {
         deletes
             .groupIds()
             .forEach(id -> minSequenceNumbers.merge(id, deletes.sequenceNumber(), Math::min));

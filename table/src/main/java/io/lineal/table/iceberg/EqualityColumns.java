@@ -39,7 +39,7 @@ final class EqualityColumns {
       keyPaths.put(fieldId, findPath(tableName, keySchema, fieldId));
     }
     return new ScanDeletes(
-        groups, keyPaths, IcebergSchemas.convertFields(tableName, hiddenColumns), hiddenFieldIds);
+        keyPaths, IcebergSchemas.convertFields(tableName, hiddenColumns), hiddenFieldIds);
   }
 
   /** The column is renamed, because a visible one may have its name by now. */

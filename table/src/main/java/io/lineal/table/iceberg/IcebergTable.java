@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
@@ -55,7 +56,7 @@ public final class IcebergTable implements Catalog.Table {
   private final FilePruner pruner;
 
   /** The planner compares several plans, whose scans would each read the manifests again. */
-  private final Map<@Nullable Expression, List<InputFile>> filesByPredicate = new HashMap<>();
+  private final Map<@Nullable Expression, FileList> filesByPredicate = new HashMap<>();
 
   /** The paths of the listed files as the manifests spell them, where that is not their URI. */
   private final Map<String, String> locationsByUri = new ConcurrentHashMap<>();
@@ -144,27 +145,30 @@ public final class IcebergTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    List<InputFile> files = filesByPredicate.computeIfAbsent(pruningPredicate, this::listFiles);
-    TableScan scan =
-        new TableScan(
-            name,
-            manifests.getRelocation().resolveDirectory(metadata),
-            snapshot == null ? null : snapshot.snapshotId(),
-            FileFormat.PARQUET,
-            scanOptions,
-            schema,
-            fieldIds,
-            files,
-            columns,
-            pruningPredicate);
-    return files.stream().allMatch(file -> file.deletes() == null)
-        ? scan
-        : scan.withDeletes(
-            EqualityColumns.describeDeletes(
-                name, metadata, visibleSchema, deleteIndex.selectGroups(files)));
+    FileList files = filesByPredicate.computeIfAbsent(pruningPredicate, this::listFiles);
+    return new TableScan(
+        name,
+        manifests.getRelocation().resolveDirectory(metadata),
+        snapshot == null ? null : snapshot.snapshotId(),
+        FileFormat.PARQUET,
+        scanOptions,
+        schema,
+        fieldIds,
+        files,
+        columns,
+        pruningPredicate,
+        null,
+        files.hasDeletes()
+            ? EqualityColumns.describeDeletes(name, metadata, visibleSchema, files.deleteGroups())
+            : null);
   }
 
-  private List<InputFile> listFiles(@Nullable Expression pruningPredicate) {
+  private FileList listFiles(@Nullable Expression pruningPredicate) {
+    FileList files = FileList.encodeFiles(listDataFiles(pruningPredicate));
+    return files.withDeleteGroups(deleteIndex.selectGroups(files));
+  }
+
+  private List<InputFile> listDataFiles(@Nullable Expression pruningPredicate) {
     if (pruningPredicate == null) {
       return manifests.mapDataFiles(liveManifests, this::convertFile);
     }

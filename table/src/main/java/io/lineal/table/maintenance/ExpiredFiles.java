@@ -12,6 +12,7 @@ import io.lineal.table.iceberg.Relocation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,42 +97,62 @@ final class ExpiredFiles {
         .filter(uri -> uri.startsWith(tablePrefix))
         .forEach(uri -> ownUrisByNamedUri.put(uri, uri));
     Set<String> recordUris = new LinkedHashSet<>();
-    JobRecords.readRecords(store, table, expiredUris)
-        .forEach(
-            (recordUri, record) -> {
-              List<String> recordedUris =
-                  record.listUris().stream().filter(expiredUris::contains).toList();
-              // An earlier release named files by a link, which may now lead to a backup.
-              String listUri = record.metadataUris().getFirst();
-              String writtenPrefix = listUri.substring(0, listUri.lastIndexOf("/metadata/") + 1);
-              boolean isAtWrittenLocation = recordUri.startsWith(writtenPrefix + "metadata/");
-              Relocation relocation =
-                  new Relocation(writtenPrefix, isAtWrittenLocation ? writtenPrefix : tablePrefix);
-              recordedUris.forEach(
-                  uri -> ownUrisByNamedUri.putIfAbsent(uri, relocation.resolveUri(uri)));
-              // A record that names no expired file may belong to a commit in progress.
-              if (!recordedUris.isEmpty()
-                  && record.listUris().stream()
-                      .map(ExpiredFiles::getShortName)
-                      .noneMatch(retainedNames::contains)) {
-                // A copy in a data directory is not found once the job's data files have expired.
-                ConsistencyRecord.Publication publication = record.publication();
-                if (publication != null
-                    && publication.tableUuid().equals(table.uuid())
-                    && !publication.copyUri().startsWith(writtenPrefix)
-                    && store.findObject(publication.copyUri()) != null) {
-                  recordUris.add(publication.copyUri());
-                }
-                recordUris.add(recordUri);
-              }
-            });
+    Map<String, ConsistencyRecord> records = JobRecords.readRecords(store, table, expiredUris);
+    records.forEach(
+        (recordUri, record) -> {
+          List<String> recordedUris =
+              record.listUris().stream().filter(expiredUris::contains).toList();
+          // An earlier release named files by a link, which may now lead to a backup.
+          String listUri = record.metadataUris().getFirst();
+          String writtenPrefix = listUri.substring(0, listUri.lastIndexOf("/metadata/") + 1);
+          boolean isAtWrittenLocation = recordUri.startsWith(writtenPrefix + "metadata/");
+          Relocation relocation =
+              new Relocation(writtenPrefix, isAtWrittenLocation ? writtenPrefix : tablePrefix);
+          recordedUris.forEach(
+              uri -> ownUrisByNamedUri.putIfAbsent(uri, relocation.resolveUri(uri)));
+          // A record that names no expired file may belong to a commit in progress.
+          if (!recordedUris.isEmpty()
+              && record.listUris().stream()
+                  .map(ExpiredFiles::getShortName)
+                  .noneMatch(retainedNames::contains)) {
+            // A copy in a data directory is not found once the job's data files have expired.
+            ConsistencyRecord.Publication publication = record.publication();
+            if (publication != null
+                && publication.tableUuid().equals(table.uuid())
+                && !publication.copyUri().startsWith(writtenPrefix)
+                && store.findObject(publication.copyUri()) != null) {
+              recordUris.add(publication.copyUri());
+            }
+            recordUris.add(recordUri);
+          }
+        });
     List<List<String>> batches = new ArrayList<>();
     levels.forEach(
         uris ->
             batches.add(
                 uris.stream().map(ownUrisByNamedUri::get).filter(Objects::nonNull).toList()));
-    batches.add(1, List.copyOf(recordUris));
+    batches.add(1, findExpiredInputLists(records, recordUris));
+    batches.add(2, List.copyOf(recordUris));
     return batches;
+  }
+
+  /** A list is beside its record, and a job's commits to one table can share it. */
+  private static List<String> findExpiredInputLists(
+      Map<String, ConsistencyRecord> records, Set<String> expiredRecordUris) {
+    Set<String> expiredUris = new HashSet<>();
+    Set<String> retainedUris = new HashSet<>();
+    records.forEach(
+        (recordUri, record) ->
+            record
+                .streamInputListUris()
+                .map(
+                    uri ->
+                        Uris.resolveUri(
+                            JobRecords.getDirectoryUri(recordUri), Uris.getFileName(uri)))
+                .forEach(
+                    expiredRecordUris.contains(recordUri) ? expiredUris::add : retainedUris::add));
+    expiredUris.removeAll(retainedUris);
+    return List.copyOf(expiredUris);
   }
 
   /** A deletion below an empty mount point succeeds, after which nothing would name the file. */
