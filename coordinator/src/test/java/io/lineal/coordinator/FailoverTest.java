@@ -18,6 +18,7 @@ import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.JobCleaner;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.worker.Worker;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -135,6 +136,11 @@ class FailoverTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A gateway in front of `--state` accepts a job's submit, but rejects the larger record of its end",
+      effect = "Every leader's term ends, and no job runs until the gateway's size limit is raised")
   @ExpectedToFail(
       value = "A job cannot end without its end record",
       withExceptions = AssertionError.class)

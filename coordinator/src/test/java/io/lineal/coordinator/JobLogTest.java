@@ -20,6 +20,7 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -335,6 +336,11 @@ class JobLogTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "`--state` is moved without a symbolic link, while a job with a query or jars is pending, or while its workers stay up",
+      effect = "The job fails, in the last case only after its progress timeout")
   @ExpectedToFail(
       value = "A worker keeps the first root of a job",
       withExceptions = AssertionError.class)
@@ -355,6 +361,7 @@ class JobLogTest {
   }
 
   @Test
+  @KnownIssue.SameAs("movedStateResumesAWriteOnLiveWorkers")
   @ExpectedToFail(
       value = "A plan has the absolute URIs of its jars",
       withExceptions = AssertionError.class)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
+import io.lineal.testsupport.KnownIssue;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
@@ -31,6 +32,11 @@ class StalledUploadTest {
 
   @Test
   @Timeout(50)
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "Stalled uploads of other clients have sent a 64th of the coordinator's heap, and further ones stall",
+      effect = "Requests over 16 KiB wait until those are closed, after 60 s")
   @ExpectedToFail(
       value = "The bytes that have arrived fill the budget",
       withExceptions = TimeoutException.class)

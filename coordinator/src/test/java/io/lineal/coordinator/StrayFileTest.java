@@ -14,6 +14,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Stores;
 import io.lineal.storage.file.Directories;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.worker.Worker;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -101,6 +102,11 @@ class StrayFileTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A job's output fills the S3 quota or the inodes of the job log's store, and the leader has changed or exited since its submit",
+      effect = "The job cannot end until you free some space")
   @ExpectedToFail(
       value = "A takeover, and the search for a resumed job's commits, need a log entry",
       withExceptions = TimeoutException.class)
@@ -176,6 +182,11 @@ class StrayFileTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.STRAY_FILES,
+      trigger = "A standalone `run` is killed",
+      effect =
+          "Its files stay until another run cleans them, or for good if the scratch directory with its log is lost")
   @ExpectedToFail(
       value = "Only the killed run's log names its files",
       withExceptions = AssertionFailedError.class)

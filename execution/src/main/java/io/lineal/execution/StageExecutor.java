@@ -4,9 +4,9 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskResults;
@@ -66,7 +66,7 @@ public final class StageExecutor implements AutoCloseable {
   public TaskResults executeBatch(BatchContext context) {
     Functions.Environment environment =
         new Functions.Environment(
-                job.settings().getValue(Settings.TIME_ZONE),
+                job.settings().getValue(SqlSettings.TIME_ZONE),
                 job.submitTimeMicros(),
                 context.getStageAttemptId())
             .withBatchIndex(context.getBatchIndex());

@@ -18,6 +18,7 @@ import io.lineal.core.text.TypeParser;
 import io.lineal.format.scan.DecodingErrors;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.storage.Store;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -133,6 +134,11 @@ class RemoteStoreTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A defect in a decoder or store throws an unchecked exception",
+      effect =
+          "The code is `CORRUPT_INPUT` or `STORE_UNAVAILABLE` instead of `INTERNAL`. The message quotes the exception")
   @ExpectedToFail(
       value = "A defect of a store throws the same types as a malformed reply",
       withExceptions = AssertionError.class)
@@ -150,6 +156,7 @@ class RemoteStoreTest {
   }
 
   @Test
+  @KnownIssue.SameAs("reportsADefectOfTheStoreAsInternal")
   @ExpectedToFail(
       value = "Decoders find malformed bytes by the bounds checks that a defect also violates",
       withExceptions = AssertionError.class)

@@ -5,6 +5,8 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.PlannerSettings;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
@@ -48,7 +50,7 @@ public final class Planner {
         new ExpressionFactory(
             functions,
             new Functions.Environment(
-                settings.getValue(Settings.TIME_ZONE), context.submitTimeMicros(), 0));
+                settings.getValue(SqlSettings.TIME_ZONE), context.submitTimeMicros(), 0));
     try {
       List<Statement> statements = ScriptParser.parseScript(sql, context.parameters());
       List<QueryOutput> outputs =
@@ -84,7 +86,8 @@ public final class Planner {
         Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
     StagePlanner earlyPlanner = plannerFactory.get();
     List<StagePlan> cheapestStages = earlyPlanner.planStages(reduction.rewriteOutputs(outputs));
-    Settings.LateMaterialization mode = settings.getValue(Settings.LATE_MATERIALIZATION);
+    PlannerSettings.LateMaterialization mode =
+        settings.getValue(PlannerSettings.LATE_MATERIALIZATION);
     double leastCost = earlyPlanner.getCost();
     List<Boolean> keyLookupChoices =
         switch (mode) {
@@ -100,7 +103,7 @@ public final class Planner {
       }
       StagePlanner latePlanner = plannerFactory.get();
       List<StagePlan> lateStages = latePlanner.planStages(reduction.rewriteOutputs(lateOutputs));
-      if (mode != Settings.LateMaterialization.AUTO || latePlanner.getCost() < leastCost) {
+      if (mode != PlannerSettings.LateMaterialization.AUTO || latePlanner.getCost() < leastCost) {
         cheapestStages = lateStages;
         leastCost = latePlanner.getCost();
       }

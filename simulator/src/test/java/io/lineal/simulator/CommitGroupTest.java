@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.simulator.plan.PlanBuilder;
+import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +89,8 @@ class CommitGroupTest {
 
   @Test
   void outageBetweenCommitsHasAtLeastTheDefaultTimeout() {
-    runStages(JOB_ID, createWrites("a", "b").setSetting(Settings.PROGRESS_TIMEOUT.name(), "5"));
+    runStages(
+        JOB_ID, createWrites("a", "b").setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
     cluster.completeCommit();
     failPreparation(ErrorCode.STORE_UNAVAILABLE);
 
@@ -155,6 +157,10 @@ class CommitGroupTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A script with several tables waits behind a commit to one that is unavailable",
+      effect = "Commits to its other tables can wait too, until the script commits or fails")
   @ExpectedToFail(
       value = "A job keeps its locks while it waits for the next one",
       withExceptions = AssertionError.class)
@@ -173,7 +179,8 @@ class CommitGroupTest {
       runStages("first", createWrites("b"));
     }
     runStages("group", createWrites("b", "a"));
-    runStages(JOB_ID, createWrites(tableName).setSetting(Settings.PROGRESS_TIMEOUT.name(), "5"));
+    runStages(
+        JOB_ID, createWrites(tableName).setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
     cluster.advanceTime(60_000);
 
     cluster.handleEvent(new Event.CancelJob(1, "group"));

@@ -11,6 +11,7 @@ import io.lineal.simulator.model.RemovedProtection;
 import io.lineal.simulator.model.SimulatedWorker;
 import io.lineal.simulator.model.Simulation;
 import io.lineal.simulator.plan.PlanBuilder;
+import io.lineal.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -48,6 +49,11 @@ class LateCleanupTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.STRAY_FILES,
+      trigger =
+          "A paused worker writes after the log has forgotten its job: 30 days, or 1,000 jobs with faults, later",
+      effect = "The file stays")
   @ExpectedToFail(
       value = "Cleanup needs the job's record, and the log keeps a bounded number of them",
       withExceptions = AssertionError.class)

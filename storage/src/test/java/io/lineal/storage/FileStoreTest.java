@@ -7,6 +7,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.storage.file.FileStore;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -55,6 +56,10 @@ class FileStoreTest extends StoreContract {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A job that ran during a backup reads a plain local file that was restored too",
+      effect = "It fails with `INPUT_CHANGED`. Submit it again")
   @ExpectedToFail(
       value = "Only its content tells a restored file from a replaced one",
       withExceptions = AssertionError.class)

@@ -3,6 +3,7 @@ package io.lineal.table;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDeclaration;
@@ -186,7 +187,7 @@ public final class WarehouseCatalog implements Catalog {
   @Override
   public TableTarget planWrite(
       String name, TableTarget.WriteMode mode, TableDeclaration declaration, boolean readByJob) {
-    if (settings.getValue(Settings.READ_ONLY)) {
+    if (settings.getValue(SqlSettings.READ_ONLY)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "A read-only query cannot write table %s; use lineal run".formatted(name));
@@ -330,7 +331,7 @@ public final class WarehouseCatalog implements Catalog {
           "Table %s consists of plain files, so it has no snapshots to read with AS OF"
               .formatted(name));
     }
-    return new FileTable(store, name, definition, files, settings.getValue(Settings.TIME_ZONE));
+    return new FileTable(store, name, definition, files, settings.getValue(SqlSettings.TIME_ZONE));
   }
 
   private static boolean isOwnMetadata(ListedFile file) {

@@ -28,6 +28,7 @@ import io.lineal.table.JobCleaner.LogState;
 import io.lineal.table.files.Globs;
 import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -84,6 +85,11 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.STRAY_FILES,
+      trigger =
+          "A coordinator is killed while it probes a warehouse, a `data_directory` or a REST table after a failed write",
+      effect = "The probe of 1 KiB stays")
   @ExpectedToFail(
       value = "Cleanup lists only the table's directory",
       withExceptions = AssertionError.class)
@@ -461,6 +467,11 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A pending job of an earlier release creates the first table of a directory, with a `data_directory`",
+      effect = "After the upgrade it fails, unless you create the table's directory")
   @ExpectedToFail(
       value = "Without a metadata probe, an empty parent directory looks like a mount point",
       withExceptions = CommitBlockedException.class)
@@ -489,6 +500,11 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "The leader changes during a write, and meanwhile a commit of another engine, or one before Lineal's last 17, was overwritten and expired and lost its metadata files",
+      effect = "`OUTCOME_UNKNOWN`, although nothing was committed")
   @ExpectedToFail(
       value = "A takeover looks like a restored log whose commit has expired without a trace",
       withExceptions = LinealException.class)

@@ -28,6 +28,7 @@ import io.lineal.table.iceberg.CommitRefusedException;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.StoreFileIO;
+import io.lineal.testsupport.KnownIssue;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -547,6 +548,11 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A REST catalog accepts the definition of a new table and then rejects its commit, for example with HTTP 400",
+      effect = "`OUTCOME_UNKNOWN` after 20 s, with the catalog's message, and the files stay")
   @ExpectedToFail(
       value = "A gateway may still forward a creation, which cannot be revoked",
       withExceptions = AssertionError.class)

@@ -24,6 +24,7 @@ import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.Verification;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -232,6 +233,11 @@ class TableMaintenanceTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.STRAY_FILES,
+      trigger = "Another engine writes files to a `write.data.path` outside the table's directory",
+      effect =
+          "`table expire` removes their snapshots and leaves the files. Expire with that engine")
   @ExpectedToFail(
       value = "Another engine's file outside the table's directory looks imported",
       withExceptions = AssertionError.class)
@@ -546,6 +552,10 @@ class TableMaintenanceTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "Iceberg's orphan file removal runs with `prefix_listing`",
+      effect = "It deletes the consistency records and their copies, so `verify` fails")
   @ExpectedToFail(
       value = "No metadata file names the record or its copy",
       withExceptions = AssertionError.class)

@@ -1,6 +1,6 @@
 package io.lineal.worker;
 
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.MemoryBudget;
 
 /**
@@ -28,7 +28,7 @@ final class MemoryPlan {
     broadcastBudget = new MemoryBudget(getShare(BROADCAST_PERCENT));
     fetchBudget = new MemoryBudget(getShare(FETCH_PERCENT));
     prefetchBudget =
-        new MemoryBudget((long) ((double) memoryBytes * Settings.PrefetchMode.MEMORY_SHARE));
+        new MemoryBudget((long) ((double) memoryBytes * ShuffleSettings.PrefetchMode.MEMORY_SHARE));
   }
 
   MemoryBudget getBroadcastBudget() {

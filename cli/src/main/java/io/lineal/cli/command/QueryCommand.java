@@ -10,7 +10,7 @@ import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -63,7 +63,7 @@ public final class QueryCommand implements Callable<Integer> {
   private JobRequest createReadOnlyRequest(String text) {
     JobRequest request = job.createRequest(text);
     Map<String, String> settings = new HashMap<>(request.settings());
-    settings.put(Settings.READ_ONLY.name(), "true");
+    settings.put(SqlSettings.READ_ONLY.name(), "true");
     return request.withSettings(settings);
   }
 

@@ -1,6 +1,6 @@
 package io.lineal.cli.option;
 
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SettingParsers;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -52,7 +52,7 @@ public final class Converters {
     public Long convert(String text) {
       long byteCount;
       try {
-        byteCount = Settings.parseSize(text);
+        byteCount = SettingParsers.parseSize(text);
       } catch (IllegalArgumentException e) {
         throw new TypeConversionException(e.getMessage());
       }

@@ -12,6 +12,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -75,7 +76,7 @@ public final class ResultPrinter {
             service,
             status.jobId(),
             schema,
-            new Settings(request.settings()).getValue(Settings.TIME_ZONE));
+            new Settings(request.settings()).getValue(SqlSettings.TIME_ZONE));
     switch (format) {
       case TABLE -> printer.printTable();
       case CSV -> printer.printCsv();

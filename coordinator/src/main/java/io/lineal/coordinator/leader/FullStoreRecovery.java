@@ -4,7 +4,7 @@ import io.lineal.client.JobState;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
@@ -71,7 +71,8 @@ final class FullStoreRecovery {
       if (runningJobs.get().stream()
           .anyMatch(
               job ->
-                  job.plan().settings().getValue(Settings.PROGRESS_TIMEOUT) > outage.toSeconds())) {
+                  job.plan().settings().getValue(RecoverySettings.PROGRESS_TIMEOUT)
+                      > outage.toSeconds())) {
         return stopRecord.canAppend();
       }
       List<EndedJob> failedJobs = listFailedJobs(pendingRecords);

@@ -37,6 +37,7 @@ import io.lineal.table.TableCommitter;
 import io.lineal.table.WarehouseCatalog;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -251,6 +252,10 @@ class StoreTasksTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A new leader has another file system mounted in place of the warehouse",
+      effect = "A job that it takes over ends after 20 s instead of waiting")
   @ExpectedToFail(
       value = "Another file system looks like a restored warehouse that lacks the table",
       withExceptions = AssertionError.class)
@@ -272,6 +277,10 @@ class StoreTasksTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A pending job's warehouse is restored to its path without its former mount",
+      effect = "The job succeeds, but its cleanup logs a failure and is repeated")
   @ExpectedToFail(value = "Cleanup expects the former mount", withExceptions = AssertionError.class)
   void cleanupOfARestoredJobSucceeds() throws IOException {
     EndedJob job = createCancelledJob(encodeMount(1));

@@ -2,7 +2,7 @@ package io.lineal.format.scan;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SettingParsers;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.DataType;
@@ -158,7 +158,7 @@ public record ReadOptions(Map<String, String> values) {
             "sample_bytes",
             "a size from 1 to 256m",
             text ->
-                Optional.of(Settings.parseSize(text))
+                Optional.of(SettingParsers.parseSize(text))
                     .filter(bytes -> bytes > 0 && bytes <= MAX_SAMPLE_BYTES)
                     .orElse(null));
     return Objects.requireNonNullElse(size, 4L << 20);

@@ -15,6 +15,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import io.lineal.functions.ScalarEvaluator;
+import io.lineal.testsupport.KnownIssue;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -113,6 +114,11 @@ class UserFunctionTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A decimal with over 20 integer digits is passed to a user function that has overloads for `BigDecimal` and `double`",
+      effect = "`ARITHMETIC_OVERFLOW`. Cast it to `DOUBLE`")
   @ExpectedToFail(
       value = "A BigDecimal parameter is a DECIMAL(38,18)",
       withExceptions = LinealException.class)

@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -39,7 +40,8 @@ public final class ScriptAnalyzer {
     Namespace namespace = new Namespace(catalog, this::handleRead);
     context = new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY);
     writes =
-        new WriteAnalyzer(catalog, context, settings.getValue(Settings.PARTITION_OVERWRITE_MODE));
+        new WriteAnalyzer(
+            catalog, context, settings.getValue(SqlSettings.PARTITION_OVERWRITE_MODE));
     caches = new CacheAnalyzer(context);
   }
 

@@ -2,8 +2,8 @@ package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Settings.PartitionOverwriteMode;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableDeclaration;

@@ -1,6 +1,7 @@
 package io.lineal.planner.optimizer;
 
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.PlannerSettings;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Plans;
@@ -18,7 +19,7 @@ public final class Optimizer {
   public Optimizer(ColumnRegistry registry, ExpressionFactory factory, Settings settings) {
     this.registry = registry;
     this.factory = factory;
-    broadcastThreshold = settings.getValue(Settings.BROADCAST_THRESHOLD);
+    broadcastThreshold = settings.getValue(PlannerSettings.BROADCAST_THRESHOLD);
   }
 
   public List<QueryOutput> optimizeOutputs(List<QueryOutput> outputs) {

@@ -3,6 +3,7 @@ package io.lineal.planner.optimizer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.PlannerSettings;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.ExpressionFactory;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedPlanReduction {
   private final ColumnRegistry registry;
   private final BloomFilters bloomFilters;
-  private final Settings.SharedFilterMode mode;
+  private final PlannerSettings.SharedFilterMode mode;
   private final boolean hasRemoteWorkers;
 
   public SharedPlanReduction(
@@ -42,10 +43,10 @@ public final class SharedPlanReduction {
       Settings settings,
       boolean hasRemoteWorkers) {
     this.hasRemoteWorkers = hasRemoteWorkers;
-    mode = settings.getValue(Settings.SHARED_FILTER);
+    mode = settings.getValue(PlannerSettings.SHARED_FILTER);
     this.registry = registry;
     bloomFilters =
-        new BloomFilters(registry, factory, settings.getValue(Settings.BROADCAST_THRESHOLD));
+        new BloomFilters(registry, factory, settings.getValue(PlannerSettings.BROADCAST_THRESHOLD));
   }
 
   /** Rewrites {@code outputs}, whose columns must be pruned, and changes their shared plans. */
@@ -80,7 +81,7 @@ public final class SharedPlanReduction {
 
   private @Nullable LogicalNode reduceReads(LogicalNode plan, SharedPlan shared) {
     List<JoinedRead> reads = JoinedRead.findAll(plan, shared);
-    if (mode == Settings.SharedFilterMode.NEVER || reads.size() < countReads(plan, shared)) {
+    if (mode == PlannerSettings.SharedFilterMode.NEVER || reads.size() < countReads(plan, shared)) {
       return null;
     }
     List<ColumnReference> removable = new ArrayList<>(shared.getPlan().getColumns());
@@ -119,7 +120,7 @@ public final class SharedPlanReduction {
             && input.rowCount() >= SemiJoinReduction.MIN_TARGET_ROW_COUNT
             && (input.rowCount() - matches.rowCount()) * input.getRowWidth(removable)
                 > (input.rowCount() + keys.rowCount()) * SemiJoinReduction.BLOOM_COST_PER_ROW;
-    return (pays || mode == Settings.SharedFilterMode.ALWAYS)
+    return (pays || mode == PlannerSettings.SharedFilterMode.ALWAYS)
         && bloomFilters.canFilter(List.of(key), keys.countGroups(List.of(key.right())));
   }
 

@@ -1,7 +1,7 @@
 package io.lineal.planner.parser;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -47,7 +47,8 @@ final class SetStatements {
       text.append(token.image);
     }
     String[] assignment = text.toString().split("=", 2);
-    if (assignment.length == 2 && assignment[0].equals(Settings.PARTITION_OVERWRITE_MODE.name())) {
+    if (assignment.length == 2
+        && assignment[0].equals(SqlSettings.PARTITION_OVERWRITE_MODE.name())) {
       Token value = new Token();
       value.kind = SparkGrammarConstants.STRING_VALUE;
       value.image = "'" + assignment[1] + "'";
@@ -70,7 +71,7 @@ final class SetStatements {
   static Statement parseOverwriteMode(Token value) {
     try {
       return new Statement.SetOverwriteMode(
-          Settings.PARTITION_OVERWRITE_MODE.parser().apply(value.image));
+          SqlSettings.PARTITION_OVERWRITE_MODE.parser().apply(value.image));
     } catch (IllegalArgumentException e) {
       throw ScriptParser.createSyntaxError(
           value, "the partition overwrite mode is static or dynamic, without quotes");

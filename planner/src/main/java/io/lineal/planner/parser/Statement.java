@@ -1,6 +1,6 @@
 package io.lineal.planner.parser;
 
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.ColumnDeclaration;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;
@@ -67,7 +67,7 @@ public sealed interface Statement {
   /** The check of DROP TABLE that a table or view has the name. */
   record CheckExists(SqlIdentifier name) implements Statement {}
 
-  record SetOverwriteMode(Settings.PartitionOverwriteMode mode) implements Statement {}
+  record SetOverwriteMode(SqlSettings.PartitionOverwriteMode mode) implements Statement {}
 
   record Commit() implements Statement {}
 }

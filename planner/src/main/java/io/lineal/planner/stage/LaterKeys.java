@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.planner.logical.Casts;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
@@ -32,9 +33,9 @@ final class LaterKeys {
   private final boolean isForced;
 
   LaterKeys(Settings settings, boolean hasRemoteWorkers) {
-    Settings.CopartitionMode mode = settings.getValue(Settings.COPARTITION);
-    isForced = mode == Settings.CopartitionMode.ALWAYS;
-    isEnabled = isForced || (mode == Settings.CopartitionMode.AUTO && hasRemoteWorkers);
+    ShuffleSettings.CopartitionMode mode = settings.getValue(ShuffleSettings.COPARTITION);
+    isForced = mode == ShuffleSettings.CopartitionMode.ALWAYS;
+    isEnabled = isForced || (mode == ShuffleSettings.CopartitionMode.AUTO && hasRemoteWorkers);
   }
 
   /** Returns whether the predictions are used regardless of their cost. */

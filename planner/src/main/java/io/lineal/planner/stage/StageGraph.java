@@ -10,6 +10,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ final class StageGraph {
 
   /** Returns 0 if the count is automatic. */
   int getConfiguredPartitionCount() {
-    return settings.getValue(Settings.SHUFFLE_PARTITIONS);
+    return settings.getValue(ShuffleSettings.SHUFFLE_PARTITIONS);
   }
 
   boolean hasExactPartitionCount() {

@@ -6,6 +6,7 @@ import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.PlanningContext;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -95,7 +96,7 @@ public final class StagePlanner {
         sizing,
         graph,
         laterKeys,
-        settings.getValue(Settings.BROADCAST_THRESHOLD),
+        settings.getValue(PlannerSettings.BROADCAST_THRESHOLD),
         this::planFragment);
   }
 

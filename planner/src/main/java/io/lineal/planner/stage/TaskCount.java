@@ -1,6 +1,8 @@
 package io.lineal.planner.stage;
 
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.PlannerSettings;
+import io.lineal.core.settings.ShuffleSettings;
 
 /**
  * The task count of one or more stages, decided once the whole graph is known. Stages that read the
@@ -88,8 +90,8 @@ final class TaskCount {
     TaskCount count = findRepresentative();
     int configured =
         count.readsShuffle
-            ? settings.getValue(Settings.SHUFFLE_PARTITIONS)
-            : count.broadcast ? 0 : settings.getValue(Settings.SCAN_TASKS);
+            ? settings.getValue(ShuffleSettings.SHUFFLE_PARTITIONS)
+            : count.broadcast ? 0 : settings.getValue(PlannerSettings.SCAN_TASKS);
     return count.pinnedCount > 0
         ? count.pinnedCount
         : configured > 0 ? configured : count.estimatedCount;

@@ -1,7 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.BatchId;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
@@ -14,7 +14,7 @@ record ExposedSegments(RunningJobs jobs, ReplicaMap replicas) {
   static boolean needsCopies(StageRun run) {
     return run.stage.isShuffle()
         && !run.isRecomputable()
-        && run.job.checkpointMode != Settings.CheckpointMode.NEVER;
+        && run.job.checkpointMode != RecoverySettings.CheckpointMode.NEVER;
   }
 
   /** Counts those that {@code worker} holds for other jobs than {@code job}. */

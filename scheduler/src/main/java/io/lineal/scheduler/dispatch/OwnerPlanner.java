@@ -3,10 +3,10 @@ package io.lineal.scheduler.dispatch;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
@@ -37,7 +37,7 @@ final class OwnerPlanner {
 
   private final WorkerPool workers;
   private final JobRun job;
-  private final Settings.PrefetchMode mode;
+  private final ShuffleSettings.PrefetchMode mode;
 
   /** By stage id. A stage with an empty list runs in rising order on any worker. */
   private final Map<Integer, List<OwnedRange>> plans = new HashMap<>();
@@ -45,7 +45,7 @@ final class OwnerPlanner {
   OwnerPlanner(WorkerPool workers, JobRun job) {
     this.workers = workers;
     this.job = job;
-    mode = job.state.getSetting(Settings.SHUFFLE_PREFETCH);
+    mode = job.state.getSetting(ShuffleSettings.SHUFFLE_PREFETCH);
   }
 
   /** Returns the owners of a stage's partitions, or null while its input is too little known. */
@@ -71,7 +71,7 @@ final class OwnerPlanner {
     return switch (mode) {
       case ALWAYS -> true;
       case NEVER -> false;
-      case AUTO -> (double) inputBytes <= memoryBytes * Settings.PrefetchMode.MEMORY_SHARE;
+      case AUTO -> (double) inputBytes <= memoryBytes * ShuffleSettings.PrefetchMode.MEMORY_SHARE;
     };
   }
 
@@ -112,7 +112,8 @@ final class OwnerPlanner {
       }
     }
     long totalBytes = Arrays.stream(bytes).sum();
-    boolean small = mode == Settings.PrefetchMode.AUTO && totalBytes <= StageRun.SMALL_STAGE_BYTES;
+    boolean small =
+        mode == ShuffleSettings.PrefetchMode.AUTO && totalBytes <= StageRun.SMALL_STAGE_BYTES;
     return !small && mayPrefetch(totalBytes) ? dividePartitions(bytes) : List.of();
   }
 

@@ -2,8 +2,8 @@ package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.RelayGroup;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
+import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.jobs.JobRun;
@@ -175,7 +175,7 @@ final class Ownership {
     }
     long pairCount = Math.max(1, (long) rangeBytes.size() * rangeBytes.size());
     Map<Worker, RelayGroup> groups =
-        totalBytes / pairCount < job.state.getSetting(Settings.RELAY_THRESHOLD)
+        totalBytes / pairCount < job.state.getSetting(ShuffleSettings.RELAY_THRESHOLD)
             ? createRelayGroups(prefetch.partitions(), bytes)
             : Map.of();
     prefetch

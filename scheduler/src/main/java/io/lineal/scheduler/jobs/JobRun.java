@@ -4,7 +4,7 @@ import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
@@ -35,8 +35,8 @@ public final class JobRun {
   public final Channel channel;
   public final WorkerExclusions exclusions;
   public final ProgressTimeout progressTimeout;
-  public final Settings.CheckpointMode checkpointMode;
-  public final Settings.CheckpointTarget checkpointTarget;
+  public final RecoverySettings.CheckpointMode checkpointMode;
+  public final RecoverySettings.CheckpointTarget checkpointTarget;
 
   /** The workers that know the job. */
   public final Set<Worker> workers = new LinkedHashSet<>();
@@ -110,8 +110,8 @@ public final class JobRun {
     this.planBytes = planBytes;
     this.channel = outbox.createChannel();
     this.exclusions = new WorkerExclusions(timers, pool, this);
-    this.checkpointMode = state.getSetting(Settings.CHECKPOINT);
-    this.checkpointTarget = state.getSetting(Settings.CHECKPOINT_TARGET);
+    this.checkpointMode = state.getSetting(RecoverySettings.CHECKPOINT);
+    this.checkpointTarget = state.getSetting(RecoverySettings.CHECKPOINT_TARGET);
     this.progressTimeout = new ProgressTimeout(outbox, timers, state);
     JobSubmission submission = state.getSubmission();
     this.startMessage =

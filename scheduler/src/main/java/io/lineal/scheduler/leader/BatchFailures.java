@@ -5,7 +5,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
@@ -155,7 +155,7 @@ final class BatchFailures {
     DoubleSummaryStatistics diskBytes =
         workers.getWorkers().stream().mapToDouble(Worker::getMaxDiskBytes).summaryStatistics();
     long stageBytes = sumStageBytes(run);
-    if (run.job.checkpointMode == Settings.CheckpointMode.NEVER
+    if (run.job.checkpointMode == RecoverySettings.CheckpointMode.NEVER
         && (double) stageBytes > diskBytes.getSum()) {
       lifecycle.stopJob(
           run.job,

@@ -2,8 +2,8 @@ package io.lineal.scheduler.lineage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
@@ -169,7 +169,7 @@ public final class Commits {
       if (run != null
           && run.isNeeded()
           && run.stage.getPlan().commitGroup() <= commitGroup
-          && !(job.checkpointMode == Settings.CheckpointMode.NEVER
+          && !(job.checkpointMode == RecoverySettings.CheckpointMode.NEVER
               ? replicas.isReadable(run)
               : run.attempt.isFullyCheckpointed())) {
         return false;

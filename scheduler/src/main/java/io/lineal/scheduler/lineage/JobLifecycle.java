@@ -4,8 +4,8 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
@@ -159,7 +159,7 @@ public final class JobLifecycle {
           ErrorCode.NO_PROGRESS,
           "No new task advanced within %s=%d%s in stages %s: %s"
               .formatted(
-                  Settings.PROGRESS_TIMEOUT.name(),
+                  RecoverySettings.PROGRESS_TIMEOUT.name(),
                   job.state.getProgressTimeoutSeconds(),
                   termCount > 1 ? ", counted over " + termCount + " leaders," : "",
                   job.getRuns().stream()

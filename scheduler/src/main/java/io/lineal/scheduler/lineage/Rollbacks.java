@@ -2,7 +2,7 @@ package io.lineal.scheduler.lineage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.Protection;
@@ -179,13 +179,13 @@ public final class Rollbacks {
     if (reclassified) {
       return "Declare the function as RANDOM and run the job again";
     }
-    return job.checkpointMode == Settings.CheckpointMode.NEVER
+    return job.checkpointMode == RecoverySettings.CheckpointMode.NEVER
         ? "Run the job again with checkpoint=auto or always"
         : "Its checkpoint was missing or corrupt too. Check that nothing else changes the checkpoint directory and run the job again";
   }
 
   private boolean failIfOverLimit(JobRun job, BitSet rootIds, String cause) {
-    long limit = Integer.toUnsignedLong(job.state.getSetting(Settings.ROLLBACK_LIMIT));
+    long limit = Integer.toUnsignedLong(job.state.getSetting(RecoverySettings.ROLLBACK_LIMIT));
     OptionalInt stageId =
         rootIds.stream()
             .filter(rootId -> job.state.getStage(rootId).getChargedRollbackCount() >= limit)

@@ -2,7 +2,7 @@ package io.lineal.scheduler.replicas;
 
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.BatchMetrics;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -105,7 +105,8 @@ public final class CheckpointScopes {
 
   /** Applies the rule of {@code checkpoint=auto} to the stages that have output. */
   void evaluatePolicy(JobRun job) {
-    if (job.checkpointMode != Settings.CheckpointMode.AUTO || job.isAwaitingRegistrations()) {
+    if (job.checkpointMode != RecoverySettings.CheckpointMode.AUTO
+        || job.isAwaitingRegistrations()) {
       return;
     }
     if (CheckpointTargets.hasRecomputedWholeStage(job)) {
@@ -263,7 +264,7 @@ public final class CheckpointScopes {
   }
 
   private void widenScope(JobRun job, CheckpointScope scope, String reason) {
-    if (job.checkpointMode != Settings.CheckpointMode.AUTO
+    if (job.checkpointMode != RecoverySettings.CheckpointMode.AUTO
         || scope.compareTo(job.state.getCheckpointScope()) <= 0) {
       return;
     }

@@ -1,6 +1,6 @@
 package io.lineal.scheduler.replicas;
 
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageReplication;
 import io.lineal.scheduler.jobs.StageRun;
@@ -32,8 +32,8 @@ public final class CheckpointTargets {
       case PEER -> true;
       // checkpoint=always promises that no loss of workers causes a rollback.
       case AUTO ->
-          job.checkpointMode == Settings.CheckpointMode.AUTO
-              && job.state.getSetting(Settings.ROLLBACK_LIMIT) != 0;
+          job.checkpointMode == RecoverySettings.CheckpointMode.AUTO
+              && job.state.getSetting(RecoverySettings.ROLLBACK_LIMIT) != 0;
     };
   }
 
@@ -70,7 +70,7 @@ public final class CheckpointTargets {
       return false;
     }
     // A stage that is not checkpointed is copied only for another job's trial.
-    if (run.job.checkpointTarget == Settings.CheckpointTarget.PEER
+    if (run.job.checkpointTarget == RecoverySettings.CheckpointTarget.PEER
         || !CheckpointScopes.isCheckpointed(run)) {
       return true;
     }

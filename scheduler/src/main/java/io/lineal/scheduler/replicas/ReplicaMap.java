@@ -2,7 +2,7 @@ package io.lineal.scheduler.replicas;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
-import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -163,7 +163,7 @@ public final class ReplicaMap {
   }
 
   boolean mayRequireUpload(StageRun run, Segment segment, Worker holder) {
-    return run.job.checkpointMode != Settings.CheckpointMode.NEVER
+    return run.job.checkpointMode != RecoverySettings.CheckpointMode.NEVER
         && !segment.checkpointed()
         && !getWorker(holder).uploads.containsKey(segment.id());
   }

@@ -4,6 +4,8 @@ import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
+import io.lineal.core.settings.SettingKey;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.JobSubmission;
@@ -182,9 +184,9 @@ public final class DurableJob {
 
   /** A short setting must not end a job between two commits during a brief outage. */
   public int getProgressTimeoutSeconds() {
-    int timeoutSeconds = getSetting(Settings.PROGRESS_TIMEOUT);
+    int timeoutSeconds = getSetting(RecoverySettings.PROGRESS_TIMEOUT);
     return isPublishingSeveralTables()
-        ? Math.max(timeoutSeconds, Settings.DEFAULT.getValue(Settings.PROGRESS_TIMEOUT))
+        ? Math.max(timeoutSeconds, Settings.DEFAULT.getValue(RecoverySettings.PROGRESS_TIMEOUT))
         : timeoutSeconds;
   }
 
@@ -210,7 +212,7 @@ public final class DurableJob {
     return submission;
   }
 
-  public <T> T getSetting(Settings.Key<T> key) {
+  public <T> T getSetting(SettingKey<T> key) {
     return submission.plan().settings().getValue(key);
   }
 

@@ -5,9 +5,9 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.EndedJob;
@@ -241,7 +241,8 @@ public final class SimulatedClient {
           case CANCELLED -> cancelRequested;
           case CONSUMER_ALREADY_COMMITTED -> !publishedSnapshotIds.isEmpty();
           case ROLLBACK_LIMIT_EXCEEDED ->
-              status.rollbackCount() >= plan.plan().settings().getValue(Settings.ROLLBACK_LIMIT);
+              status.rollbackCount()
+                  >= plan.plan().settings().getValue(RecoverySettings.ROLLBACK_LIMIT);
           case TASK_RETRY_LIMIT_EXCEEDED, OUT_OF_MEMORY -> injectedFailureCount >= 4;
           case ACCESS_DENIED -> deniedWorkerIds.size() >= getMinQuorum();
           case NO_PROGRESS -> hasCauseOfTimeout();
@@ -342,7 +343,7 @@ public final class SimulatedClient {
    * Progress that arrives after the leader's decision does not remove its cause.
    */
   void recordStopDecision() {
-    long timeoutMillis = 1000L * plan.plan().settings().getValue(Settings.PROGRESS_TIMEOUT);
+    long timeoutMillis = 1000L * plan.plan().settings().getValue(RecoverySettings.PROGRESS_TIMEOUT);
     timeoutExplained |=
         world.loop.getNowMillis() - timeoutStartMillis >= timeoutMillis
             && 2 * stallMillis >= timeoutMillis;

@@ -6,6 +6,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,10 @@ class FirstJobTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.SLOW_RECOVERY,
+      trigger = "Checkpoints",
+      effect = "They cost 3.1% instead of 3% for a job of a minute")
   @ExpectedToFail(
       value = "The copy of the random stage costs slightly over 3%",
       withExceptions = AssertionError.class)
@@ -140,6 +145,10 @@ class FirstJobTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.SLOW_RECOVERY,
+      trigger = "5% of the workers are lost at once",
+      effect = "A rollback in 4 of 400 runs")
   @ExpectedToFail(
       value = "A burst takes both holders before the second copy is complete",
       withExceptions = AssertionError.class)

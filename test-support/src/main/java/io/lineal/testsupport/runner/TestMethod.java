@@ -1,5 +1,6 @@
 package io.lineal.testsupport.runner;
 
+import io.lineal.testsupport.ProcessTest;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -34,9 +35,8 @@ record TestMethod(String className, String methodName, List<String> tags, String
     return getSimpleClassName() + "#" + methodName;
   }
 
-  /** The subpackages of {@code io.lineal.testing}, except {@code sql}, start {@code bin/lineal}. */
   boolean isProcessTest() {
-    return PROCESS_TEST_CLASS.matcher(className).matches();
+    return tags.contains(ProcessTest.TAG) || PROCESS_TEST_CLASS.matcher(className).matches();
   }
 
   /** {@code selector} is CLASS or CLASS#METHOD, in which {@code *} matches any text. */

@@ -11,6 +11,7 @@ import io.lineal.storage.Uris;
 import io.lineal.testing.faults.workload.FunctionJars;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,11 @@ class HeapExhaustionTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A user function makes one call into the JDK that allocates more than the free heap, such as `String.join`",
+      effect = "The worker dies")
   @ExpectedToFail(value = "The JDK's classes have no checks", withExceptions = AssertionError.class)
   void oneCallThatExhaustsTheHeapInsideTheJdkFailsOnlyItsJob() throws Exception {
     assertThat(runAllocation("join", 1000)).isEqualTo(ErrorCode.OUT_OF_MEMORY);
@@ -97,12 +103,17 @@ class HeapExhaustionTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A user function's data nearly fills the heap",
+      effect = "The job fails with `OUT_OF_MEMORY`, although the data would fit")
   @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
   void aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds() throws Exception {
     assertThat(runAllocation("small_arrays", 104)).isNull();
   }
 
   @Test
+  @KnownIssue.SameAs("aFunctionWhoseLiveDataNearlyFillsTheHeapSucceeds")
   @ExpectedToFail(value = "The checks keep a margin", withExceptions = AssertionError.class)
   void aPresizedListThatNearlyFillsTheHeapSucceeds() throws Exception {
     assertThat(runAllocation("presized_list", 100)).isNull();

@@ -9,6 +9,7 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import io.lineal.testing.faults.workload.FunctionJars;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,6 +96,11 @@ class CallCountTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A user function in `WHERE` follows a subquery that rejects the rows on which it fails",
+      effect = "The function runs first, and the query fails")
   @ExpectedToFail(
       value = "Conjuncts without a subquery run first",
       withExceptions = AssertionError.class)

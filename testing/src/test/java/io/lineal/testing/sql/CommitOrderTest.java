@@ -10,6 +10,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.WarehouseCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -172,6 +173,11 @@ class CommitOrderTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "After a script's first commit and before its last, a standalone run is killed, a writer outside the cluster causes a conflict, or [a table fails for longer than its timeout](tables.md#order-of-commits). The whole script is then rerun, although its published statements are not repeatable, as in a swap",
+      effect = "The rerun loses or skips rows, as in Spark. Run only the remaining statements")
   @ExpectedToFail(
       value = "A rerun repeats the published statements",
       withExceptions = AssertionError.class)
@@ -194,6 +200,7 @@ class CommitOrderTest {
   }
 
   @Test
+  @KnownIssue.SameAs("rerunCompletesAnInterruptedSwap")
   @ExpectedToFail(
       value = "A rerun repeats the published statements",
       withExceptions = AssertionError.class)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +94,11 @@ class FileInputTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger = "CSV without the option `header`, in a script that names no column",
+      effect =
+          "A first row with words in all its numeric columns is taken for a header, and a header of numbers for data")
   @ExpectedToFail(
       value = "Each file has the bytes of an ordinary one, and the script names no column",
       withExceptions = AssertionError.class)
@@ -102,6 +108,11 @@ class FileInputTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "CSV of one column without `delimiter` or `schema`, in a script that names no column, if its values form a table with a header, such as `a;b` and `1;2`",
+      effect = "The first line is taken for a title, and the second for the header")
   @ExpectedToFail(
       value = "The file has the bytes of a table with a title, and the script names no column",
       withExceptions = AssertionError.class)

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -252,6 +253,12 @@ class RepeatedTiesTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A report or archive over a self-join or aggregation repeats the ordering or unordered `LIMIT` of a removal, and [no common column](sql.md#determinism) breaks its ties",
+      effect =
+          "The job fails, even if the statements need not or would agree. Add a unique sort key")
   @ExpectedToFail(
       value = "The planner cannot tell a report from an archive",
       withExceptions = LinealException.class)
@@ -290,6 +297,7 @@ class RepeatedTiesTest {
   }
 
   @Test
+  @KnownIssue.SameAs("ambiguousReportDoesNotFailARemoval")
   @ExpectedToFail(
       value = "Only sort keys rule out an input of a self-join",
       withExceptions = LinealException.class)

@@ -7,6 +7,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -329,6 +330,12 @@ class SeededSplitTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A script draws with one seed before and after writes that [can change the rows' keys](sql.md#seeded-draws), such as an overwrite of a joined table, or a `DELETE` and an `INSERT` on one",
+      effect =
+          "The script is refused, even if no key changes or no result depends on the draws. Use `rand()` or a hash of a column")
   @ExpectedToFail(
       value = "The planner cannot tell a salt from a split",
       withExceptions = LinealException.class)
@@ -347,6 +354,7 @@ class SeededSplitTest {
   }
 
   @Test
+  @KnownIssue.SameAs("readsASaltedJoinAroundAnOverwriteOfItsInput")
   @ExpectedToFail(
       value = "The planner cannot tell a written row from a new version of a removed row",
       withExceptions = AssertionError.class)
@@ -359,6 +367,7 @@ class SeededSplitTest {
   }
 
   @Test
+  @KnownIssue.SameAs("readsASaltedJoinAroundAnOverwriteOfItsInput")
   @ExpectedToFail(
       value = "An overwrite counts as a change of all columns",
       withExceptions = AssertionError.class)

@@ -3,6 +3,7 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,6 +110,11 @@ class SharedViewTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A select list casts an invalid value in a row that its `QUALIFY` or a later filter rejects",
+      effect = "The query fails. Select the window function, and use its alias in `QUALIFY`")
   @ExpectedToFail(
       value = "The select list is evaluated before a window that only QUALIFY has",
       withExceptions = LinealException.class)

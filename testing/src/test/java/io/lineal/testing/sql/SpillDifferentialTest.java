@@ -10,8 +10,8 @@ import io.lineal.client.StageStatus;
 import io.lineal.storage.Uris;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
+import io.lineal.testsupport.ProcessTest;
 import io.lineal.testsupport.SingleJvm;
-import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * small heaps. {@code -Dlineal.query_count}, {@code -Dlineal.first_seed} and {@code
  * -Dlineal.row_count} widen the test.
  */
-@Slow
+@ProcessTest
 @SingleJvm
 class SpillDifferentialTest {
   private static final int FIRST_SEED = Integer.getInteger("lineal.first_seed", 0);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.client.JobStatus;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,11 @@ class TableDefinitionWriteTest {
 
   /** Spark's writer of delete files needs this projection for every partition spec. */
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "`CREATE OR REPLACE` gives a partition column an incompatible type",
+      effect =
+          "Spark's `merge-on-read` `DELETE` and `UPDATE` fail [until the earlier partitioning is expired](tables.md)")
   @ExpectedToFail(
       value = "The former partition field has no source column, because the column has a new id",
       withExceptions = IllegalArgumentException.class)

@@ -15,6 +15,7 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Uris;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +50,12 @@ class WriteStatementTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A script overwrites about 200 or more partitions of one table, each in its own statement",
+      effect =
+          "It is refused for its nesting. Use one dynamic overwrite, or `COMMIT` after every 100 statements")
   @ExpectedToFail(
       value = "Each overwrite nests the earlier ones, which exceeds the limit of a stage",
       withExceptions = LinealException.class)

@@ -1,6 +1,7 @@
 package io.lineal.testing.faults.history;
 
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.testing.faults.cluster.FaultKind;
 import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
@@ -77,7 +78,7 @@ final class JobFaults {
       case ROLLBACK_LIMIT_EXCEEDED ->
           explainsRollback()
               && getMaxRollbackCount()
-                  > new Settings(job.settings()).getValue(Settings.ROLLBACK_LIMIT);
+                  > new Settings(job.settings()).getValue(RecoverySettings.ROLLBACK_LIMIT);
       case TASK_RETRY_LIMIT_EXCEEDED ->
           hasUnrecordedFaults
               || faults.stream().mapToInt(fault -> fault.targets().size()).sum() >= minQuorum;
@@ -178,7 +179,7 @@ final class JobFaults {
   }
 
   private long getProgressTimeoutMillis() {
-    return 1000L * new Settings(job.settings()).getValue(Settings.PROGRESS_TIMEOUT);
+    return 1000L * new Settings(job.settings()).getValue(RecoverySettings.PROGRESS_TIMEOUT);
   }
 
   /** Damage affects only the files that exist at its time. */

@@ -1,0 +1,55 @@
+package io.lineal.core.settings;
+
+import java.util.List;
+
+/** The settings by which the planner shapes scans and joins. */
+public final class PlannerSettings {
+  public enum SharedFilterMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
+  public enum LateMaterialization {
+    AUTO,
+    ALWAYS,
+    OUTPUT,
+    NEVER
+  }
+
+  public static final SettingKey<Integer> SCAN_TASKS =
+      new SettingKey<>(
+          "scan.tasks",
+          "auto",
+          SettingParsers::parseTaskCount,
+          "Exact task count of scan stages other than broadcasts; auto derives it from the input size.");
+
+  public static final SettingKey<Long> BROADCAST_THRESHOLD =
+      new SettingKey<>(
+          "join.broadcast_threshold",
+          "32m",
+          SettingParsers::parseSize,
+          "Largest estimated size of a join input that is broadcast; 0 disables automatic broadcast.");
+
+  // Where an outer join preserves the filtered rows, AUTO needs workers on other hosts: the filter
+  // saves 38% of the main job's shuffle reads for 4% more CPU time. See
+  // journal/shared-plan-reduction.md.
+  public static final SettingKey<SharedFilterMode> SHARED_FILTER =
+      new SettingKey<>(
+          "join.shared_filter",
+          "auto",
+          SettingParsers.createEnumParser(SharedFilterMode.class),
+          "Whether a Bloom filter reduces a shared view whose readers are all joins: always, never, or auto, by estimated cost.");
+
+  public static final SettingKey<LateMaterialization> LATE_MATERIALIZATION =
+      new SettingKey<>(
+          "scan.late_materialization",
+          "auto",
+          SettingParsers.createEnumParser(LateMaterialization.class),
+          "Where stages read Parquet columns from the table again, so that shuffles do not carry them: never, output (in the last stage), always (also after an aggregation), or auto, by estimated cost.");
+
+  static final List<SettingKey<?>> KEYS =
+      List.of(SCAN_TASKS, BROADCAST_THRESHOLD, SHARED_FILTER, LATE_MATERIALIZATION);
+
+  private PlannerSettings() {}
+}

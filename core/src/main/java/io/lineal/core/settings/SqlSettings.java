@@ -1,0 +1,38 @@
+package io.lineal.core.settings;
+
+import java.time.ZoneId;
+import java.util.List;
+
+/** The settings that change the meaning of a statement. */
+public final class SqlSettings {
+  /** Which partitions INSERT OVERWRITE replaces. */
+  public enum PartitionOverwriteMode {
+    /** DYNAMIC if the PARTITION clause has a column without a constant, and otherwise STATIC. */
+    AUTO,
+    /** All that match the constants of the PARTITION clause. */
+    STATIC,
+    /** Those that get rows. */
+    DYNAMIC
+  }
+
+  public static final SettingKey<ZoneId> TIME_ZONE =
+      new SettingKey<>("time_zone", "UTC", ZoneId::of, "Time zone of TIMESTAMP values.");
+
+  public static final SettingKey<PartitionOverwriteMode> PARTITION_OVERWRITE_MODE =
+      new SettingKey<>(
+          "spark.sql.sources.partitionOverwriteMode",
+          "auto",
+          SettingParsers.createEnumParser(PartitionOverwriteMode.class),
+          "Which partitions INSERT OVERWRITE replaces: static, for all that match the PARTITION clause; dynamic, for those that get rows; or auto, which is static, but refuses a column without a constant in that clause.");
+
+  public static final SettingKey<Boolean> READ_ONLY =
+      new SettingKey<>(
+          "read_only",
+          "false",
+          SettingParsers::parseBoolean,
+          "Whether a statement that writes a table is refused: true or false.");
+
+  static final List<SettingKey<?>> KEYS = List.of(TIME_ZONE, PARTITION_OVERWRITE_MODE, READ_ONLY);
+
+  private SqlSettings() {}
+}
